@@ -1,0 +1,3 @@
+//! The `hearthdb` command.
+
+fn main() {}
