@@ -1,0 +1,115 @@
+//! Validates untrusted BSON in one pass, without recursion.
+//!
+//! A document that passes has consistent lengths, known element types, UTF-8 names and strings, and bounded depth.
+
+use smallvec::SmallVec;
+
+use crate::{CommandError, ErrorCode};
+
+/// The default limit on the nesting depth of a stored document. The top-level document has depth 1.
+pub const MAX_DOCUMENT_DEPTH: usize = 100;
+/// The limit on the nesting depth of a command, which wraps documents. It bounds all recursion in this crate.
+pub const MAX_COMMAND_DEPTH: usize = 200;
+
+/// Checks that `bytes` is exactly one well-formed document, nested at most `max_depth` levels deep.
+pub fn validate_bson(bytes: &[u8], max_depth: usize) -> Result<(), CommandError> {
+    let build_error = |offset: usize, cause: &str| {
+        CommandError::new(ErrorCode::InvalidBSON, format!("invalid BSON at offset {offset}: {cause}"))
+    };
+    if bytes.len() < 5 || read_length(bytes) != Some(bytes.len()) {
+        return Err(build_error(0, "the length prefix differs from the document's size"));
+    }
+    // The offsets of the terminators of the enclosing documents.
+    let mut outer_terminators: SmallVec<[u32; 32]> = SmallVec::new();
+    let mut terminator = bytes.len() - 1;
+    let mut offset = 4;
+    loop {
+        if offset == terminator {
+            if bytes[offset] != 0 {
+                return Err(build_error(offset, "the document does not end with a null byte"));
+            }
+            let Some(outer_terminator) = outer_terminators.pop() else { return Ok(()) };
+            terminator = outer_terminator as usize;
+            offset += 1;
+            continue;
+        }
+        let element_type = bytes[offset];
+        let name_size = measure_cstring(&bytes[offset + 1..terminator])
+            .ok_or_else(|| build_error(offset, "the field name is not a null-terminated UTF-8 string"))?;
+        offset += 1 + name_size;
+        let rest = &bytes[offset..terminator];
+        match measure_value(element_type, rest).filter(|&(size, _)| size <= rest.len()) {
+            Some((size, None)) => offset += size,
+            Some((size, Some(document_offset))) => {
+                if outer_terminators.len() + 2 > max_depth {
+                    let message = format!("the document exceeds the nesting depth limit of {max_depth} levels");
+                    return Err(CommandError::new(ErrorCode::Overflow, message));
+                }
+                outer_terminators.push(terminator as u32);
+                terminator = offset + size - 1;
+                offset += document_offset + 4;
+            }
+            None => return Err(build_error(offset, &format!("malformed value of element type {element_type:#04x}"))),
+        }
+    }
+}
+
+/// Returns the size of the value at the start of `bytes`, and the offset of the document that it contains, if any.
+#[inline]
+fn measure_value(element_type: u8, bytes: &[u8]) -> Option<(usize, Option<usize>)> {
+    let size = match element_type {
+        0x01 | 0x09 | 0x11 | 0x12 => 8,
+        0x02 | 0x0D | 0x0E => measure_string(bytes)?,
+        0x03 | 0x04 => return Some((read_length(bytes).filter(|&size| size >= 5)?, Some(0))),
+        0x05 => {
+            let length = read_length(bytes)?;
+            // The deprecated subtype 2 repeats the length inside the payload.
+            if *bytes.get(4)? == 2 && read_length(&bytes[5..])? + 4 != length {
+                return None;
+            }
+            length + 5
+        }
+        0x06 | 0x0A | 0x7F | 0xFF => 0,
+        0x07 => 12,
+        0x08 => bytes.first().filter(|&&byte| byte <= 1).map(|_| 1)?,
+        0x0B => {
+            let pattern_size = measure_cstring(bytes)?;
+            pattern_size + measure_cstring(&bytes[pattern_size..])?
+        }
+        0x0C => measure_string(bytes)? + 12,
+        0x0F => {
+            let size = read_length(bytes)?;
+            let scope_offset = 4 + measure_string(&bytes[4..])?;
+            let scope_size = read_length(&bytes[scope_offset..])?;
+            return (scope_size >= 5 && scope_offset + scope_size == size).then_some((size, Some(scope_offset)));
+        }
+        0x10 => 4,
+        0x13 => 16,
+        _ => return None,
+    };
+    Some((size, None))
+}
+
+#[inline]
+fn read_length(bytes: &[u8]) -> Option<usize> {
+    usize::try_from(i32::from_le_bytes(*bytes.first_chunk()?)).ok()
+}
+
+#[inline]
+fn measure_cstring(bytes: &[u8]) -> Option<usize> {
+    let mut all_bits = 0;
+    for (index, &byte) in bytes.iter().enumerate() {
+        if byte == 0 {
+            return (all_bits < 0x80 || str::from_utf8(&bytes[..index]).is_ok()).then_some(index + 1);
+        }
+        all_bits |= byte;
+    }
+    None
+}
+
+#[inline]
+fn measure_string(bytes: &[u8]) -> Option<usize> {
+    let size = 4 + read_length(bytes)?;
+    let (&last_byte, text) = bytes.get(4..size)?.split_last()?;
+    (last_byte == 0 && (text.is_ascii() || str::from_utf8(text).is_ok())).then_some(size)
+}

@@ -1,0 +1,89 @@
+//! The types that the transaction layer exchanges with this crate.
+
+use bytes::Bytes;
+
+use crate::Cursor;
+
+/// The caller stopped the statement, and remembers why. It must discard the statement's writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interrupt;
+
+/// One database as an ordered keyspace. Reads see earlier writes. Keys that start with 0x00 belong to the caller.
+pub trait KeyValueAccess {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt>;
+
+    /// Appends up to `limit` rows of `start..end` to `rows`. Fewer than `limit` means that the range is exhausted.
+    fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        reverse: bool,
+        limit: usize,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<(), Interrupt>;
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt>;
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Interrupt>;
+
+    /// Accounts for work other than reading and writing rows. One unit is about one microsecond.
+    fn charge_work(&mut self, units: u64) -> Result<(), Interrupt>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueryLimits {
+    pub max_document_bytes: usize,
+    pub max_document_depth: usize,
+    /// Bounds the intermediate results (sorts, groups, materialized cursors) of one statement.
+    pub max_memory_bytes: usize,
+}
+
+impl Default for QueryLimits {
+    fn default() -> Self {
+        Self {
+            max_document_bytes: 16 << 20,
+            max_document_depth: hearthdb_document::MAX_DOCUMENT_DEPTH,
+            max_memory_bytes: 100 << 20,
+        }
+    }
+}
+
+/// Everything besides the data and the command that determines a statement's reply and writes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StatementContext<'a> {
+    pub database_name: &'a str,
+    /// Milliseconds since the Unix epoch.
+    pub now_ms: i64,
+    /// Seeds generated ObjectIds, `$sample` and `$rand`. It must differ between statements.
+    pub random_seed: u64,
+    pub in_transaction: bool,
+    pub is_retryable_write: bool,
+    /// The id that the reply carries if the statement leaves a cursor open. It must not be 0.
+    pub cursor_id: i64,
+    pub limits: QueryLimits,
+}
+
+#[derive(Clone, Debug)]
+pub struct StatementOutput {
+    /// The complete reply document, including `ok`.
+    pub reply: Vec<u8>,
+    /// The reply has `ok: 1`. Otherwise the caller must discard the statement's writes.
+    pub is_ok: bool,
+    /// The reply has `ok: 0` or `writeErrors`, either of which aborts a transaction.
+    pub failed: bool,
+    /// The state for the next `getMore`, unless the results are exhausted.
+    pub cursor: Option<Cursor>,
+}
+
+/// The least role that may run a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommandClass {
+    /// Needs `read`, and never writes.
+    Read,
+    /// Needs `readWrite`, and may add data, so it creates a missing database for a user with `autoCreateRegion`.
+    Write,
+    /// Needs `readWrite`, and never writes to an empty database, so it does not create a missing one.
+    WriteExisting,
+    /// Needs `dbOwner`, and never writes to an empty database.
+    Admin,
+}
