@@ -1,0 +1,45 @@
+//! Blocking file access below a node's data directory, implemented by the runtime and by the simulator.
+//!
+//! Paths are relative and separated by `/`. Except at start-up and for `read_cached_at`, call these functions only
+//! from jobs. File contents are durable after `sync_data`; names are durable after `sync_directory` on the parent.
+
+use std::io;
+use std::sync::Arc;
+
+/// Offsets, lengths and buffer addresses of a file opened with `is_direct` are multiples of this.
+pub const DIRECT_IO_ALIGNMENT: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenOptions {
+    /// Creates the file if it is missing. An existing file is not truncated.
+    pub should_create: bool,
+    /// Bypasses the page cache.
+    pub is_direct: bool,
+}
+
+pub trait FileSystem: Send + Sync {
+    /// Opens a file for reading and writing. The handle stays usable after the file is renamed or removed.
+    fn open_file(&self, path: &str, options: OpenOptions) -> io::Result<Arc<dyn File>>;
+    /// Replaces `target_path` atomically if it exists.
+    fn rename_file(&self, source_path: &str, target_path: &str) -> io::Result<()>;
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+    /// Creates missing parents too, and succeeds if the directory exists.
+    fn create_directory(&self, path: &str) -> io::Result<()>;
+    /// Removes the directory and its contents.
+    fn remove_directory(&self, path: &str) -> io::Result<()>;
+    /// Returns the sorted names of the directory's entries. The data directory itself is `""`.
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
+    fn sync_directory(&self, path: &str) -> io::Result<()>;
+    fn get_available_bytes(&self) -> io::Result<u64>;
+}
+
+pub trait File: Send + Sync {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Fills `buffer` from the page cache without blocking. Returns `false` if that needs a disk read.
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool>;
+    /// Fails with `ErrorKind::StorageFull` on a full disk.
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+}

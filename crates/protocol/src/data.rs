@@ -1,0 +1,130 @@
+//! Requests from a front to the leader of a database's shard. All may be resent, to any leader and after redirects.
+
+use bytes::Bytes;
+use hearthdb_base::{DatabaseId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// Where a database lives. A home is revealed only after the previous one has durably given the database up, so a
+/// request that names a home also proves the move to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    pub shard: ShardId,
+    /// 1 at creation. Each move adds 1.
+    pub epoch: u64,
+}
+
+/// A collision-resistant hash of a user's identity and the driver's `lsid`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionKey(pub [u8; 16]);
+
+/// Identifies a transaction or a retryable write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TransactionId {
+    pub session: SessionKey,
+    pub number: u64,
+}
+
+/// Identifies the snapshot that one leader opened for a transaction. Part of the `recoveryToken`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionHandle {
+    pub epoch: u64,
+    pub term: u64,
+    /// The leader's applied index when it took the snapshot.
+    pub read_version: u64,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    /// A validated BSON command, without the generic fields and with document sequences inlined.
+    pub command: Bytes,
+    /// The random, non-zero id of the cursor if the command opens one. For `getMore`, the cursor to continue.
+    pub cursor_id: i64,
+}
+
+/// The newest version of the database's schema that the front knows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SchemaHint {
+    /// 0 if the database has no schema.
+    pub version: u64,
+    /// The `collections` document of that version. Sent only in answer to `DataResponse::SchemaRequired`.
+    pub collections: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DataRequest {
+    pub database: DatabaseId,
+    /// The epoch of the `Home` that the request is sent to.
+    pub epoch: u64,
+    pub operation: DataOperation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DataOperation {
+    /// A read outside a transaction, `getMore` included.
+    Read { statement: Statement, schema: SchemaHint },
+    /// A write outside a transaction, applied at most once per `id`. Without a `txnNumber` from the driver, the front
+    /// takes `id` from a session of its own, which has one write in flight at a time.
+    Write { id: TransactionId, statement: Statement, schema: SchemaHint },
+    /// The first statement of a transaction.
+    Begin { id: TransactionId, statement: Statement, schema: SchemaHint },
+    /// A later statement, `getMore` included. The first statement has index 0.
+    Continue { id: TransactionId, handle: TransactionHandle, statement_index: u32, statement: Statement },
+    /// Sent only by the front that saw every statement.
+    Commit { id: TransactionId, handle: TransactionHandle, statement_count: u32 },
+    /// Reports the outcome, after aborting the transaction if it is still open.
+    Recover { id: TransactionId, handle: TransactionHandle },
+    /// Frees a transaction that was aborted, or that was read-only and committed at the front. Has no response.
+    Release { id: TransactionId, handle: TransactionHandle },
+    /// Has no response.
+    KillCursor { cursor_id: i64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DataResponse {
+    /// `reply` is the command's complete BSON reply, which may report an error.
+    Executed {
+        reply: Bytes,
+        has_cursor: bool,
+        transaction: TransactionState,
+    },
+    Committed,
+    /// The transaction has not committed and never will; rerunning it can succeed (`TransientTransactionError`).
+    Aborted {
+        code: i32,
+        message: String,
+    },
+    /// The request had no effect, and repeating it would not help. A transaction that it belongs to is aborted.
+    Refused {
+        code: i32,
+        message: String,
+    },
+    /// The record of the outcome may have expired, or a later transaction of the session has replaced it.
+    OutcomeUnknown,
+    /// The request had no effect here; send it to this newer home.
+    Moved(Home),
+    /// The shard does not hold the database, which has probably been dropped. Resolve the name again.
+    NotHere,
+    /// Resend the request with `SchemaHint::collections`.
+    SchemaRequired,
+    /// This delivery of a `Read`, `Write` or `Begin` was not executed.
+    Overloaded,
+}
+
+/// The state of the transaction after a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransactionState {
+    /// The statement was not part of a transaction, or its error aborted the transaction.
+    Closed,
+    /// While `has_writes` is false the front may commit without the store, and then sends `Release`.
+    Open { handle: TransactionHandle, has_writes: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseContention {
+    pub name: String,
+    /// Counted since the database last became active on its leader.
+    pub conflict_count: u64,
+    pub repair_count: u64,
+    pub queued_transaction_count: u64,
+}

@@ -1,0 +1,78 @@
+//! Requests that create, drop and move a database, sent by the catalog to the leaders of data shards.
+//!
+//! The catalog runs one operation per database at a time, and repeats each step until it is answered. Data shards
+//! never call the catalog.
+//!
+//! - A move: `Move` at the source until `Moved`; `Activate` at the target, and the new home in the catalog; `Release`
+//!   at the source.
+//! - A cancellation: `CancelMove` at the source. On `Moved`, finish the move. On `Done`, `Discard` at the target.
+//!
+//! `Release` and `Discard` only free space. They stay safe however late they arrive, so the next operation on the
+//! database need not wait for them.
+
+use crate::data::Home;
+use hearthdb_base::{DatabaseId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// Positive, and higher for each later move of a database.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MoveId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LifecycleRequest {
+    pub database: DatabaseId,
+    pub operation: LifecycleOperation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LifecycleOperation {
+    /// Creates the database at epoch 1, unless the shard has seen its id before.
+    Create {
+        name: String,
+    },
+    Drop,
+    /// Answered with `Moved`, or with `Moving` after about a second.
+    Move {
+        move_id: MoveId,
+        source_epoch: u64,
+        target: ShardId,
+    },
+    CancelMove {
+        move_id: MoveId,
+        source_epoch: u64,
+    },
+    Activate {
+        epoch: u64,
+    },
+    /// Deletes the copy that served `source_epoch`.
+    Release {
+        source_epoch: u64,
+    },
+    /// Deletes what the target received for a cancelled move.
+    Discard {
+        move_id: MoveId,
+    },
+    Describe {
+        epoch: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LifecycleResponse {
+    Done,
+    /// The move is undecided; `reason` says what it waits for.
+    Moving {
+        reason: String,
+    },
+    Moved(Home),
+    NotHere,
+    Described(DatabaseStatus),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseStatus {
+    /// The version of the schema that the database has adopted.
+    pub schema_version: u64,
+    /// Why the database could not adopt a newer version.
+    pub schema_error: Option<String>,
+}

@@ -1,0 +1,39 @@
+//! The configurable limits and transaction settings of a node.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_document_bytes: usize,
+    pub max_document_depth: usize,
+    pub max_transaction_write_bytes: usize,
+    pub max_transaction_duration_ms: u64,
+    pub max_database_bytes: u64,
+    pub cursor_idle_timeout_ms: u64,
+    /// Replaced values that the open snapshots of one database may retain.
+    pub max_database_version_bytes: usize,
+    /// Replaced values, buffered writes, read sets and cursors of one store thread.
+    pub max_worker_transaction_bytes: usize,
+    /// Re-executes a conflicting transaction at commit instead of aborting it.
+    pub enable_repair: bool,
+    /// Gives retries on a contended key their snapshots one at a time.
+    pub enable_retry_scheduling: bool,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_document_bytes: 16 << 20,
+            max_document_depth: 100,
+            max_transaction_write_bytes: 64 << 20,
+            max_transaction_duration_ms: 60_000,
+            max_database_bytes: 1 << 30,
+            cursor_idle_timeout_ms: 600_000,
+            max_database_version_bytes: 256 << 20,
+            max_worker_transaction_bytes: 1 << 30,
+            enable_repair: true,
+            enable_retry_scheduling: true,
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The envelope of everything that nodes send to each other.
+//!
+//! Delivery is unreliable: a message may be lost, delayed, duplicated or reordered. Every request is idempotent.
+
+use crate::catalog::{CatalogRequest, CatalogResponse, DirectoryRequest, DirectoryResponse};
+use crate::data::{DataRequest, DataResponse};
+use crate::lifecycle::{LifecycleRequest, LifecycleResponse};
+use crate::placement::{PlacementRequest, PlacementResponse};
+use crate::probe::{Probe, ProbeReply, TermClaim};
+use crate::replication::ReplicationMessage;
+use crate::transfer::{TransferRequest, TransferResponse};
+use hearthdb_base::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// The version of the message encoding. Nodes compare it when they connect.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+/// Matches a response to its request. A worker counts up from a random value, so ids are unique across its restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// For the leader of `shard`.
+    Request {
+        call: CallId,
+        shard: ShardId,
+        request: Request,
+    },
+    /// With a `claim`, the response is valid only once probes confirm it.
+    Response {
+        call: CallId,
+        response: Response,
+        claim: Option<TermClaim>,
+    },
+    /// The node does not lead the shard now. If it did earlier, the request may still take effect.
+    NotLeader {
+        call: CallId,
+        leader: Option<NodeId>,
+    },
+    Probe(Probe),
+    ProbeReply(ProbeReply),
+    Replication(ReplicationMessage),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Data(DataRequest),
+    Lifecycle(LifecycleRequest),
+    Transfer(TransferRequest),
+    Catalog(CatalogRequest),
+    Directory(DirectoryRequest),
+    Placement(PlacementRequest),
+    /// Asks a data shard for its databases with the most recent conflicts.
+    ListContention,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Data(DataResponse),
+    Lifecycle(LifecycleResponse),
+    Transfer(TransferResponse),
+    Catalog(CatalogResponse),
+    Directory(DirectoryResponse),
+    Placement(PlacementResponse),
+    Contention(Vec<crate::data::DatabaseContention>),
+}
+
+/// Each channel has connections of its own, so bulk data never delays transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Channel {
+    Interactive,
+    Bulk,
+}
+
+impl Message {
+    pub fn get_channel(&self) -> Channel {
+        match self {
+            Self::Request { request: Request::Transfer(request), .. } if request.is_bulk() => Channel::Bulk,
+            _ => Channel::Interactive,
+        }
+    }
+}

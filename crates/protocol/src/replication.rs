@@ -1,0 +1,6 @@
+//! Messages between the replicas of Raft groups.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicationMessage {}

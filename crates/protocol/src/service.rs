@@ -1,0 +1,106 @@
+//! The boundary between a replicated shard and the logic that runs on its leader.
+//!
+//! Followers only apply write batches. Everything else is a `ShardService`, which exists for one term of one leader:
+//! the store creates it once the leader has applied an entry of its own term, and stops it when leadership ends.
+//!
+//! # Invariants
+//! - Proposals are applied in order, and one is applied only if all earlier ones of the term are. A service may
+//!   therefore validate a write against its own proposals that are still being replicated.
+//! - `handle_applied` is called before any other handler can observe the applied proposals in a snapshot.
+
+use crate::message::{CallId, Request, Response};
+use crate::topology::Topology;
+use crate::worker::Environment;
+use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, ShardId};
+use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The destination of a response. A resent request has the same `Caller`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Caller {
+    pub address: Address,
+    pub call: CallId,
+}
+
+/// Numbers a service's log entries from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProposalId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("the shard is unreachable and the request was not sent")]
+    NotSent,
+    #[error("the shard did not answer and the request may still take effect")]
+    OutcomeUnknown,
+}
+
+/// Whether the replica can accept more writes. Writes that free space or finish an operation are always accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WritePressure {
+    None,
+    /// Replication or checkpoints lag: background copies must wait.
+    Elevated,
+    /// Their backlog is at its bound: new writes must wait or be refused.
+    Overloaded,
+    DiskFull,
+}
+
+pub trait LeaderContext: Environment {
+    fn get_shard(&self) -> ShardId;
+    fn get_term(&self) -> u64;
+    fn get_applied_index(&self) -> u64;
+    fn get_write_pressure(&self) -> WritePressure;
+
+    /// Returns the applied state of `keyspace` without blocking.
+    fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot>;
+
+    /// Returns the log entry under construction. What one call adds is atomic, and may share the entry with other calls.
+    fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch);
+
+    /// Sends a response that is true whoever leads now: one backed by an applied proposal, or a permanent fact.
+    fn send_response(&mut self, caller: Caller, response: Response);
+
+    /// Sends a response that the caller may use only after probes confirm this term.
+    fn send_unconfirmed_response(&mut self, caller: Caller, response: Response);
+
+    /// Sends `request` to the leader of `shard`, in any region, repeating it as needed. Exactly one `handle_response`
+    /// follows, with a confirmed response or an error.
+    fn start_call(&mut self, shard: ShardId, request: Request, timeout: Duration) -> CallId;
+
+    fn spawn_job(&mut self, job: Job) -> JobId;
+
+    /// Requests `handle_timer` no later than `deadline`. The service has one timer: the earliest request wins, and
+    /// firing clears it.
+    fn set_timer(&mut self, deadline: Instant);
+
+    fn get_topology(&self) -> &Topology;
+
+    /// Makes a newer topology known to this node.
+    fn update_topology(&mut self, topology: &Topology);
+}
+
+pub trait ShardService {
+    fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request);
+
+    /// All proposals up to and including `proposal` are on a quorum's disks and applied here.
+    fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId);
+
+    fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>);
+
+    fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput);
+
+    /// Also called once, first, when the service starts.
+    fn handle_timer(&mut self, context: &mut dyn LeaderContext);
+
+    /// Prepares a planned leader transfer, or cancels the preparation: while draining, new transactions wait.
+    fn set_draining(&mut self, _context: &mut dyn LeaderContext, _is_draining: bool) {}
+
+    /// Returns whether a leader transfer would abort nothing.
+    fn is_drained(&self) -> bool {
+        true
+    }
+
+    /// Ends the term. The store answers `NotLeader` to the returned callers, which makes them resend at once.
+    fn stop(self: Box<Self>) -> Vec<Caller>;
+}

@@ -1,0 +1,55 @@
+//! The nodes and regions of a cluster.
+
+use hearthdb_base::{NodeId, RegionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeRole {
+    Front,
+    Store,
+    Catalog,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDescriptor {
+    pub name: String,
+    pub role: NodeRole,
+    pub region: String,
+    pub zone: String,
+    /// The `host:port` on which the node accepts other nodes. Empty for a front, which only opens connections.
+    pub peer_address: String,
+}
+
+impl NodeDescriptor {
+    pub fn get_id(&self) -> NodeId {
+        NodeId::from_name(&self.name)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionDescriptor {
+    pub id: RegionId,
+    pub name: String,
+    /// Stores through which the region can be reached. Its placement shard holds the current list.
+    pub stores: Vec<NodeDescriptor>,
+}
+
+/// Every node starts from the topology in its configuration, at version 0, and learns later versions from the catalog
+/// through the directories.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    pub version: u64,
+    pub catalog_nodes: Vec<NodeDescriptor>,
+    pub regions: Vec<RegionDescriptor>,
+}
+
+impl Topology {
+    pub fn get_region(&self, id: RegionId) -> Option<&RegionDescriptor> {
+        self.regions.iter().find(|region| region.id == id)
+    }
+
+    pub fn find_region(&self, name: &str) -> Option<&RegionDescriptor> {
+        self.regions.iter().find(|region| region.name == name)
+    }
+}

@@ -1,0 +1,58 @@
+//! Requests that copy a moving database from its source shard to its target shard.
+
+use crate::lifecycle::MoveId;
+use bytes::Bytes;
+use hearthdb_base::DatabaseId;
+use serde::{Deserialize, Serialize};
+
+/// Orders the attempts to move one database. The target keeps only the copy of the highest attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub move_id: MoveId,
+    pub source_term: u64,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferRequest {
+    pub database: DatabaseId,
+    pub attempt: AttemptId,
+    /// The target stores the parts of an attempt in order. Part 0 allocates the copy.
+    pub part_index: u32,
+    pub part: TransferPart,
+}
+
+impl TransferRequest {
+    pub fn is_bulk(&self) -> bool {
+        self.part.seal.is_none()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TransferPart {
+    /// The next chunk of the source's snapshot.
+    pub chunk: Option<Bytes>,
+    /// Keys written since that snapshot; `None` deletes.
+    pub changes: Vec<(Bytes, Option<Bytes>)>,
+    /// Present in the last part, which the source sends after it has frozen writes.
+    pub seal: Option<Box<TransferSeal>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferSeal {
+    pub name: String,
+    /// The epoch at which the copy will serve.
+    pub epoch: u64,
+    /// CRC-32C over all parts.
+    pub checksum: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferResponse {
+    /// The part is on a quorum of the target's disks. For the last part this means "prepared".
+    Stored,
+    /// The target has no capacity now; send the part again later.
+    Busy,
+    /// The attempt is superseded, cancelled or damaged.
+    Rejected,
+}

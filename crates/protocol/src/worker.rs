@@ -1,0 +1,89 @@
+//! The boundary between protocol logic and I/O.
+//!
+//! A node runs one `Worker` per thread. The driver, which is the runtime or the simulator, delivers the events that
+//! are ready, calls `flush` once, and then writes what was sent. Batching therefore grows with load, and adds no delay
+//! when the node is idle.
+
+use crate::message::Message;
+use crate::topology::NodeDescriptor;
+use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId};
+
+/// Identifies a client connection. Never reused by a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+pub enum Event<'a> {
+    Message {
+        from: Address,
+        message: Message,
+    },
+    JobCompleted {
+        job: JobId,
+        output: JobOutput,
+    },
+    /// A connection to the node was reset or refused: a hint that its process has ended, and that messages were lost.
+    PeerDisconnected(NodeId),
+    ClientConnected(ConnectionId),
+    ClientData {
+        connection: ConnectionId,
+        data: &'a [u8],
+    },
+    /// Not delivered after `Context::close_client`.
+    ClientDisconnected(ConnectionId),
+    /// Starts a graceful shutdown, which ends when `Worker::get_status` returns `Stopped`.
+    ShutdownRequested,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WorkerStatus {
+    Ready,
+    NotReady {
+        reason: String,
+    },
+    Stopped,
+    /// The process must exit with an error.
+    Failed {
+        reason: String,
+    },
+}
+
+pub trait Worker {
+    fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>);
+
+    /// Handles expired timers and sends batched work. Returns the time by which it must be called again.
+    fn flush(&mut self, context: &mut dyn Context) -> Instant;
+
+    fn get_status(&self) -> WorkerStatus;
+}
+
+/// Time and randomness.
+pub trait Environment {
+    /// Reads the monotonic clock.
+    fn get_time(&self) -> Instant;
+
+    /// Reads the wall clock, which may jump. No answer's correctness may depend on it.
+    fn get_unix_time_ms(&self) -> i64;
+
+    /// Cryptographically secure in the runtime, seeded in the simulator.
+    fn generate_random(&mut self) -> u64;
+}
+
+/// Everything that a worker can do to the outside world, except file access.
+pub trait Context: Environment {
+    fn get_address(&self) -> Address;
+
+    /// Makes `node` a valid destination. A worker that has sent a message can be answered without registration.
+    fn register_peer(&mut self, node: &NodeDescriptor);
+
+    fn send_message(&mut self, to: Address, message: &Message);
+
+    fn spawn_job(&mut self, job: Job) -> JobId;
+
+    fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]);
+
+    /// Stops or resumes `ClientData` events. They also stop while the client does not read its replies.
+    fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool);
+
+    /// Closes the connection after the data sent so far.
+    fn close_client(&mut self, connection: ConnectionId);
+}

@@ -1,0 +1,50 @@
+//! Reads of one keyspace at one point in its shard's log.
+
+use bytes::Bytes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadMode {
+    /// For a worker's thread: fails with `WouldBlock` instead of waiting for the disk.
+    NonBlocking,
+    /// For jobs: waits for the disk, and fills the caches that `NonBlocking` reads use.
+    Blocking,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("the read needs disk access")]
+    WouldBlock,
+    /// A checksum mismatch or an I/O error. The engine also reports it to the store, which rebuilds the replica.
+    #[error("replica is damaged: {0}")]
+    Damaged(String),
+}
+
+/// The first `limit` keys in `start..end`, or the last ones, in descending order, if `is_reverse`.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanRange<'a> {
+    pub start: &'a [u8],
+    pub end: &'a [u8],
+    pub is_reverse: bool,
+    pub limit: usize,
+}
+
+/// A compressed, checksummed part of a keyspace, in a format that every engine ingests.
+pub struct ExportChunk {
+    pub data: Bytes,
+    /// Resumes the export. `None` after the last chunk.
+    pub next_position: Option<Bytes>,
+}
+
+/// An immutable view of one keyspace. While it exists, it retains only the replaced values that it can see.
+pub trait Snapshot: Send + Sync {
+    fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError>;
+
+    /// Appends to `rows`. Fewer than `range.limit` rows means that the range is exhausted.
+    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError>;
+
+    /// Estimates the uncompressed bytes of the live keys and values.
+    fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError>;
+
+    /// Blocks. Ingesting all chunks in order into an empty keyspace reproduces this snapshot.
+    fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError>;
+}
