@@ -1,0 +1,51 @@
+//! The configuration of a front.
+
+use hearthdb_base::RegionId;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::topology::Topology;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug)]
+pub struct FrontSettings {
+    pub node_name: String,
+    pub region: RegionId,
+    pub topology: Topology,
+    pub limits: Limits,
+    pub options: FrontOptions,
+}
+
+/// The settings that an operator may change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FrontOptions {
+    pub max_connections: usize,
+    /// Transactions that are open, or that ended recently and whose commit may be resent.
+    pub max_sessions: usize,
+    pub max_cursors: usize,
+    /// Bounds the large requests that are being received or executed, over all connections.
+    pub max_request_memory_bytes: usize,
+    /// A connection is closed if one message takes longer than this to arrive.
+    pub message_timeout_ms: u64,
+    /// How long a request is resent across elections and moves before the client gets an error.
+    pub request_timeout_ms: u64,
+    /// New transactions are refused while requests queue for longer than this. 0 disables load shedding.
+    pub overload_target_delay_ms: u64,
+    /// Accepts `configureFailPoint`, which the drivers' test suites need. Off because it lets a `root` user make the
+    /// front fail other users' commands. Turn it on only in test clusters. See `journal/front.md`.
+    pub enable_test_commands: bool,
+}
+
+impl Default for FrontOptions {
+    fn default() -> Self {
+        Self {
+            max_connections: 65_536,
+            max_sessions: 1_000_000,
+            max_cursors: 1_000_000,
+            max_request_memory_bytes: 512 << 20,
+            message_timeout_ms: 60_000,
+            request_timeout_ms: 30_000,
+            overload_target_delay_ms: 5,
+            enable_test_commands: false,
+        }
+    }
+}
