@@ -1,6 +1,19 @@
 //! The payload of a log entry: mutations that replicas apply in order, atomically, without reading.
+//!
+//! An empty batch is zero bytes. Any other is a version byte followed by mutations. A mutation is a tag byte, the
+//! keyspace as a varint if the tag has `KEYSPACE_FLAG` (otherwise it is that of the previous mutation), and its
+//! length-prefixed fields. The log supplies the checksum.
 
+use crate::codec::{put_bytes, put_varint};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+const PUT_TAG: u8 = 0;
+const DELETE_TAG: u8 = 1;
+const INGEST_TAG: u8 = 2;
+const DROP_TAG: u8 = 3;
+const KEYSPACE_FLAG: u8 = 0x80;
 
 /// Names one ordered keyspace within a shard. A keyspace that was never written is empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -9,37 +22,57 @@ pub struct KeyspaceId(pub u64);
 #[derive(Debug, Default)]
 pub struct WriteBatch {
     encoded: Vec<u8>,
+    last_keyspace: Option<KeyspaceId>,
 }
 
 impl WriteBatch {
+    pub fn with_capacity(capacity_bytes: usize) -> Self {
+        Self { encoded: Vec::with_capacity(capacity_bytes), last_keyspace: None }
+    }
+
     pub fn put(&mut self, keyspace: KeyspaceId, key: &[u8], value: &[u8]) {
-        self.append_mutation(0, keyspace, &[key, value]);
+        self.append_mutation(PUT_TAG, keyspace, &[key, value]);
     }
 
     pub fn delete(&mut self, keyspace: KeyspaceId, key: &[u8]) {
-        self.append_mutation(1, keyspace, &[key]);
+        self.append_mutation(DELETE_TAG, keyspace, &[key]);
     }
 
     /// Adds the next `ExportChunk::data` of an export. All chunks precede the keyspace's first `put` or `delete`.
     pub fn ingest_chunk(&mut self, keyspace: KeyspaceId, chunk: &[u8]) {
-        self.append_mutation(2, keyspace, &[chunk]);
+        self.append_mutation(INGEST_TAG, keyspace, &[chunk]);
     }
 
     /// Deletes the keyspace. Its id is never used again; existing snapshots stay readable.
     pub fn drop_keyspace(&mut self, keyspace: KeyspaceId) {
-        self.append_mutation(3, keyspace, &[]);
+        self.append_mutation(DROP_TAG, keyspace, &[]);
     }
 
     pub fn get_size_bytes(&self) -> usize {
         self.encoded.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.encoded.is_empty()
+    }
+
+    /// Returns the argument of `Engine::apply`.
+    pub fn into_bytes(self) -> Bytes {
+        self.encoded.into()
+    }
+
     fn append_mutation(&mut self, tag: u8, keyspace: KeyspaceId, fields: &[&[u8]]) {
-        self.encoded.push(tag);
-        self.encoded.extend(keyspace.0.to_le_bytes());
+        if self.encoded.is_empty() {
+            self.encoded.push(FORMAT_VERSION);
+        }
+        if self.last_keyspace.replace(keyspace) == Some(keyspace) {
+            self.encoded.push(tag);
+        } else {
+            self.encoded.push(tag | KEYSPACE_FLAG);
+            put_varint(&mut self.encoded, keyspace.0);
+        }
         for field in fields {
-            self.encoded.extend((field.len() as u32).to_le_bytes());
-            self.encoded.extend(*field);
+            put_bytes(&mut self.encoded, field);
         }
     }
 }

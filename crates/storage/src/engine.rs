@@ -1,0 +1,116 @@
+//! The interface between a store worker and its storage engine.
+//!
+//! One engine hosts the shards of one worker thread. It has no write-ahead log, because the Raft log is one, and no
+//! thread or clock. No method blocks: disk work leaves through `poll_job` and returns through `handle_job`.
+//!
+//! # Invariants
+//! - After a crash, a shard holds exactly the batches up to the `applied_index` of one checkpoint, which is no older
+//!   than the last one reported. The caller replays its log from there.
+//! - A shard without any checkpoint does not exist after a crash.
+
+use crate::{ExportChunk, KeyspaceId, ReadError, Snapshot};
+use bytes::Bytes;
+use hearthdb_base::{Instant, Job, JobOutput, ShardId};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A position in a shard's log, and what the caller knew at that position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub applied_index: u64,
+    /// The last value given to `Engine::set_metadata`.
+    pub metadata: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EngineEvent {
+    /// The checkpoint is durable, so the log up to its `applied_index` may be truncated.
+    Checkpointed { shard: ShardId, checkpoint: Checkpoint },
+    /// The import is durable and has replaced the shard's contents, or created the shard.
+    ImportInstalled { shard: ShardId, checkpoint: Checkpoint },
+    /// The removal is durable.
+    Removed { shard: ShardId },
+    /// A checksum mismatch or an I/O error, reported once. The shard takes no more checkpoints until an import replaces
+    /// it. An import that was in progress is cancelled if the damage is in its own files.
+    Damaged { shard: ShardId, reason: String },
+}
+
+/// Whether checkpoints keep up with `apply`, which itself never refuses a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    None,
+    /// Imports and other bulk writes must wait.
+    Elevated,
+    /// Unwritten changes fill their share of the memory budget: all writes must wait.
+    Overloaded,
+    /// Checkpoints fail for lack of space, or soon will. They are retried until space returns.
+    DiskFull,
+}
+
+/// A batch or chunk that is malformed, has an unknown version or fails its checksum. Nothing of it was applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct FormatError(pub String);
+
+/// An immutable view of a whole shard. It retains replaced values and files, so drop it when the transfer ends.
+pub trait ShardExport: Send + Sync {
+    fn get_checkpoint(&self) -> Checkpoint;
+
+    /// Blocks. Starts at `position: None`. A call may be repeated. Every engine imports these chunks.
+    fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError>;
+}
+
+/// Methods that name a shard panic if it does not exist, except those that create, remove or import one.
+pub trait Engine: Send {
+    /// Returns each shard with its last durable checkpoint, in ascending order. A shard whose checkpoint is unreadable
+    /// is listed with the default one, and a `Damaged` event is pending.
+    fn list_shards(&self) -> Vec<(ShardId, Checkpoint)>;
+
+    /// Creates an empty shard at index 0, unless the shard exists.
+    fn create_shard(&mut self, shard: ShardId);
+
+    /// Removes the shard and its import, if any, and reports `Removed`. The shard may be created again at once.
+    fn remove_shard(&mut self, shard: ShardId);
+
+    /// Applies the result of `WriteBatch::into_bytes`. Empty bytes only advance the index, which must not decrease.
+    fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError>;
+
+    /// Sets what later checkpoints and exports record. Call it together with the `apply` that changes the value.
+    fn set_metadata(&mut self, shard: ShardId, metadata: Bytes);
+
+    /// Returns the applied state of `keyspace` in constant time.
+    fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot>;
+
+    /// Requests a checkpoint that covers everything applied so far, unless one already does. The engine also takes
+    /// checkpoints to free memory, but never merely because the log is long.
+    fn request_checkpoint(&mut self, shard: ShardId);
+
+    fn get_pressure(&self) -> Pressure;
+
+    /// Returns the bytes that the shard occupies on disk, plus its unwritten changes.
+    fn get_shard_size_bytes(&self, shard: ShardId) -> u64;
+
+    /// Returns the applied state of the whole shard.
+    fn export_shard(&mut self, shard: ShardId) -> Arc<dyn ShardExport>;
+
+    /// Starts an import beside the shard, which need not exist and stays usable. Cancels the shard's previous import.
+    fn start_import(&mut self, shard: ShardId);
+
+    /// Adds the next `ExportChunk::data` of a `ShardExport`. It uses memory as `apply` does, so accept a chunk only
+    /// while `get_pressure` is `None`. Fails if no import is in progress.
+    fn import_chunk(&mut self, shard: ShardId, chunk: &Bytes) -> Result<(), FormatError>;
+
+    /// Completes the import at `checkpoint`. `ImportInstalled` or `Damaged` follows, unless the import is cancelled.
+    /// Until then a crash leaves either the old or the new contents, and what is applied to the old ones is lost.
+    fn finish_import(&mut self, shard: ShardId, checkpoint: Checkpoint);
+
+    fn cancel_import(&mut self, shard: ShardId);
+
+    /// Call until it returns `None`, after each batch of events and at least once per second. It is cheap when idle.
+    fn poll_job(&mut self, now: Instant) -> Option<Job>;
+
+    /// Takes the output of a job that `poll_job` returned.
+    fn handle_job(&mut self, output: JobOutput);
+
+    fn poll_event(&mut self) -> Option<EngineEvent>;
+}

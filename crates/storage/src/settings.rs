@@ -1,0 +1,54 @@
+//! The configuration of an engine.
+
+use hearthdb_base::file_system::FileSystem;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EngineKind {
+    /// One LSM tree per shard. It bypasses `FileSystem`, so the simulator cannot run it.
+    #[default]
+    Lsm,
+    /// One image per database.
+    Image,
+}
+
+/// The settings of a whole node. Its workers get equal shares of each limit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageSettings {
+    pub engine: EngineKind,
+    /// Caches and unwritten changes.
+    pub memory_budget_bytes: usize,
+    pub max_open_files: usize,
+    /// The rate at which stored data is read back to verify its checksums. 0 disables that.
+    pub scrub_bytes_per_second: u64,
+    /// Below this much free disk space, the engine reports `Pressure::DiskFull`.
+    pub min_free_disk_bytes: u64,
+}
+
+impl Default for StorageSettings {
+    fn default() -> Self {
+        Self {
+            engine: EngineKind::default(),
+            memory_budget_bytes: 2 << 30,
+            max_open_files: 4096,
+            scrub_bytes_per_second: 8 << 20,
+            min_free_disk_bytes: 256 << 20,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct EngineOptions {
+    pub settings: StorageSettings,
+    /// The number of engines that share `settings`.
+    pub worker_count: usize,
+    pub file_system: Arc<dyn FileSystem>,
+    /// This engine's own directory in `file_system`. It is created if it is missing.
+    pub directory: String,
+    /// The real path of the root of `file_system`. Only `EngineKind::Lsm` needs it.
+    pub root_path: Option<PathBuf>,
+}
