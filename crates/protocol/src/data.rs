@@ -5,7 +5,7 @@ use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// Where a database lives. A home is revealed only after the previous one has durably given the database up, so a
-/// request that names a home also proves the move to it.
+/// request that names a home also proves the move to it. A front therefore never takes a home from a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home {
     pub shard: ShardId,
@@ -42,6 +42,10 @@ pub struct Statement {
     pub cursor_id: i64,
 }
 
+/// A random value that names a cursor's next batch, so that a resent request neither skips nor repeats documents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CursorPosition(pub u64);
+
 /// The newest version of the database's schema that the front knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SchemaHint {
@@ -61,11 +65,13 @@ pub struct DataRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DataOperation {
-    /// A read outside a transaction, `getMore` included.
+    /// A read outside a transaction.
     Read { statement: Statement, schema: SchemaHint },
+    /// A `getMore` outside a transaction, with the `position` that came with the previous batch.
+    GetMore { statement: Statement, position: CursorPosition },
     /// A write outside a transaction, applied at most once per `id`. Without a `txnNumber` from the driver, the front
     /// takes `id` from a session of its own, which has one write in flight at a time.
-    Write { id: TransactionId, statement: Statement, schema: SchemaHint },
+    Write { id: TransactionId, has_driver_id: bool, statement: Statement, schema: SchemaHint },
     /// The first statement of a transaction.
     Begin { id: TransactionId, statement: Statement, schema: SchemaHint },
     /// A later statement, `getMore` included. The first statement has index 0.
@@ -85,7 +91,7 @@ pub enum DataResponse {
     /// `reply` is the command's complete BSON reply, which may report an error.
     Executed {
         reply: Bytes,
-        has_cursor: bool,
+        cursor: Option<CursorPosition>,
         transaction: TransactionState,
     },
     Committed,
