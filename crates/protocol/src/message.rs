@@ -7,9 +7,10 @@ use crate::data::{DataRequest, DataResponse};
 use crate::lifecycle::{LifecycleRequest, LifecycleResponse};
 use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
+use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
-use hearthdb_base::{NodeId, ShardId};
+use hearthdb_base::{NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The version of the message encoding. Nodes compare it when they connect.
@@ -39,8 +40,21 @@ pub enum Message {
         leader: Option<NodeId>,
     },
     Probe(Probe),
-    ProbeReply(ProbeReply),
+    /// Repeats the probed `shards`, so that the sender keeps no state per probe.
+    ProbeReply {
+        shards: Vec<ShardId>,
+        reply: ProbeReply,
+    },
     Replication(ReplicationMessage),
+    /// Asks any store of `region` for the changes to its copy of the region's map.
+    MapQuery {
+        region: RegionId,
+        known_version: u64,
+    },
+    MapReply {
+        region: RegionId,
+        delta: Box<RegionMapDelta>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

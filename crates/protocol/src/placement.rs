@@ -1,9 +1,140 @@
 //! Requests to a region's placement shard.
 
+use crate::region_map::{DiskId, NodeList, RegionMapDelta};
+use crate::topology::NodeDescriptor;
+use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PlacementRequest {}
+pub enum PlacementRequest {
+    /// Registers a store's worker and shows that it is alive. Answered with `Map`.
+    Heartbeat(Box<WorkerReport>),
+    /// Answered with `OpenShards`.
+    ListOpenShards,
+    /// Answered with `Described`; while the placement shard has no leader, from the knowledge of one store.
+    Describe,
+    /// Starts or cancels moving every replica off a store. Answered with `Done` once recorded, or with `Refused`.
+    SetDecommissioned { store: String, is_decommissioned: bool },
+    /// Sets the replicas per shard. Answered with `Done` once recorded, or with `Refused`.
+    SetReplicaCount { replica_count: u32 },
+    /// Adds data shards until the region has `shard_count`. Answered with `Done` once recorded, or with `Refused`.
+    SetMinShardCount { shard_count: u32 },
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PlacementResponse {}
+pub enum PlacementResponse {
+    Map(Box<RegionMapDelta>),
+    OpenShards {
+        /// The data shards that should take new databases, in turn. Empty until the region's first shards have formed.
+        shards: Vec<ShardId>,
+        /// The current value for `RegionDescriptor::stores`, sorted by name.
+        stores: Vec<NodeDescriptor>,
+    },
+    Described(Box<RegionStatus>),
+    Done,
+    /// The request had no effect; `reason` is for the operator.
+    Refused {
+        reason: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub node: NodeDescriptor,
+    pub disk: DiskId,
+    pub worker_count: u8,
+    pub map_version: u64,
+    pub available_bytes: u64,
+    pub is_disk_full: bool,
+    pub is_stopping: bool,
+    pub led_shards: Vec<ShardReport>,
+}
+
+/// A leader's view of its shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub term: u64,
+    pub size_bytes: u64,
+    pub requests_per_second: u64,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+impl ShardReport {
+    pub fn list_members(&self) -> NodeList {
+        self.replicas.iter().map(|replica| replica.node).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub node: NodeId,
+    pub state: ReplicaState,
+    /// Committed log entries that the replica lacks.
+    pub lag_entries: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ReplicaState {
+    /// A voter that counts towards a majority.
+    Healthy,
+    /// A voter that has not caught up since its restart.
+    Recovering,
+    /// Receives the shard's data and does not vote.
+    Learner,
+    Down,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StoreState {
+    Up,
+    /// Silent or shutting down. It keeps its replicas.
+    Down,
+    /// Silent for so long that other stores take over its replicas.
+    Dead,
+    Decommissioning,
+    /// Holds no replica and can be switched off.
+    Decommissioned,
+}
+
+/// The status types serialize to the fields of the `describeRegion` reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RegionStatus {
+    pub replica_count: u32,
+    pub stores: Vec<StoreStatus>,
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct StoreStatus {
+    pub node: String,
+    pub zone: String,
+    pub state: StoreState,
+    pub replica_count: u32,
+    pub leader_count: u32,
+    pub available_bytes: Option<u64>,
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ShardStatus {
+    pub id: ShardId,
+    pub leader: Option<String>,
+    pub replicas: Vec<ReplicaStatus>,
+    pub size_bytes: u64,
+    pub requests_per_second: u64,
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ReplicaStatus {
+    pub node: String,
+    pub state: ReplicaState,
+    pub lag_entries: u64,
+}

@@ -1,0 +1,102 @@
+//! Which stores of a region host which shards.
+//!
+//! The region's placement shard writes the map. Every store keeps a copy and hands it to routers, so that shards can
+//! be found while the placement shard has no leader. A stale map costs time and never correctness.
+
+use crate::topology::NodeDescriptor;
+use hearthdb_base::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+pub type NodeList = SmallVec<[NodeId; 5]>;
+
+/// Drawn at random when a worker first uses a data directory, so it changes when the directory is wiped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRecord {
+    pub node: NodeDescriptor,
+    /// The store gives up its replicas and receives no new ones.
+    pub is_decommissioned: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRecord {
+    /// The voters that the shard's leader works towards. The first one should lead.
+    pub target: NodeList,
+    /// The voters and learners that the shard's leader last reported.
+    pub members: NodeList,
+    /// Until the group has had a leader: the disks on which `target` may create it.
+    pub founding_disks: Vec<DiskId>,
+}
+
+impl ShardRecord {
+    /// Returns every node that may hold a replica, the preferred leader first.
+    pub fn list_nodes(&self) -> NodeList {
+        self.target.iter().chain(self.members.iter().filter(|node| !self.target.contains(node))).copied().collect()
+    }
+}
+
+/// A record and the version of the map in which it last changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versioned<T> {
+    pub version: u64,
+    pub record: T,
+}
+
+/// Records are never removed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionMap {
+    pub version: u64,
+    pub stores: BTreeMap<NodeId, Versioned<StoreRecord>>,
+    pub shards: BTreeMap<ShardId, Versioned<ShardRecord>>,
+}
+
+/// The records that changed after `base_version`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RegionMapDelta {
+    pub base_version: u64,
+    pub changes: RegionMap,
+}
+
+impl RegionMap {
+    pub fn get_shard(&self, shard: ShardId) -> Option<&ShardRecord> {
+        self.shards.get(&shard).map(|entry| &entry.record)
+    }
+
+    pub fn get_store(&self, node: NodeId) -> Option<&StoreRecord> {
+        self.stores.get(&node).map(|entry| &entry.record)
+    }
+
+    pub fn compute_delta(&self, base_version: u64) -> RegionMapDelta {
+        let mut changes = Self { version: self.version, ..Self::default() };
+        if self.version > base_version {
+            changes.stores = select_newer(&self.stores, base_version);
+            changes.shards = select_newer(&self.shards, base_version);
+        }
+        RegionMapDelta { base_version, changes }
+    }
+
+    /// Returns whether `delta` continues this map and is newer than it.
+    pub fn is_advanced_by(&self, delta: &RegionMapDelta) -> bool {
+        (delta.base_version..delta.changes.version).contains(&self.version)
+    }
+
+    /// Ignores a `delta` for which `is_advanced_by` is false.
+    pub fn apply_delta(&mut self, delta: RegionMapDelta) {
+        if self.is_advanced_by(&delta) {
+            self.version = delta.changes.version;
+            self.stores.extend(delta.changes.stores);
+            self.shards.extend(delta.changes.shards);
+        }
+    }
+}
+
+fn select_newer<K: Copy + Ord, T: Clone>(
+    records: &BTreeMap<K, Versioned<T>>,
+    base_version: u64,
+) -> BTreeMap<K, Versioned<T>> {
+    records.iter().filter(|(_, entry)| entry.version > base_version).map(|(key, entry)| (*key, entry.clone())).collect()
+}

@@ -1,0 +1,105 @@
+//! The state of one call.
+
+use hearthdb_base::{Address, Instant, NodeId};
+use hearthdb_protocol::message::{CallId, Channel, Message, Request, Response};
+use hearthdb_protocol::placement::PlacementRequest;
+use hearthdb_protocol::probe::TermClaim;
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::worker::Context;
+use std::time::Duration;
+
+/// A leader may hold a request for seconds, so a resend to the same leader only guards against a lost message.
+const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug)]
+pub struct CallOptions {
+    /// The call fails up to 50 ms later than this.
+    pub timeout: Duration,
+    /// Sends the term probes in parallel with the request. Without it, a response that has a `TermClaim` is still
+    /// confirmed, at the cost of one more round trip.
+    pub expects_claim: bool,
+}
+
+/// The end of a call.
+#[derive(Debug)]
+pub struct Completion<T> {
+    pub call: CallId,
+    /// The value that was passed to `Router::start_call`.
+    pub token: T,
+    /// A response is already confirmed.
+    pub result: Result<Response, CallError>,
+    /// The request was sent more than once, so a delivery other than the answered one may have taken effect.
+    pub was_resent: bool,
+    /// The request, for a caller that follows a redirect.
+    pub request: Request,
+}
+
+pub(crate) struct UnconfirmedResponse {
+    pub responder: NodeId,
+    pub response: Response,
+    pub claim: TermClaim,
+}
+
+pub(crate) struct Call<T> {
+    pub token: T,
+    /// Always a `Message::Request`.
+    pub message: Message,
+    pub route_index: usize,
+    pub start_time: Instant,
+    pub deadline: Instant,
+    /// The node that is believed to hold the request. `None` while the call waits for a leader.
+    pub recipient: Option<NodeId>,
+    pub unconfirmed: Option<UnconfirmedResponse>,
+    /// `NotLeader` hints followed since the last tick.
+    pub redirect_count: u8,
+    send_count: u32,
+    last_send_time: Instant,
+}
+
+impl<T> Call<T> {
+    pub fn new(token: T, message: Message, route_index: usize, now: Instant, timeout: Duration) -> Self {
+        Self {
+            token,
+            message,
+            route_index,
+            start_time: now,
+            deadline: now + timeout,
+            recipient: None,
+            unconfirmed: None,
+            redirect_count: 0,
+            send_count: 0,
+            last_send_time: now,
+        }
+    }
+
+    pub fn send_request(&mut self, context: &mut dyn Context, to: Address, now: Instant) {
+        context.send_message(to, &self.message);
+        self.recipient = Some(to.node);
+        self.unconfirmed = None;
+        self.send_count += 1;
+        self.last_send_time = now;
+    }
+
+    pub fn is_resend_due(&self, now: Instant) -> bool {
+        let interval = match self.message.get_channel() {
+            Channel::Interactive => (FIRST_RESEND_INTERVAL * self.send_count).min(MAX_RESEND_INTERVAL),
+            Channel::Bulk => MAX_RESEND_INTERVAL,
+        };
+        now - self.last_send_time >= interval
+    }
+
+    /// Returns whether a replica that knows no leader answers the request itself.
+    pub fn is_answerable_without_leader(&self) -> bool {
+        matches!(self.message, Message::Request { request: Request::Placement(PlacementRequest::Describe), .. })
+    }
+
+    pub fn get_error(&self) -> CallError {
+        if self.send_count == 0 { CallError::NotSent } else { CallError::OutcomeUnknown }
+    }
+
+    pub fn into_completion(self, result: Result<Response, CallError>) -> Completion<T> {
+        let Message::Request { call, request, .. } = self.message else { unreachable!("a call holds a request") };
+        Completion { call, token: self.token, result, was_resent: self.send_count > 1, request }
+    }
+}

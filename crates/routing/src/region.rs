@@ -1,0 +1,82 @@
+//! What a router knows about one region: its map, and whether it answers. The catalog's nodes count as region 0.
+
+use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::region_map::{NodeList, RegionMap};
+use hearthdb_protocol::worker::Context;
+use std::time::Duration;
+
+const QUERY_INTERVAL: Duration = Duration::from_millis(100);
+/// A region that has answered is not asked again for this long, however slow its calls are.
+const ANSWERED_QUERY_INTERVAL: Duration = Duration::from_millis(300);
+/// Rounds are counted instead of time, so that a pause of this process does not make a region look unreachable.
+const MAX_UNANSWERED_ROUND_COUNT: u32 = 16;
+/// The nodes tried at once for a shard that the map does not list, and in a region that does not answer.
+const SAMPLE_SIZE: usize = 5;
+
+pub(crate) struct Region {
+    pub id: RegionId,
+    pub map: RegionMap,
+    /// The registered nodes of the region, from the topology and from `map`.
+    nodes: Vec<NodeId>,
+    sample_offset: usize,
+    unanswered_round_count: u32,
+    last_query_time: Option<Instant>,
+}
+
+impl Region {
+    pub fn new(id: RegionId) -> Self {
+        let map = RegionMap::default();
+        Self { id, map, nodes: Vec::new(), sample_offset: 0, unanswered_round_count: 0, last_query_time: None }
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.nodes.contains(&node)
+    }
+
+    pub fn add_node(&mut self, node: NodeId) {
+        if !self.has_node(node) {
+            self.nodes.push(node);
+        }
+    }
+
+    /// Returns the nodes that may hold a replica of `shard`, the most probable leader first.
+    pub fn list_candidates(&self, shard: ShardId) -> NodeList {
+        self.map.get_shard(shard).map_or_else(|| self.sample_nodes(SAMPLE_SIZE), |record| record.list_nodes())
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.unanswered_round_count <= MAX_UNANSWERED_ROUND_COUNT
+    }
+
+    pub fn record_answer(&mut self) {
+        if !self.is_reachable() {
+            tracing::info!(region = self.id.0, "region is reachable again");
+        }
+        self.unanswered_round_count = 0;
+    }
+
+    /// Asks for changes to the map, at a bounded rate. The query doubles as the test of reachability.
+    pub fn query_map(&mut self, context: &mut dyn Context, now: Instant) {
+        let has_answered = self.unanswered_round_count == 0;
+        let interval = if has_answered && self.map.version > 0 { ANSWERED_QUERY_INTERVAL } else { QUERY_INTERVAL };
+        if self.last_query_time.is_some_and(|time| now - time < interval) {
+            return;
+        }
+        self.last_query_time = Some(now);
+        let query = Message::MapQuery { region: self.id, known_version: self.map.version };
+        for node in self.sample_nodes(if has_answered { 1 } else { SAMPLE_SIZE }) {
+            context.send_message(Address { node, worker: 0 }, &query);
+            self.sample_offset = (self.sample_offset + 1) % self.nodes.len();
+        }
+        if self.unanswered_round_count == MAX_UNANSWERED_ROUND_COUNT {
+            tracing::warn!(region = self.id.0, "region is unreachable; calls to it fail until it answers");
+        }
+        self.unanswered_round_count = self.unanswered_round_count.saturating_add(1);
+    }
+
+    fn sample_nodes(&self, max_count: usize) -> NodeList {
+        let (head, tail) = self.nodes.split_at(self.sample_offset);
+        tail.iter().chain(head).take(max_count).copied().collect()
+    }
+}

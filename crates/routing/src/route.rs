@@ -1,0 +1,133 @@
+//! What a router knows about one shard: its leader, and the newest probe answer of each replica.
+
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_base::{Address, NodeId, ShardId};
+use hearthdb_protocol::message::CallId;
+use hearthdb_protocol::probe::{ProbeAnswer, TermClaim, is_quorum};
+use hearthdb_protocol::region_map::NodeList;
+use smallvec::SmallVec;
+
+/// More than the voters of any group together with the nodes that a search probes.
+const MAX_OBSERVATION_COUNT: usize = 32;
+
+/// Whom the next flush probes for a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ProbeScope {
+    None,
+    /// Confirms the leader's term.
+    Followers,
+    /// Searches for the leader.
+    AllCandidates,
+}
+
+struct Observation {
+    node: NodeId,
+    probe_id: u64,
+    answer: ProbeAnswer,
+}
+
+pub(crate) struct Route {
+    pub shard: ShardId,
+    pub region_index: usize,
+    /// `None` makes calls wait until a probe finds the leader.
+    pub leader: Option<NodeId>,
+    /// A lower bound of the term in which `leader` leads.
+    pub leader_term: u64,
+    /// From the newest claim; before that, from the region's map.
+    pub voters: NodeList,
+    pub probe_scope: ProbeScope,
+    /// Calls that may hold a response that awaits confirmation.
+    pub unconfirmed_calls: Vec<CallId>,
+    last_probe_id: u64,
+    last_probed_nodes: NodeList,
+    max_observed_term: u64,
+    observations: SmallVec<[Observation; 5]>,
+}
+
+impl Route {
+    pub fn new(shard: ShardId, region_index: usize, candidates: NodeList) -> Self {
+        Self {
+            shard,
+            region_index,
+            leader: candidates.first().copied(),
+            leader_term: 0,
+            voters: candidates,
+            probe_scope: ProbeScope::None,
+            unconfirmed_calls: Vec::new(),
+            last_probe_id: 0,
+            last_probed_nodes: NodeList::new(),
+            max_observed_term: 0,
+            observations: SmallVec::new(),
+        }
+    }
+
+    pub fn get_address(&self, node: NodeId) -> Address {
+        Address { node, worker: self.shard.worker }
+    }
+
+    /// Returns the replica that answered the newest probe.
+    pub fn find_responsive_replica(&self) -> Option<NodeId> {
+        self.observations.iter().max_by_key(|observation| observation.probe_id).map(|observation| observation.node)
+    }
+
+    pub fn record_probe(&mut self, probe_id: u64, nodes: NodeList) {
+        (self.last_probe_id, self.last_probed_nodes) = (probe_id, nodes);
+    }
+
+    /// Returns whether every follower in `claim` has been sent a probe since `call` began.
+    pub fn is_probed_since(&self, call: CallId, responder: NodeId, claim: &TermClaim) -> bool {
+        self.last_probe_id > call.0
+            && claim.voters.iter().all(|voter| *voter == responder || self.last_probed_nodes.contains(voter))
+    }
+
+    pub fn record_claim(&mut self, responder: NodeId, claim: &TermClaim) {
+        if claim.term >= self.leader_term && self.voters != claim.voters {
+            self.voters.clone_from(&claim.voters);
+        }
+        if claim.term > self.leader_term {
+            (self.leader, self.leader_term) = (Some(responder), claim.term);
+        }
+        self.max_observed_term = self.max_observed_term.max(claim.term);
+    }
+
+    pub fn record_answer(&mut self, node: NodeId, probe_id: u64, answer: Option<ProbeAnswer>) {
+        let Some(answer) = answer else {
+            self.leader.take_if(|leader| *leader == node);
+            return;
+        };
+        match self.observations.iter_mut().find(|observation| observation.node == node) {
+            Some(observation) if observation.probe_id >= probe_id => return,
+            Some(observation) => *observation = Observation { node, probe_id, answer },
+            None => {
+                if self.observations.len() == MAX_OBSERVATION_COUNT {
+                    self.observations.remove(0);
+                }
+                self.observations.push(Observation { node, probe_id, answer });
+            }
+        }
+        // Within a known term only the leader's own word counts, because followers keep naming a leader that has died.
+        if answer.leader == Some(node) {
+            if self.leader.is_none() || answer.term > self.leader_term {
+                (self.leader, self.leader_term) = (Some(node), answer.term);
+            }
+        } else if answer.term > self.max_observed_term || self.leader == Some(node) {
+            self.leader = answer.leader;
+        }
+        self.max_observed_term = self.max_observed_term.max(answer.term);
+    }
+
+    /// Returns whether a quorum of `claim.voters` had no higher term at some time after `call` began. Calls and probes
+    /// take their ids from one counter, so a probe with a higher id was sent later.
+    pub fn is_confirmed(&self, call: CallId, responder: NodeId, claim: &TermClaim) -> bool {
+        let is_responder_voter = claim.voters.contains(&responder);
+        let mut agreeing_count = usize::from(is_responder_voter);
+        let mut recovered_count = usize::from(is_responder_voter && claim.is_leader_recovered);
+        for Observation { node, probe_id, answer } in &self.observations {
+            if *probe_id > call.0 && answer.term <= claim.term && *node != responder && claim.voters.contains(node) {
+                agreeing_count += 1;
+                recovered_count += usize::from(answer.is_recovered);
+            }
+        }
+        is_quorum(claim.voters.len(), agreeing_count, recovered_count) || is_planted(PlantedBug::NoTermProbe)
+    }
+}

@@ -1,0 +1,444 @@
+//! Matches responses to calls, confirms them, and resends requests when a shard's leader changes.
+//!
+//! # Invariants
+//! - A call that is not cancelled has exactly one completion.
+//! - A response with a `TermClaim` is delivered only after probes that were sent after the call began confirm it.
+//!
+//! A call costs one hash table insertion and removal. It has no timer: a periodic tick visits the calls in flight,
+//! which most calls do not live to see.
+
+use crate::call::{Call, CallOptions, Completion, UnconfirmedResponse};
+use crate::region::Region;
+use crate::route::{ProbeScope, Route};
+use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::message::{CallId, Message, Request, Response};
+use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
+use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta};
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::Context;
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The tick interval while a call younger than `MAX_URGENT_CALL_AGE` waits for a leader.
+const URGENT_TICK_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_URGENT_CALL_AGE: Duration = Duration::from_millis(500);
+const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(60);
+/// From this age on, every tick probes the call's shard for a new leader.
+const SLOW_CALL_AGE: Duration = Duration::from_millis(200);
+/// Bounds a cycle of nodes that name each other as the leader.
+const MAX_REDIRECTS_PER_TICK: u8 = 3;
+
+/// `T` is a value that the caller attaches to a call and gets back with its completion.
+pub struct Router<T> {
+    topology: Topology,
+    /// The first id of this router's calls and probes; 0 until the first use.
+    first_id: u64,
+    next_id: u64,
+    calls: FxHashMap<CallId, Call<T>>,
+    completions: VecDeque<Completion<T>>,
+    regions: Vec<Region>,
+    routes: Vec<Route>,
+    route_indexes: FxHashMap<ShardId, usize>,
+    /// The routes whose `probe_scope` is not `None`.
+    routes_to_probe: Vec<usize>,
+    probe_targets: Vec<(Address, ShardId)>,
+    disconnected_nodes: Vec<NodeId>,
+    has_new_leader: bool,
+    next_tick_time: Option<Instant>,
+}
+
+impl<T> Router<T> {
+    pub fn new(topology: Topology) -> Self {
+        Self {
+            topology,
+            first_id: 0,
+            next_id: 0,
+            calls: FxHashMap::default(),
+            completions: VecDeque::new(),
+            regions: Vec::new(),
+            routes: Vec::new(),
+            route_indexes: FxHashMap::default(),
+            routes_to_probe: Vec::new(),
+            probe_targets: Vec::new(),
+            disconnected_nodes: Vec::new(),
+            has_new_leader: false,
+            next_tick_time: None,
+        }
+    }
+
+    /// Sends `request` to the leader of `shard`. In an unreachable region the call fails at once with `NotSent`.
+    pub fn start_call(
+        &mut self,
+        context: &mut dyn Context,
+        shard: ShardId,
+        request: Request,
+        options: CallOptions,
+        token: T,
+    ) -> CallId {
+        let now = context.get_time();
+        let route_index = self.resolve_route(context, shard);
+        let id = CallId(self.allocate_id());
+        let message = Message::Request { call: id, shard, request };
+        let mut call = Call::new(token, message, route_index, now, options.timeout);
+        let route = &self.routes[route_index];
+        if !self.regions[route.region_index].is_reachable() {
+            self.completions.push_back(call.into_completion(Err(CallError::NotSent)));
+            return id;
+        }
+        if let Some(leader) = route.leader {
+            call.send_request(context, route.get_address(leader), now);
+            self.next_tick_time.get_or_insert_with(|| now + TICK_INTERVAL);
+            if options.expects_claim {
+                self.schedule_probe(route_index, ProbeScope::Followers);
+            }
+        } else {
+            self.schedule_tick(now + URGENT_TICK_INTERVAL);
+        }
+        self.calls.insert(id, call);
+        id
+    }
+
+    /// Sends a request that has no response, once, to the presumed leader of `shard`. It may be lost.
+    pub fn send_one_way(&mut self, context: &mut dyn Context, shard: ShardId, request: Request) {
+        let route_index = self.resolve_route(context, shard);
+        let call = CallId(self.allocate_id());
+        let route = &self.routes[route_index];
+        if let Some(leader) = route.leader {
+            context.send_message(route.get_address(leader), &Message::Request { call, shard, request });
+        }
+    }
+
+    /// Forgets a call, whose request may still take effect. Returns `None` if the call has already ended, in which case
+    /// its completion is still delivered.
+    pub fn cancel_call(&mut self, call: CallId) -> Option<T> {
+        self.calls.remove(&call).map(|call| call.token)
+    }
+
+    pub fn poll_completion(&mut self) -> Option<Completion<T>> {
+        self.completions.pop_front()
+    }
+
+    /// Consumes the messages that answer a router, and returns any other.
+    pub fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: Message) -> Option<Message> {
+        match message {
+            Message::Response { call, response, claim } => {
+                self.handle_response(context, from.node, call, response, claim)
+            }
+            Message::NotLeader { call, leader } => self.handle_not_leader(context, from.node, call, leader),
+            Message::ProbeReply { shards, reply } => self.handle_probe_reply(context, from.node, &shards, reply),
+            Message::MapReply { region, delta } => {
+                self.update_region_map(context, region, *delta);
+                let region_index = self.resolve_region(region);
+                self.regions[region_index].record_answer();
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
+        let mut was_leader = false;
+        for route in &mut self.routes {
+            was_leader |= route.leader.take_if(|leader| *leader == node).is_some();
+        }
+        if was_leader {
+            self.disconnected_nodes.push(node);
+            self.schedule_tick(context.get_time());
+        }
+    }
+
+    /// Sends the batched probes and handles timeouts. Returns the time by which it must be called again, which is the
+    /// present if completions are waiting.
+    pub fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        self.initialize(context);
+        let now = context.get_time();
+        if self.next_tick_time.take_if(|time| *time <= now).is_some() {
+            self.handle_tick(context, now);
+            self.resend_calls(context, now);
+        } else if self.has_new_leader {
+            self.resend_calls(context, now);
+        }
+        self.send_probes(context, now);
+        if self.completions.is_empty() { self.next_tick_time.unwrap_or(now + IDLE_FLUSH_INTERVAL) } else { now }
+    }
+
+    pub fn get_topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// Adopts `topology` if its version is higher, and registers its nodes as peers.
+    pub fn update_topology(&mut self, context: &mut dyn Context, topology: &Topology) {
+        self.initialize(context);
+        if topology.version > self.topology.version {
+            self.topology = topology.clone();
+            self.register_topology(context);
+        }
+    }
+
+    /// Returns false from the detection of an outage until `region` answers again. The catalog is region 0.
+    pub fn is_region_reachable(&self, region: RegionId) -> bool {
+        self.regions.iter().find(|known| known.id == region).is_none_or(Region::is_reachable)
+    }
+
+    /// Returns the cached map of `region`, which may be stale or empty.
+    pub fn get_region_map(&self, region: RegionId) -> Option<&RegionMap> {
+        self.regions.iter().find(|known| known.id == region).map(|known| &known.map)
+    }
+
+    /// Applies `delta` to the cached map of `region`, and registers its stores as peers.
+    pub fn update_region_map(&mut self, context: &mut dyn Context, region: RegionId, delta: RegionMapDelta) {
+        self.initialize(context);
+        let region_index = self.resolve_region(region);
+        let region = &mut self.regions[region_index];
+        if region.map.is_advanced_by(&delta) {
+            for (node, store) in &delta.changes.stores {
+                context.register_peer(&store.record.node);
+                region.add_node(*node);
+            }
+            region.map.apply_delta(delta);
+        }
+    }
+
+    fn initialize(&mut self, context: &mut dyn Context) {
+        if self.first_id == 0 {
+            self.first_id = (context.generate_random() >> 1) + 1;
+            self.next_id = self.first_id;
+            self.register_topology(context);
+        }
+    }
+
+    fn register_topology(&mut self, context: &mut dyn Context) {
+        let Topology { catalog_nodes, regions, .. } = self.topology.clone();
+        let store_lists = regions.into_iter().map(|region| (region.id, region.stores));
+        for (region, nodes) in store_lists.chain([(ShardId::CATALOG.region, catalog_nodes)]) {
+            let region_index = self.resolve_region(region);
+            let region = &mut self.regions[region_index];
+            for node in nodes {
+                // A store reports a new address to its region's map before the topology learns it.
+                if region.map.get_store(node.get_id()).is_none() {
+                    context.register_peer(&node);
+                    region.add_node(node.get_id());
+                }
+            }
+        }
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id - 1
+    }
+
+    fn resolve_region(&mut self, region: RegionId) -> usize {
+        self.regions.iter().position(|known| known.id == region).unwrap_or_else(|| {
+            self.regions.push(Region::new(region));
+            self.regions.len() - 1
+        })
+    }
+
+    fn resolve_route(&mut self, context: &mut dyn Context, shard: ShardId) -> usize {
+        if let Some(route_index) = self.route_indexes.get(&shard) {
+            return *route_index;
+        }
+        self.initialize(context);
+        let region_index = self.resolve_region(shard.region);
+        let region = &mut self.regions[region_index];
+        self.routes.push(Route::new(shard, region_index, region.list_candidates(shard)));
+        if region.map.get_shard(shard).is_none() {
+            let now = context.get_time();
+            region.query_map(context, now);
+        }
+        self.route_indexes.insert(shard, self.routes.len() - 1);
+        self.routes.len() - 1
+    }
+
+    fn schedule_tick(&mut self, time: Instant) {
+        self.next_tick_time = Some(self.next_tick_time.map_or(time, |scheduled| scheduled.min(time)));
+    }
+
+    fn schedule_probe(&mut self, route_index: usize, scope: ProbeScope) {
+        let route = &mut self.routes[route_index];
+        if route.probe_scope == ProbeScope::None {
+            self.routes_to_probe.push(route_index);
+        }
+        route.probe_scope = route.probe_scope.max(scope);
+    }
+
+    fn complete_call(&mut self, id: CallId, result: Result<Response, CallError>) {
+        if let Some(call) = self.calls.remove(&id) {
+            self.completions.push_back(call.into_completion(result));
+        }
+    }
+
+    /// Applies `update` to a route from whose region an answer has arrived, and reacts to a change of its leader.
+    fn update_route(&mut self, context: &mut dyn Context, route_index: usize, update: impl FnOnce(&mut Route)) {
+        let route = &mut self.routes[route_index];
+        let region = &mut self.regions[route.region_index];
+        region.record_answer();
+        let previous = (route.leader, route.leader_term);
+        update(route);
+        if (route.leader, route.leader_term) != previous {
+            route.leader.take_if(|leader| !region.has_node(*leader));
+            match route.leader {
+                Some(_) => self.has_new_leader = true,
+                None => self.schedule_tick(context.get_time() + URGENT_TICK_INTERVAL),
+            }
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        context: &mut dyn Context,
+        responder: NodeId,
+        id: CallId,
+        response: Response,
+        claim: Option<TermClaim>,
+    ) {
+        let Some(route_index) = self.calls.get(&id).map(|call| call.route_index) else { return };
+        self.update_route(context, route_index, |route| {
+            claim.iter().for_each(|claim| route.record_claim(responder, claim));
+        });
+        let route = &mut self.routes[route_index];
+        let Some(claim) = claim.filter(|claim| !route.is_confirmed(id, responder, claim)) else {
+            return self.complete_call(id, Ok(response));
+        };
+        let is_probed = route.is_probed_since(id, responder, &claim);
+        route.unconfirmed_calls.push(id);
+        self.calls
+            .entry(id)
+            .and_modify(|call| call.unconfirmed = Some(UnconfirmedResponse { responder, response, claim }));
+        if !is_probed {
+            self.schedule_probe(route_index, ProbeScope::Followers);
+        }
+    }
+
+    fn handle_not_leader(&mut self, context: &mut dyn Context, node: NodeId, id: CallId, hint: Option<NodeId>) {
+        let Some(call) = self.calls.get_mut(&id).filter(|call| call.recipient == Some(node)) else { return };
+        call.recipient = None;
+        call.redirect_count = call.redirect_count.saturating_add(1);
+        let route_index = call.route_index;
+        self.update_route(context, route_index, |route| {
+            if route.leader == Some(node) {
+                route.leader = hint.filter(|hint| *hint != node);
+            }
+        });
+        self.has_new_leader |= self.routes[route_index].leader.is_some();
+        self.schedule_tick(context.get_time() + URGENT_TICK_INTERVAL);
+    }
+
+    fn handle_probe_reply(&mut self, context: &mut dyn Context, node: NodeId, shards: &[ShardId], reply: ProbeReply) {
+        if !(self.first_id..self.next_id).contains(&reply.id) {
+            return;
+        }
+        for (shard, answer) in shards.iter().zip(reply.answers) {
+            let Some(&route_index) = self.route_indexes.get(shard) else { continue };
+            self.update_route(context, route_index, |route| route.record_answer(node, reply.id, answer));
+            let mut unconfirmed_calls = std::mem::take(&mut self.routes[route_index].unconfirmed_calls);
+            unconfirmed_calls.retain(|&id| {
+                let Some(call) = self.calls.get_mut(&id) else { return false };
+                let route = &self.routes[route_index];
+                match call.unconfirmed.take_if(|held| route.is_confirmed(id, held.responder, &held.claim)) {
+                    Some(confirmed) => {
+                        self.complete_call(id, Ok(confirmed.response));
+                        false
+                    }
+                    None => call.unconfirmed.is_some(),
+                }
+            });
+            self.routes[route_index].unconfirmed_calls = unconfirmed_calls;
+        }
+    }
+
+    fn handle_tick(&mut self, context: &mut dyn Context, now: Instant) {
+        let mut failed_calls = Vec::new();
+        let mut searched_routes = Vec::new();
+        let mut is_urgent = false;
+        for (id, call) in &mut self.calls {
+            let route = &mut self.routes[call.route_index];
+            if call.deadline <= now || !self.regions[route.region_index].is_reachable() {
+                failed_calls.push((*id, call.get_error()));
+                continue;
+            }
+            call.redirect_count = 0;
+            call.recipient.take_if(|node| self.disconnected_nodes.contains(node));
+            let age = now - call.start_time;
+            is_urgent |= route.leader.is_none() && age < MAX_URGENT_CALL_AGE;
+            if route.leader.is_none() || age >= SLOW_CALL_AGE {
+                searched_routes.push(call.route_index);
+            }
+        }
+        self.disconnected_nodes.clear();
+        if !failed_calls.is_empty() {
+            failed_calls.into_iter().for_each(|(id, error)| self.complete_call(id, Err(error)));
+            for route in &mut self.routes {
+                route.unconfirmed_calls.retain(|id| self.calls.contains_key(id));
+            }
+        }
+        searched_routes.into_iter().for_each(|index| self.schedule_probe(index, ProbeScope::AllCandidates));
+        let mut has_unreachable_region = false;
+        for region in self.regions.iter_mut().filter(|region| !region.is_reachable()) {
+            region.query_map(context, now);
+            has_unreachable_region = true;
+        }
+        if has_unreachable_region || !self.calls.is_empty() {
+            self.schedule_tick(now + if is_urgent { URGENT_TICK_INTERVAL } else { TICK_INTERVAL });
+        }
+    }
+
+    /// Sends each request that the current leader of its shard may not hold.
+    fn resend_calls(&mut self, context: &mut dyn Context, now: Instant) {
+        self.has_new_leader = false;
+        let mut resends = Vec::new();
+        for (id, call) in self.calls.iter().filter(|(_, call)| call.redirect_count <= MAX_REDIRECTS_PER_TICK) {
+            let route = &self.routes[call.route_index];
+            let accepts_follower = call.is_answerable_without_leader() && now - call.start_time >= SLOW_CALL_AGE;
+            let Some(node) = route.leader.or_else(|| route.find_responsive_replica().filter(|_| accepts_follower))
+            else {
+                continue;
+            };
+            let has_stale_claim = call.unconfirmed.as_ref().is_some_and(|held| held.claim.term < route.leader_term);
+            if call.recipient != Some(node) || has_stale_claim || call.is_resend_due(now) {
+                resends.push((*id, route.get_address(node)));
+            }
+        }
+        resends.sort_unstable();
+        for (id, address) in resends {
+            self.calls.entry(id).and_modify(|call| call.send_request(context, address, now));
+        }
+    }
+
+    /// Sends one probe per peer for all scheduled routes.
+    fn send_probes(&mut self, context: &mut dyn Context, now: Instant) {
+        if self.routes_to_probe.is_empty() {
+            return;
+        }
+        let id = self.allocate_id();
+        for route_index in self.routes_to_probe.drain(..) {
+            let route = &mut self.routes[route_index];
+            let region = &mut self.regions[route.region_index];
+            let mut nodes = route.voters.clone();
+            nodes.retain(|node| region.has_node(*node));
+            let is_search = std::mem::replace(&mut route.probe_scope, ProbeScope::None) == ProbeScope::AllCandidates;
+            if is_search || nodes.len() < route.voters.len() {
+                region.query_map(context, now);
+            }
+            if is_search {
+                nodes.extend(
+                    region.list_candidates(route.shard).into_iter().filter(|node| !route.voters.contains(node)),
+                );
+            } else {
+                nodes.retain(|node| Some(*node) != route.leader);
+            }
+            self.probe_targets.extend(nodes.iter().map(|node| (route.get_address(*node), route.shard)));
+            route.record_probe(id, nodes);
+        }
+        self.probe_targets.sort_unstable_by_key(|(address, _)| *address);
+        for targets in self.probe_targets.chunk_by(|left, right| left.0 == right.0) {
+            let shards = targets.iter().map(|(_, shard)| *shard).collect();
+            context.send_message(targets[0].0, &Message::Probe(Probe { id, shards }));
+        }
+        self.probe_targets.clear();
+    }
+}
