@@ -91,6 +91,7 @@ impl Message {
     pub fn get_channel(&self) -> Channel {
         match self {
             Self::Request { request: Request::Transfer(request), .. } if request.is_bulk() => Channel::Bulk,
+            Self::Replication(message) if message.is_bulk => Channel::Bulk,
             _ => Channel::Interactive,
         }
     }

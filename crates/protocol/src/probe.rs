@@ -3,6 +3,13 @@
 //! A caller sends probes after it has received its own client's request, in parallel with its request to the leader.
 //! If a quorum reports no term above the leader's, no later leader existed when the client's request arrived, so the
 //! leader's answer reflects every commit acknowledged before then.
+//!
+//! # Invariants
+//! - A claim names the leader's newest membership at the time of the response, and is used for that response only. The
+//!   first later leader was elected by that membership or the one before it, whose quorums intersect its quorums.
+//! - A replica that was removed, wiped or restarted answers `None` or `is_recovered: false` until it holds an entry
+//!   that was committed afterwards, and therefore knows a term at least as high as any that it helped to elect.
+//! - No lease is involved, so a leader transfer is an election like any other.
 
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -35,6 +42,39 @@ pub struct TermClaim {
     pub term: u64,
     pub is_leader_recovered: bool,
     pub voters: SmallVec<[NodeId; 5]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimVerdict {
+    Confirmed,
+    /// No quorum has confirmed the claim, and a voter knows a later term.
+    Superseded,
+    /// More answers are needed.
+    Undecided,
+}
+
+impl TermClaim {
+    /// Checks the claim of `leader`. `get_answer` returns a node's answer to a probe that was sent after the request
+    /// arrived at the caller.
+    pub fn check_answers(
+        &self,
+        leader: NodeId,
+        mut get_answer: impl FnMut(NodeId) -> Option<ProbeAnswer>,
+    ) -> ClaimVerdict {
+        let own_answer = ProbeAnswer { term: self.term, is_recovered: self.is_leader_recovered, leader: Some(leader) };
+        let (mut agreeing_count, mut recovered_count, mut verdict) = (0, 0, ClaimVerdict::Undecided);
+        for &voter in &self.voters {
+            match if voter == leader { Some(own_answer) } else { get_answer(voter) } {
+                Some(answer) if answer.term <= self.term => {
+                    agreeing_count += 1;
+                    recovered_count += usize::from(answer.is_recovered);
+                }
+                Some(_) => verdict = ClaimVerdict::Superseded,
+                None => {}
+            }
+        }
+        if is_quorum(self.voters.len(), agreeing_count, recovered_count) { ClaimVerdict::Confirmed } else { verdict }
+    }
 }
 
 /// The quorum rule for elections, commits and probes: a majority that has recovered since its restart, or all voters.

@@ -1,6 +1,156 @@
-//! Messages between the replicas of Raft groups.
+//! Messages between the replicas of Raft groups. `Entry`, `Membership` and `SnapshotMetadata` are also stored in the log.
 
+use bytes::Bytes;
+use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Identifies a log entry. Positions are ordered as Raft compares logs: by term, then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The entry that introduced this membership. Zero for the initial one.
+    pub position: LogPosition,
+    pub voters: SmallVec<[NodeId; 5]>,
+    /// Replicas that receive the log but belong to no quorum.
+    pub learners: SmallVec<[NodeId; 2]>,
+}
+
+impl Membership {
+    pub fn contains_node(&self, node: NodeId) -> bool {
+        self.voters.contains(&node) || self.learners.contains(&node)
+    }
+
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+}
+
+/// The replication state that accompanies a copy of a shard's applied data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotMetadata {
+    /// The last entry that the data reflects.
+    pub position: LogPosition,
+    pub membership: Membership,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: u64,
+    /// Empty in the entries that replication appends for its own purposes.
+    pub data: Bytes,
+    /// Takes effect on a replica as soon as the entry is in its log.
+    pub membership: Option<Box<Membership>>,
+}
+
+/// Drawn at random whenever a replica starts or discards its data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// How much a replica's disk can be trusted, which decides the quorums that it counts in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaState {
+    /// Holds no data, and needs a snapshot.
+    Empty,
+    /// May have been rolled back: it has not held a newly committed entry since it started.
+    Recovering,
+    Recovered,
+}
+
+/// Everything that one worker sends to one peer on one channel in one flush.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicationMessage {
+    /// Whether this is catch-up traffic, which belongs on the bulk channel.
+    pub is_bulk: bool,
+    pub messages: Vec<GroupMessage>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ReplicationMessage {}
+pub struct GroupMessage {
+    pub shard: ShardId,
+    /// The sender's current term.
+    pub term: u64,
+    pub body: MessageBody,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MessageBody {
+    Append(Append),
+    Heartbeat(Heartbeat),
+    FollowerReply(FollowerReply),
+    VoteRequest(VoteRequest),
+    VoteReply(VoteReply),
+    /// The leader has stepped down. The `successor` campaigns at once if its log ends at `last`.
+    Resignation {
+        successor: Option<NodeId>,
+        last: LogPosition,
+    },
+    /// Sent by a learner without a leader. Answered only with `Removal`.
+    MembershipQuery,
+    /// The membership at the committed entry `position` excludes the receiver.
+    Removal {
+        position: LogPosition,
+    },
+    /// Tells a leader of an earlier term the current one.
+    StaleTerm,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub previous: LogPosition,
+    pub entries: SmallVec<[Entry; 1]>,
+    pub commit_index: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// A committed entry. A follower whose log lacks it ignores it.
+    pub commit: LogPosition,
+    /// Every replica holds the entries up to this index, so no future leader needs them for catch-up.
+    pub replicated_index: u64,
+    /// For a recovering follower: the index of an entry that the leader appended after it saw that incarnation.
+    pub recovery: Option<(Incarnation, u64)>,
+    pub is_reply_requested: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FollowerReply {
+    pub incarnation: Incarnation,
+    pub state: ReplicaState,
+    pub result: AppendResult,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendResult {
+    /// The follower's disk holds the leader's log up to `index`.
+    Accepted { index: u64 },
+    /// The follower's log ends before `previous_index`, at `last`.
+    Rejected { previous_index: u64, last: LogPosition, commit_index: u64 },
+    /// The answer to a heartbeat.
+    Unchanged,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VoteRequest {
+    /// Random. A rolled-back candidate may campaign twice in one term, and must not count the earlier replies.
+    pub campaign_id: u64,
+    /// A pre-vote asks about the term after the sender's, and changes no stored state.
+    pub is_pre_vote: bool,
+    pub last: LogPosition,
+    pub membership_position: LogPosition,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VoteReply {
+    pub campaign_id: u64,
+    /// From an `Empty` replica this is an abstention, not a vote.
+    pub is_granted: bool,
+    pub state: ReplicaState,
+    /// Whether the replica has ever received an entry or a snapshot.
+    pub has_entries: bool,
+}

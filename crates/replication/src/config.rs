@@ -1,0 +1,62 @@
+//! Timing and size settings.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ReplicationConfig {
+    /// The log's directory, relative to the data directory. Each worker has its own.
+    pub log_directory: String,
+    pub heartbeat_interval: Duration,
+    /// A follower campaigns after this long without a message from its leader. A leader steps down after twice this
+    /// long without replies from a quorum.
+    pub election_timeout: Duration,
+    /// The interval between the campaigns of successive voters. It should exceed two round trips and two syncs.
+    pub campaign_stagger: Duration,
+    /// The entry bytes in one append message. A larger entry travels alone.
+    pub max_append_bytes: usize,
+    /// The unacknowledged entry bytes per follower and group.
+    pub max_in_flight_bytes: u64,
+    /// The bytes of unapplied entries per group at which a leader reports overload and a follower refuses appends.
+    pub max_backlog_bytes: u64,
+    /// The size of the first segment. Each later one is four times larger, up to `max_segment_bytes`.
+    pub min_segment_bytes: u64,
+    pub max_segment_bytes: u64,
+    /// Groups are asked for a checkpoint once this much log follows their oldest entry that none covers.
+    pub checkpoint_log_bytes: u64,
+    /// The log size up to which entries are retained for lagging replicas. Beyond it, those replicas get a snapshot.
+    pub max_retained_log_bytes: u64,
+    /// The longest interval by which a busy worker spaces its log writes so that more entries share one sync.
+    pub max_sync_interval: Duration,
+}
+
+impl ReplicationConfig {
+    /// Returns the settings for replicas within one region.
+    pub fn for_region(log_directory: String) -> Self {
+        Self {
+            log_directory,
+            heartbeat_interval: Duration::from_millis(150),
+            election_timeout: Duration::from_millis(750),
+            campaign_stagger: Duration::from_millis(40),
+            max_append_bytes: 512 << 10,
+            max_in_flight_bytes: 8 << 20,
+            max_backlog_bytes: 64 << 20,
+            min_segment_bytes: 256 << 10,
+            max_segment_bytes: 16 << 20,
+            checkpoint_log_bytes: 256 << 20,
+            max_retained_log_bytes: 1 << 30,
+            max_sync_interval: Duration::from_millis(2),
+        }
+    }
+
+    /// Returns the settings for replicas in different regions, with round trips of up to about 300 ms.
+    pub fn for_wide_area(log_directory: String) -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(200),
+            election_timeout: Duration::from_millis(1500),
+            campaign_stagger: Duration::from_millis(350),
+            max_append_bytes: 4 << 20,
+            max_in_flight_bytes: 32 << 20,
+            ..Self::for_region(log_directory)
+        }
+    }
+}
