@@ -54,6 +54,8 @@ pub struct StatementContext<'a> {
     pub database_name: &'a str,
     /// Milliseconds since the Unix epoch.
     pub now_ms: i64,
+    /// `now_ms` of the transaction's first statement. TTL indexes expire documents as of this time.
+    pub snapshot_time_ms: i64,
     /// Seeds generated ObjectIds, `$sample` and `$rand`. It must differ between statements.
     pub random_seed: u64,
     pub in_transaction: bool,
