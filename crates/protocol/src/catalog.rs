@@ -1,15 +1,425 @@
 //! Requests to the catalog and to the regional directories.
 
+use crate::data::Home;
+use crate::lifecycle::{DatabaseStatus, MoveId};
+use crate::topology::{NodeDescriptor, Topology};
+use bytes::Bytes;
+use hearthdb_base::DatabaseId;
 use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub database: DatabaseId,
+    pub home: Home,
+    pub schema: Option<Arc<str>>,
+}
+
+impl Route {
+    /// Orders the routes that one name has had.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.database, self.home.epoch) > (other.database, other.home.epoch)
+    }
+}
+
+/// Assigned by the catalog and never reused, even when a user is dropped and created again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UserId(pub u64);
+
+/// The SCRAM-SHA-256 verifier of a password.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScramVerifier {
+    pub salt: Vec<u8>,
+    pub iteration_count: u32,
+    pub stored_key: [u8; 32],
+    pub server_key: [u8; 32],
+}
+
+impl fmt::Debug for ScramVerifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ScramVerifier").finish_non_exhaustive()
+    }
+}
+
+/// Each role includes the lower ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Read,
+    ReadWrite,
+    DbOwner,
+    Root,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleGrant {
+    pub role: Role,
+    /// A database name, or a prefix followed by `*`. `Role::Root` applies to every database.
+    pub database_pattern: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub id: UserId,
+    pub name: String,
+    /// Counts password changes and role removals.
+    pub revocation_count: u64,
+    pub verifier: ScramVerifier,
+    pub roles: Vec<RoleGrant>,
+    pub auto_create_region: Option<String>,
+}
+
+impl User {
+    /// Returns the highest role that the user has on `database_name`.
+    pub fn get_role(&self, database_name: &str) -> Option<Role> {
+        let is_match = |grant: &&RoleGrant| {
+            grant.role == Role::Root
+                || grant.database_pattern == database_name
+                || grant.database_pattern.strip_suffix('*').is_some_and(|prefix| database_name.starts_with(prefix))
+        };
+        self.roles.iter().filter(is_match).map(|grant| grant.role).max()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// Starts at 1.
+    pub version: u64,
+    /// The `collections` document of `applySchema`.
+    pub collections: Bytes,
+}
+
+/// Names an entry that the catalog replicates to the directories.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum EntryKey {
+    Route(String),
+    User(String),
+    Schema(String),
+    Topology,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Route(Route),
+    User(Arc<User>),
+    Schema(Schema),
+    Topology(Arc<Topology>),
+}
+
+impl Entry {
+    pub fn into_route(self) -> Option<Route> {
+        if let Self::Route(route) = self { Some(route) } else { None }
+    }
+
+    pub fn into_user(self) -> Option<Arc<User>> {
+        if let Self::User(user) = self { Some(user) } else { None }
+    }
+
+    pub fn into_schema(self) -> Option<Schema> {
+        if let Self::Schema(schema) = self { Some(schema) } else { None }
+    }
+
+    pub fn into_topology(self) -> Option<Arc<Topology>> {
+        if let Self::Topology(topology) = self { Some(topology) } else { None }
+    }
+}
+
+/// A change to the catalog. The front has authorized it, and validated its names and documents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Replies `Database`.
+    CreateDatabase { name: String, region: String, schema: Option<String> },
+    /// Replies `Done`, or fails with `NamespaceNotFound`.
+    DropDatabase { name: String },
+    /// Replies `Database`, or `MovePending` if `should_wait` is false and the database has to move.
+    MoveDatabase { name: String, to_region: String, should_wait: bool },
+    /// Cancels the database's queued and undecided moves, and replies `Database` with the home at which it stays.
+    CancelMove { name: String },
+    /// Replies `SchemaVersion`. Repeating the current definition keeps its version.
+    ApplySchema { name: String, collections: Bytes },
+    /// Replies `Done`, or fails with code 51003 if the user exists.
+    CreateUser { name: String, verifier: Box<ScramVerifier>, roles: Vec<RoleGrant>, auto_create_region: Option<String> },
+    /// Replies `Done`, or fails with `UserNotFound`. A field that is `None` keeps its value.
+    UpdateUser {
+        name: String,
+        verifier: Option<Box<ScramVerifier>>,
+        roles: Option<Vec<RoleGrant>>,
+        auto_create_region: Option<Option<String>>,
+    },
+    /// Replies `Done`, or fails with `UserNotFound`.
+    DropUser { name: String },
+    /// Replies `Done`. The region gets the next `RegionId`.
+    AddRegion { name: String, stores: Vec<NodeDescriptor> },
+}
+
+/// Selects up to `limit` names that start with `prefix` and sort after `after`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PageRequest {
+    pub prefix: String,
+    pub after: Option<String>,
+    /// Clamped to `1..=MAX_PAGE_ITEMS`.
+    pub limit: u32,
+}
+
+pub const MAX_PAGE_ITEMS: u32 = 50_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum CatalogRequest {}
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The value of `after` for the next page. `None` on the last page.
+    pub next: Option<String>,
+}
+
+/// A linearizable read of the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// Replies `Database`.
+    DescribeDatabase { name: String },
+    /// Replies `Databases`.
+    ListDatabases(PageRequest),
+    /// Replies `Users`.
+    ListUsers(PageRequest),
+    /// Replies `Schemas`.
+    ListSchemas(PageRequest),
+    /// Replies `Moves`. The page counts databases, each of which may have several moves.
+    ListMoves(PageRequest),
+    /// Replies `Status`.
+    GetStatus,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum CatalogResponse {}
+pub enum Reply {
+    Done,
+    Database(Box<DatabaseDescription>),
+    MovePending { move_id: MoveId, database: Box<DatabaseDescription> },
+    SchemaVersion(u64),
+    Databases(Page<DatabaseDescription>),
+    Users(Page<Arc<User>>),
+    Schemas(Page<(String, Schema)>),
+    Moves(Page<MoveDescription>),
+    Status(CatalogStatus),
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum DirectoryRequest {}
+pub struct DatabaseDescription {
+    pub name: String,
+    pub route: Route,
+    pub region: String,
+    /// The target region of the last queued move. Listings leave it empty.
+    pub moving_to: Option<String>,
+    /// Set only by `DescribeDatabase`, if the database has a schema and its home answers.
+    pub status: Option<DatabaseStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MoveState {
+    Queued,
+    Running,
+    Cancelling,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum DirectoryResponse {}
+pub struct MoveDescription {
+    pub move_id: MoveId,
+    pub name: String,
+    pub from_region: String,
+    pub to_region: String,
+    pub state: MoveState,
+    /// What the move waits for.
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogStatus {
+    pub database_count: u64,
+    pub user_count: u64,
+    pub queued_move_count: u64,
+    pub running_move_count: u64,
+    /// Copies of moved databases and of cancelled moves that are not deleted yet.
+    pub pending_cleanup_count: u64,
+    pub regions: Vec<RegionStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegionStatus {
+    pub name: String,
+    pub is_reachable: bool,
+    /// The changes of each feed that the region's directory has not confirmed.
+    pub lag: FeedSequences,
+}
+
+/// A MongoDB error code and its message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    pub code: i32,
+    pub message: String,
+}
+
+/// Makes a command take effect at most once, however late a duplicate arrives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommandId {
+    /// A period, numbered from 1, whose outcomes the catalog deletes together. 0 asks for the current one.
+    pub generation: u64,
+    /// Random for each start of a client.
+    pub client: u64,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogRequest {
+    Command {
+        id: CommandId,
+        command: Command,
+    },
+    Query(Query),
+    /// Waits for the move to end. `is_cancelling` makes a rollback a success instead of an error.
+    AwaitMove {
+        name: String,
+        move_id: MoveId,
+        is_cancelling: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogResponse {
+    Completed(Result<Reply, Refusal>),
+    /// Send the request again.
+    Pending {
+        reason: String,
+    },
+    /// The command's generation is not retained, so this delivery was not executed.
+    GenerationExpired {
+        current_generation: u64,
+    },
+}
+
+/// An ordered stream of changes, numbered from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Feed {
+    /// Updated and dropped users, schemas and the topology. It is short, so no backlog delays a revocation.
+    Control,
+    /// Routes and users.
+    Names,
+}
+
+impl Feed {
+    pub const ALL: [Self; 2] = [Self::Control, Self::Names];
+}
+
+/// One value for each feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PerFeed<T> {
+    pub control: T,
+    pub names: T,
+}
+
+impl<T> Index<Feed> for PerFeed<T> {
+    type Output = T;
+
+    fn index(&self, feed: Feed) -> &T {
+        match feed {
+            Feed::Control => &self.control,
+            Feed::Names => &self.names,
+        }
+    }
+}
+
+impl<T> IndexMut<Feed> for PerFeed<T> {
+    fn index_mut(&mut self, feed: Feed) -> &mut T {
+        match feed {
+            Feed::Control => &mut self.control,
+            Feed::Names => &mut self.names,
+        }
+    }
+}
+
+pub type FeedSequences = PerFeed<u64>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub key: EntryKey,
+    /// `None` deletes the entry.
+    pub entry: Option<Entry>,
+    /// For a user in the control feed, the sequence number of the same change in the names feed. Otherwise 0.
+    pub names_sequence: u64,
+}
+
+/// Consecutive changes of one feed. The catalog fixes the boundaries, and every directory keeps them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedBatch {
+    pub previous_sequence: u64,
+    pub last_sequence: u64,
+    /// An encoded `Vec<Change>`.
+    pub changes: Bytes,
+}
+
+/// The catalog also answers `Lookup`, `ReadFeed` and `ReadSnapshot`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DirectoryRequest {
+    /// Answered with `Entries`.
+    Lookup(Vec<EntryKey>),
+    /// Answered with `Proof`.
+    GetProof { control_sequence: u64 },
+    /// Answered with `Sequences`.
+    GetSequences,
+    /// The catalog's heartbeat, with its newest batches. Answered with `Sequences` once they are durable.
+    Push(Box<FeedPush>),
+    /// Answered with `Batches` or `FeedTrimmed`.
+    ReadFeed { feed: Feed, after_sequence: u64 },
+    /// Answered with `SnapshotPage`.
+    ReadSnapshot { feed: Feed, start_key: Bytes },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedPush {
+    pub batches: PerFeed<Vec<FeedBatch>>,
+    pub sequences: FeedSequences,
+    /// No directory needs the changes up to these.
+    pub trim_sequences: FeedSequences,
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DirectoryResponse {
+    /// Users and schemas reflect the control feed up to `control_sequence`. A directory may lack a new entry.
+    Entries {
+        entries: Vec<Option<Entry>>,
+        control_sequence: u64,
+    },
+    Proof(RevocationProof),
+    Sequences(FeedSequences),
+    Batches(Vec<FeedBatch>),
+    FeedTrimmed,
+    SnapshotPage(SnapshotPage),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevocationProof {
+    pub control_sequence: u64,
+    /// Every revocation that was acknowledged this long before the response is at or below `control_sequence`.
+    pub age_us: Option<u64>,
+    pub update: ControlUpdate,
+    /// The catalog's generation, or 0 if the directory has not heard from the catalog recently.
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlUpdate {
+    /// The changes after the requested sequence number.
+    Changes(Vec<Change>),
+    /// Those changes are not available: the front must read its users and schemas again.
+    Reset(Option<Arc<Topology>>),
+}
+
+/// Stored rows in key order. Each has the value that it had at some point in `min_sequence..=max_sequence`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotPage {
+    pub rows: Vec<(Bytes, Bytes)>,
+    pub next_key: Option<Bytes>,
+    pub min_sequence: u64,
+    pub max_sequence: u64,
+    /// The highest `Change::names_sequence` in the source's control feed.
+    pub last_user_change_sequence: u64,
+}

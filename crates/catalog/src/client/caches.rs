@@ -1,0 +1,147 @@
+//! Bounded caches of the catalog's entries, and the events that their changes cause.
+//!
+//! # Invariants
+//! - A cached route may be stale, but is never replaced by an older one.
+//! - Cached users and schemas reflect the control feed up to `control_sequence`, except during a revalidation.
+//! - A user whose `Arc` the front holds is never evicted, so its revocation is always reported.
+
+use super::DirectoryEvent;
+use hearthdb_protocol::catalog::{Change, Entry, EntryKey, Route, Schema, User};
+use hearthdb_protocol::topology::Topology;
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+const MAX_CACHED_ROUTES: usize = 500_000;
+const MAX_CACHED_USERS: usize = 50_000;
+const MAX_CACHED_SCHEMAS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// More than 1, so that the cache shrinks again after many users were in use at once.
+const EVICTION_ATTEMPTS_PER_INSERT: usize = 2;
+
+struct CachedUser {
+    user: Arc<User>,
+    /// The control feed has no change up to this number that `user` does not reflect.
+    control_sequence: u64,
+}
+
+impl CachedUser {
+    fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.user) > 1
+    }
+}
+
+pub struct Caches {
+    pub routes: LruCache<Box<str>, Route, FxBuildHasher>,
+    pub schemas: LruCache<String, Schema, FxBuildHasher>,
+    users: LruCache<String, CachedUser, FxBuildHasher>,
+    pub topology: Arc<Topology>,
+    pub control_sequence: u64,
+    pub events: VecDeque<DirectoryEvent>,
+}
+
+impl Caches {
+    pub fn new(topology: Topology) -> Self {
+        Self {
+            // A bounded `LruCache` would allocate its whole table at once.
+            routes: LruCache::unbounded_with_hasher(FxBuildHasher),
+            schemas: LruCache::with_hasher(MAX_CACHED_SCHEMAS, FxBuildHasher),
+            users: LruCache::unbounded_with_hasher(FxBuildHasher),
+            topology: Arc::new(topology),
+            control_sequence: 0,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Caches `route` unless a newer one is cached, and returns the newer of the two.
+    pub fn merge_route(&mut self, name: &str, route: Route) -> Route {
+        if let Some(cached_route) = self.routes.get(name).filter(|cached_route| !route.is_newer_than(cached_route)) {
+            return cached_route.clone();
+        }
+        self.routes.put(name.into(), route.clone());
+        if self.routes.len() > MAX_CACHED_ROUTES {
+            self.routes.pop_lru();
+        }
+        route
+    }
+
+    pub fn merge_schema(&mut self, name: &str, schema: Schema) {
+        if self.schemas.get(name).is_none_or(|cached_schema| cached_schema.version < schema.version) {
+            self.schemas.put(name.to_owned(), schema);
+        }
+    }
+
+    pub fn merge_topology(&mut self, topology: Arc<Topology>) {
+        if topology.version > self.topology.version {
+            self.topology = topology.clone();
+            self.events.push_back(DirectoryEvent::TopologyChanged(topology));
+        }
+    }
+
+    pub fn get_user(&mut self, name: &str) -> Option<Arc<User>> {
+        self.users.get(name).map(|cached| cached.user.clone())
+    }
+
+    /// Records the state of the user `name` at `control_sequence`, unless a later state is cached.
+    pub fn merge_user(&mut self, name: &str, user: Option<Arc<User>>, control_sequence: u64) {
+        if let Some(cached) = self.users.get_mut(name) {
+            if control_sequence < cached.control_sequence {
+                return;
+            }
+            if user.as_ref() == Some(&cached.user) {
+                cached.control_sequence = control_sequence;
+                return;
+            }
+            self.events.push_back(match &user {
+                Some(user) if (user.id, user.revocation_count) == (cached.user.id, cached.user.revocation_count) => {
+                    DirectoryEvent::UserUpdated(user.clone())
+                }
+                _ => DirectoryEvent::UserRevoked(cached.user.id),
+            });
+            self.users.pop(name);
+        }
+        if let Some(user) = user {
+            if self.users.len() >= MAX_CACHED_USERS {
+                (0..EVICTION_ATTEMPTS_PER_INSERT).for_each(|_| self.evict_user());
+            }
+            self.users.put(name.to_owned(), CachedUser { user, control_sequence });
+        }
+    }
+
+    /// Applies the next change of the control feed.
+    pub fn apply_change(&mut self, change: Change) {
+        self.control_sequence += 1;
+        match (change.key, change.entry) {
+            (EntryKey::User(name), Some(Entry::User(user))) if self.users.contains(&name) => {
+                self.merge_user(&name, Some(user), self.control_sequence);
+            }
+            (EntryKey::User(name), None) => {
+                // A user that was read at this sequence number has been created again since the drop.
+                if self.users.peek(&name).is_some_and(|cached| cached.control_sequence < self.control_sequence) {
+                    self.merge_user(&name, None, self.control_sequence);
+                }
+            }
+            (EntryKey::Schema(name), Some(Entry::Schema(schema))) => self.merge_schema(&name, schema),
+            (_, Some(Entry::Topology(topology))) => self.merge_topology(topology),
+            _ => {}
+        }
+    }
+
+    /// Skips to `control_sequence`, and returns the users that are in use and must be read again.
+    pub fn skip_changes(&mut self, control_sequence: u64) -> Vec<String> {
+        self.control_sequence = control_sequence;
+        self.schemas.clear();
+        for _ in 0..self.users.len() {
+            self.evict_user();
+        }
+        self.users.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Evicts the least recently used user, unless it is in use.
+    fn evict_user(&mut self) {
+        if let Some((name, cached)) = self.users.pop_lru().filter(|(_, cached)| cached.is_in_use()) {
+            self.users.put(name, cached);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Sends control commands and queries to the catalog until they complete or time out.
+//!
+//! # Invariants
+//! - Every delivery of a command that the catalog could execute has the same `CommandId`.
+//! - An error says that a command was not executed only if no delivery of it can take effect.
+
+use super::caches::Caches;
+use super::{DirectoryEvent, StartCall, Ticket};
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{
+    CatalogRequest, CatalogResponse, Command, CommandId, DatabaseDescription, Query, Reply, Schema,
+};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::CallError;
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Long enough for the catalog to elect a leader across regions.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds a command that the catalog keeps answering with `Pending`. Waiting for a queued move has no such bound.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_OPERATIONS: usize = 131_072;
+
+enum Step {
+    AskCatalog(CatalogRequest),
+    /// Asks the database's home which schema version it has adopted.
+    AskHome(Box<DatabaseDescription>),
+}
+
+struct Operation {
+    ticket: Ticket,
+    step: Step,
+    deadline: Instant,
+    may_have_executed: bool,
+}
+
+pub struct Commands {
+    client_id: u64,
+    ready_operations: Vec<Operation>,
+    delayed_operations: VecDeque<(Instant, Operation)>,
+    sent_operations: FxHashMap<CallId, Operation>,
+}
+
+impl Commands {
+    pub fn new(client_id: u64) -> Self {
+        Self {
+            client_id,
+            ready_operations: Vec::new(),
+            delayed_operations: VecDeque::new(),
+            sent_operations: FxHashMap::default(),
+        }
+    }
+
+    pub fn start_command(&mut self, now: Instant, ticket: Ticket, generation: u64, command: Command) {
+        let id = CommandId { generation, client: self.client_id, serial: ticket.0 };
+        self.start_operation(now, ticket, CatalogRequest::Command { id, command });
+    }
+
+    pub fn start_query(&mut self, now: Instant, ticket: Ticket, query: Query) {
+        self.start_operation(now, ticket, CatalogRequest::Query(query));
+    }
+
+    fn start_operation(&mut self, now: Instant, ticket: Ticket, request: CatalogRequest) {
+        let step = Step::AskCatalog(request);
+        self.ready_operations.push(Operation {
+            ticket,
+            step,
+            deadline: now + COMMAND_TIMEOUT,
+            may_have_executed: false,
+        });
+    }
+
+    pub fn owns_call(&self, call: CallId) -> bool {
+        self.sent_operations.contains_key(&call)
+    }
+
+    pub fn flush(&mut self, now: Instant, caches: &mut Caches, start_call: &mut StartCall<'_>) -> Option<Instant> {
+        while let Some((_, operation)) = self.delayed_operations.pop_front_if(|(time, _)| *time <= now) {
+            self.ready_operations.push(operation);
+        }
+        for operation in self.ready_operations.drain(..) {
+            let operation_count = self.sent_operations.len() + self.delayed_operations.len();
+            if operation_count >= MAX_OPERATIONS && !operation.may_have_executed {
+                let message = format!("more than {MAX_OPERATIONS} control commands are in progress on this front");
+                let result = Err(CommandError::new(ErrorCode::IngressRequestRateLimitExceeded, message));
+                caches.events.push_back(DirectoryEvent::Completed { ticket: operation.ticket, result });
+                continue;
+            }
+            let call = match &operation.step {
+                Step::AskCatalog(request) => {
+                    start_call(ShardId::CATALOG, Request::Catalog(request.clone()), CALL_TIMEOUT)
+                }
+                Step::AskHome(description) => {
+                    let route = &description.route;
+                    let operation = LifecycleOperation::Describe { epoch: route.home.epoch };
+                    let request = LifecycleRequest { database: route.database, operation };
+                    start_call(route.home.shard, Request::Lifecycle(request), DESCRIBE_TIMEOUT)
+                }
+            };
+            self.sent_operations.insert(call, operation);
+        }
+        self.delayed_operations.front().map(|(time, _)| *time)
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        result: Result<Response, CallError>,
+        caches: &mut Caches,
+    ) {
+        let Some(mut operation) = self.sent_operations.remove(&call) else { return };
+        let result = match (&mut operation.step, result) {
+            (Step::AskHome(description), result) => {
+                if let Ok(Response::Lifecycle(LifecycleResponse::Described(status))) = result {
+                    description.status = Some(status);
+                }
+                Ok(Reply::Database(description.clone()))
+            }
+            (Step::AskCatalog(request), Ok(Response::Catalog(CatalogResponse::Completed(Ok(reply))))) => {
+                update_caches(caches, request, &reply);
+                if let Some(step) = find_next_step(request, &reply) {
+                    return self.ready_operations.push(Operation { step, may_have_executed: true, ..operation });
+                }
+                Ok(reply)
+            }
+            (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => {
+                Err(CommandError::new(ErrorCode::from_number(refusal.code), refusal.message))
+            }
+            (Step::AskCatalog(request), Ok(Response::Catalog(CatalogResponse::Pending { reason }))) => {
+                if now < operation.deadline || matches!(request, CatalogRequest::AwaitMove { .. }) {
+                    operation.may_have_executed = true;
+                    return self.delayed_operations.push_back((now + RETRY_DELAY, operation));
+                }
+                let message = format!("the command exceeded {COMMAND_TIMEOUT:?} and may still take effect: {reason}");
+                Err(CommandError::new(ErrorCode::ExceededTimeLimit, message))
+            }
+            (
+                Step::AskCatalog(CatalogRequest::Command { id, .. }),
+                Ok(Response::Catalog(CatalogResponse::GenerationExpired { current_generation })),
+            ) if id.generation == 0 => {
+                id.generation = current_generation;
+                return self.ready_operations.push(operation);
+            }
+            (Step::AskCatalog(request), result) => {
+                let was_sent = !matches!(result, Err(CallError::NotSent));
+                Err(build_unavailable_error(request, operation.may_have_executed || was_sent))
+            }
+        };
+        caches.events.push_back(DirectoryEvent::Completed { ticket: operation.ticket, result });
+    }
+}
+
+fn find_next_step(request: &CatalogRequest, reply: &Reply) -> Option<Step> {
+    match (request, reply) {
+        (CatalogRequest::Command { command, .. }, Reply::MovePending { move_id, database })
+            if !matches!(command, Command::MoveDatabase { should_wait: false, .. }) =>
+        {
+            Some(Step::AskCatalog(CatalogRequest::AwaitMove {
+                name: database.name.clone(),
+                move_id: *move_id,
+                is_cancelling: matches!(command, Command::CancelMove { .. }),
+            }))
+        }
+        (CatalogRequest::Query(_), Reply::Database(description)) if description.route.schema.is_some() => {
+            Some(Step::AskHome(description.clone()))
+        }
+        _ => None,
+    }
+}
+
+fn update_caches(caches: &mut Caches, request: &CatalogRequest, reply: &Reply) {
+    let command = if let CatalogRequest::Command { command, .. } = request { Some(command) } else { None };
+    match (command, reply) {
+        // Caching every created route would let a bulk create evict the routes of the active databases.
+        (_, Reply::Database(description)) if caches.routes.contains(description.name.as_str()) => {
+            caches.merge_route(&description.name, description.route.clone());
+        }
+        (Some(Command::DropDatabase { name }), _) => {
+            caches.routes.pop(name.as_str());
+        }
+        (Some(Command::ApplySchema { name, collections }), Reply::SchemaVersion(version)) => {
+            caches.merge_schema(name, Schema { version: *version, collections: collections.clone() });
+        }
+        _ => {}
+    }
+}
+
+fn build_unavailable_error(request: &CatalogRequest, was_sent: bool) -> CommandError {
+    let (code, consequence) = match request {
+        CatalogRequest::AwaitMove { .. } => (ErrorCode::HostUnreachable, "the move is queued and may still complete"),
+        CatalogRequest::Command { id, .. } if was_sent && id.generation != 0 => {
+            (ErrorCode::HostUnreachable, "the command may still take effect")
+        }
+        _ => (ErrorCode::FailedToSatisfyReadPreference, "the command was not executed"),
+    };
+    CommandError::new(code, format!("the catalog is unavailable: {consequence}"))
+}

@@ -1,0 +1,293 @@
+//! Resolves cache misses in batches: at a directory, then at the catalog, and at a directory again if that fails.
+//!
+//! # Invariants
+//! - A lookup joins only a batch that has not been sent, so its answer reflects every earlier acknowledgement.
+//! - Only the catalog can make a name unknown.
+//! - A user or schema is accepted only if it reflects every change of the control feed that the client has passed.
+
+use super::caches::Caches;
+use super::{DirectoryEvent, RefreshReason, StartCall, Ticket};
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey, Route};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const MAX_BATCH_KEYS: usize = 512;
+/// Bounds each of the two queues, so that a flood of unknown names does not refuse known ones.
+const MAX_QUEUED_LOOKUPS: usize = 65_536;
+const MAX_DIRECTORY_BATCHES: usize = 8;
+const CATALOG_BATCH_INTERVAL: Duration = Duration::from_millis(20);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+const UNCHANGED_ROUTE_DELAY: Duration = Duration::from_millis(25);
+
+pub enum Purpose {
+    Resolve,
+    Refresh(Route, RefreshReason),
+    /// Reads a user again after the client skipped changes. It has no event of its own.
+    Revalidate,
+}
+
+struct Lookup {
+    ticket: Ticket,
+    purpose: Purpose,
+    has_catalog_failed: bool,
+}
+
+/// Lookups in order of arrival, grouped by key.
+#[derive(Default)]
+struct LookupQueue {
+    keys: VecDeque<EntryKey>,
+    lookups: FxHashMap<EntryKey, Vec<Lookup>>,
+    lookup_count: usize,
+}
+
+impl LookupQueue {
+    fn push_lookup(&mut self, key: EntryKey, lookup: Lookup) {
+        self.lookup_count += 1;
+        let lookups = self.lookups.entry(key).or_insert_with_key(|key| {
+            self.keys.push_back(key.clone());
+            Vec::new()
+        });
+        lookups.push(lookup);
+    }
+
+    fn take_batch(&mut self) -> Vec<(EntryKey, Vec<Lookup>)> {
+        let keys = self.keys.drain(..self.keys.len().min(MAX_BATCH_KEYS));
+        let batch: Vec<_> = keys.filter_map(|key| self.lookups.remove_entry(&key)).collect();
+        self.lookup_count -= batch.iter().map(|(_, lookups)| lookups.len()).sum::<usize>();
+        batch
+    }
+}
+
+struct Batch {
+    shard: ShardId,
+    lookups: Vec<(EntryKey, Vec<Lookup>)>,
+    /// An answer from before this point of the control feed may miss a change that the client has passed.
+    min_control_sequence: u64,
+}
+
+enum Answer {
+    Found(Entry),
+    Absent,
+    /// The answer is older than `Batch::min_control_sequence`.
+    Outdated,
+    Failed,
+}
+
+#[derive(Default)]
+pub struct Lookups {
+    directory_queue: LookupQueue,
+    catalog_queue: LookupQueue,
+    batches: FxHashMap<CallId, Batch>,
+    directory_batch_count: usize,
+    next_catalog_batch_time: Instant,
+    delayed_events: VecDeque<(Instant, DirectoryEvent)>,
+    revalidation_count: usize,
+}
+
+impl Lookups {
+    pub fn start_lookup(&mut self, key: EntryKey, ticket: Ticket, purpose: Purpose, caches: &mut Caches) {
+        let lookup = Lookup { ticket, purpose, has_catalog_failed: false };
+        if self.directory_queue.lookup_count < MAX_QUEUED_LOOKUPS {
+            self.directory_queue.push_lookup(key, lookup);
+        } else {
+            let message = format!("more than {MAX_QUEUED_LOOKUPS} directory lookups are queued");
+            let error = CommandError::new(ErrorCode::IngressRequestRateLimitExceeded, message);
+            self.finish_lookup(&key, &lookup, Err(error), caches);
+        }
+    }
+
+    pub fn owns_call(&self, call: CallId) -> bool {
+        self.batches.contains_key(&call)
+    }
+
+    pub fn is_revalidating(&self) -> bool {
+        self.revalidation_count > 0
+    }
+
+    /// Rejects answers from before `control_sequence`, in the sent batches that hold a key matching `is_changed`.
+    pub fn invalidate_batches(&mut self, control_sequence: u64, is_changed: impl Fn(&EntryKey) -> bool) {
+        for batch in self.batches.values_mut().filter(|batch| batch.lookups.iter().any(|(key, _)| is_changed(key))) {
+            batch.min_control_sequence = control_sequence;
+        }
+    }
+
+    pub fn revalidate_users(&mut self, names: Vec<String>) {
+        self.revalidation_count += names.len();
+        for name in names {
+            let lookup = Lookup { ticket: Ticket(0), purpose: Purpose::Revalidate, has_catalog_failed: false };
+            self.directory_queue.push_lookup(EntryKey::User(name), lookup);
+        }
+    }
+
+    pub fn flush(
+        &mut self,
+        now: Instant,
+        directory: ShardId,
+        caches: &mut Caches,
+        start_call: &mut StartCall<'_>,
+    ) -> Option<Instant> {
+        let mut send_batch = |shard, queue: &mut LookupQueue| {
+            let lookups = queue.take_batch();
+            let request = DirectoryRequest::Lookup(lookups.iter().map(|(key, _)| key.clone()).collect());
+            let call = start_call(shard, Request::Directory(request), LOOKUP_TIMEOUT);
+            self.batches.insert(call, Batch { shard, lookups, min_control_sequence: caches.control_sequence });
+        };
+        while self.directory_queue.lookup_count > 0 && self.directory_batch_count < MAX_DIRECTORY_BATCHES {
+            self.directory_batch_count += 1;
+            send_batch(directory, &mut self.directory_queue);
+        }
+        if self.catalog_queue.lookup_count > 0 && now >= self.next_catalog_batch_time {
+            self.next_catalog_batch_time = now + CATALOG_BATCH_INTERVAL;
+            send_batch(ShardId::CATALOG, &mut self.catalog_queue);
+        }
+        while let Some((_, event)) = self.delayed_events.pop_front_if(|(time, _)| *time <= now) {
+            caches.events.push_back(event);
+        }
+        let batch_time = (self.catalog_queue.lookup_count > 0).then_some(self.next_catalog_batch_time);
+        self.delayed_events.front().map(|(time, _)| *time).into_iter().chain(batch_time).min()
+    }
+
+    pub fn handle_response(&mut self, now: Instant, call: CallId, response: Option<Response>, caches: &mut Caches) {
+        let Some(batch) = self.batches.remove(&call) else { return };
+        let is_catalog = batch.shard == ShardId::CATALOG;
+        self.directory_batch_count -= usize::from(!is_catalog);
+        let (entries, control_sequence) = match response {
+            Some(Response::Directory(DirectoryResponse::Entries { entries, control_sequence })) => {
+                (entries, control_sequence)
+            }
+            _ => (Vec::new(), 0),
+        };
+        let mut entries = entries.into_iter();
+        for (key, lookups) in batch.lookups {
+            let is_outdated = control_sequence < batch.min_control_sequence && !matches!(key, EntryKey::Route(_));
+            let answer = match entries.next() {
+                None => Answer::Failed,
+                Some(_) if is_outdated => Answer::Outdated,
+                Some(None) if !is_catalog => Answer::Absent,
+                Some(entry) => merge_entry(caches, &key, entry, control_sequence).map_or(Answer::Absent, Answer::Found),
+            };
+            for lookup in lookups {
+                if is_catalog {
+                    self.handle_catalog_answer(now, &key, lookup, &answer, caches);
+                } else {
+                    self.handle_directory_answer(&key, lookup, &answer, caches);
+                }
+            }
+        }
+    }
+
+    fn handle_directory_answer(&mut self, key: &EntryKey, lookup: Lookup, answer: &Answer, caches: &mut Caches) {
+        let entry = match (&lookup.purpose, answer) {
+            (Purpose::Refresh(failed_route, _), Answer::Found(Entry::Route(route)))
+                if route.is_newer_than(failed_route) =>
+            {
+                Some(Entry::Route(route.clone()))
+            }
+            (Purpose::Refresh(failed_route, RefreshReason::Unreachable), Answer::Found(_) | Answer::Failed) => {
+                Some(Entry::Route(failed_route.clone()))
+            }
+            (Purpose::Resolve | Purpose::Revalidate, Answer::Found(entry)) => Some(entry.clone()),
+            _ => None,
+        };
+        if entry.is_some() {
+            self.finish_lookup(key, &lookup, Ok(entry), caches);
+        } else if lookup.has_catalog_failed || self.catalog_queue.lookup_count >= MAX_QUEUED_LOOKUPS {
+            let message = format!(
+                "cannot resolve {}: the regional directory has no current entry, and the catalog is unavailable",
+                describe_key(key)
+            );
+            let error = CommandError::new(ErrorCode::FailedToSatisfyReadPreference, message);
+            self.finish_lookup(key, &lookup, Err(error), caches);
+        } else {
+            self.catalog_queue.push_lookup(key.clone(), lookup);
+        }
+    }
+
+    fn handle_catalog_answer(
+        &mut self,
+        now: Instant,
+        key: &EntryKey,
+        lookup: Lookup,
+        answer: &Answer,
+        caches: &mut Caches,
+    ) {
+        match (&lookup.purpose, answer) {
+            (Purpose::Refresh(failed_route, _), Answer::Found(Entry::Route(route)))
+                if !route.is_newer_than(failed_route) =>
+            {
+                let result = Ok(Some(failed_route.clone()));
+                let event = DirectoryEvent::RouteResolved { ticket: lookup.ticket, result };
+                self.delayed_events.push_back((now + UNCHANGED_ROUTE_DELAY, event));
+            }
+            (_, Answer::Found(entry)) => self.finish_lookup(key, &lookup, Ok(Some(entry.clone())), caches),
+            (_, Answer::Absent) => self.finish_lookup(key, &lookup, Ok(None), caches),
+            (_, Answer::Outdated) => self.directory_queue.push_lookup(key.clone(), lookup),
+            (_, Answer::Failed) => {
+                self.directory_queue.push_lookup(key.clone(), Lookup { has_catalog_failed: true, ..lookup });
+            }
+        }
+    }
+
+    fn finish_lookup(
+        &mut self,
+        key: &EntryKey,
+        lookup: &Lookup,
+        result: Result<Option<Entry>, CommandError>,
+        caches: &mut Caches,
+    ) {
+        let ticket = lookup.ticket;
+        let event = match key {
+            EntryKey::User(name) if matches!(lookup.purpose, Purpose::Revalidate) => {
+                self.revalidation_count -= 1;
+                if result.is_err() {
+                    // The user may have been dropped. Waiting for the catalog would stop the other users too.
+                    caches.merge_user(name, None, caches.control_sequence);
+                }
+                return;
+            }
+            EntryKey::User(_) => {
+                DirectoryEvent::UserResolved { ticket, result: result.map(|entry| entry?.into_user()) }
+            }
+            EntryKey::Route(_) => {
+                DirectoryEvent::RouteResolved { ticket, result: result.map(|entry| entry?.into_route()) }
+            }
+            EntryKey::Schema(_) | EntryKey::Topology => {
+                DirectoryEvent::SchemaResolved { ticket, result: result.map(|entry| entry?.into_schema()) }
+            }
+        };
+        caches.events.push_back(event);
+    }
+}
+
+/// Caches an answer, and returns the newest state of `key` that the client knows.
+fn merge_entry(caches: &mut Caches, key: &EntryKey, entry: Option<Entry>, control_sequence: u64) -> Option<Entry> {
+    match (key, entry) {
+        (EntryKey::Route(name), Some(Entry::Route(route))) => Some(Entry::Route(caches.merge_route(name, route))),
+        (EntryKey::Route(name), _) => {
+            caches.routes.pop(name.as_str());
+            None
+        }
+        (EntryKey::User(name), entry) => {
+            caches.merge_user(name, entry.and_then(Entry::into_user), control_sequence);
+            caches.get_user(name).map(Entry::User)
+        }
+        (EntryKey::Schema(name), Some(Entry::Schema(schema))) => {
+            caches.merge_schema(name, schema);
+            caches.schemas.get(name).cloned().map(Entry::Schema)
+        }
+        _ => None,
+    }
+}
+
+fn describe_key(key: &EntryKey) -> String {
+    match key {
+        EntryKey::Route(name) => format!("database {name:?}"),
+        EntryKey::User(name) => format!("user {name:?}"),
+        EntryKey::Schema(name) => format!("schema {name:?}"),
+        EntryKey::Topology => "the topology".to_owned(),
+    }
+}

@@ -1,0 +1,191 @@
+//! A front worker's view of the catalog: cached entries, the revocation proof, and control commands.
+//!
+//! The worker offers every finished call to `handle_response`, calls `flush` after each batch of events, and then
+//! drains `poll_event`. It must handle those events before it next trusts `has_revocation_proof`.
+
+mod caches;
+mod commands;
+mod lookups;
+mod proof;
+
+pub use proof::MAX_PROOF_AGE;
+
+use caches::Caches;
+use commands::Commands;
+use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
+use hearthdb_document::CommandError;
+use hearthdb_protocol::catalog::{Command, EntryKey, Query, Reply, Route, Schema, User, UserId};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::topology::Topology;
+use lookups::{Lookups, Purpose};
+use proof::ProofTracker;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Sends a request to a shard's leader, with a timeout. Exactly one confirmed response or error must follow.
+pub type StartCall<'a> = dyn FnMut(ShardId, Request, Duration) -> CallId + 'a;
+
+/// Matches an event to the call that caused it. Every ticket gets exactly one event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RefreshReason {
+    /// The home answered `NotHere`. If the route is unchanged, a create or drop is in progress: the event is delayed,
+    /// and the request can be sent again at once.
+    NotHere,
+    /// The home is unreachable. The answer comes from the local directory: if it is unchanged, refuse the request.
+    Unreachable,
+}
+
+/// In the results of lookups, `Ok(None)` means that the catalog confirmed that the name does not exist. An error
+/// means that the directory lacks the name and the catalog could not be asked.
+#[derive(Debug)]
+pub enum DirectoryEvent {
+    RouteResolved {
+        ticket: Ticket,
+        result: Result<Option<Route>, CommandError>,
+    },
+    UserResolved {
+        ticket: Ticket,
+        result: Result<Option<Arc<User>>, CommandError>,
+    },
+    SchemaResolved {
+        ticket: Ticket,
+        result: Result<Option<Schema>, CommandError>,
+    },
+    /// Ends `start_command` and `start_query`.
+    Completed {
+        ticket: Ticket,
+        result: Result<Reply, CommandError>,
+    },
+    /// Every `Arc<User>` with this id that the front holds, also in an unfinished login, is revoked.
+    UserRevoked(UserId),
+    /// The user changed without a revocation. The front must replace every `Arc<User>` that has this id.
+    UserUpdated(Arc<User>),
+    TopologyChanged(Arc<Topology>),
+}
+
+pub struct DirectoryClient {
+    caches: Caches,
+    lookups: Lookups,
+    commands: Commands,
+    proof: ProofTracker,
+    ticket_count: u64,
+}
+
+impl DirectoryClient {
+    /// `client_id` must be random for each start of each worker.
+    pub fn new(region: RegionId, topology: Topology, client_id: u64) -> Self {
+        Self {
+            caches: Caches::new(topology),
+            lookups: Lookups::default(),
+            commands: Commands::new(client_id),
+            proof: ProofTracker::new(region),
+            ticket_count: 0,
+        }
+    }
+
+    pub fn get_topology(&self) -> &Topology {
+        &self.caches.topology
+    }
+
+    /// Returns whether the front may serve. Check it when a request arrives, and again before the reply.
+    #[inline]
+    pub fn has_revocation_proof(&self, now: Instant) -> bool {
+        now < self.proof.expiry_time
+    }
+
+    pub fn get_cached_route(&mut self, name: &str) -> Option<&Route> {
+        self.caches.routes.get(name)
+    }
+
+    /// The client reports changes of the user for as long as the caller holds the `Arc`.
+    pub fn get_cached_user(&mut self, name: &str) -> Option<Arc<User>> {
+        self.caches.get_user(name)
+    }
+
+    pub fn get_cached_schema(&mut self, name: &str) -> Option<&Schema> {
+        self.caches.schemas.get(name)
+    }
+
+    pub fn resolve_route(&mut self, name: &str) -> Ticket {
+        self.start_lookup(EntryKey::Route(name.to_owned()), Purpose::Resolve)
+    }
+
+    pub fn resolve_user(&mut self, name: &str) -> Ticket {
+        self.start_lookup(EntryKey::User(name.to_owned()), Purpose::Resolve)
+    }
+
+    pub fn resolve_schema(&mut self, name: &str) -> Ticket {
+        self.start_lookup(EntryKey::Schema(name.to_owned()), Purpose::Resolve)
+    }
+
+    /// Looks for a route that is newer than `failed_route`. Ends with `RouteResolved`.
+    pub fn refresh_route(&mut self, name: &str, failed_route: &Route, reason: RefreshReason) -> Ticket {
+        self.start_lookup(EntryKey::Route(name.to_owned()), Purpose::Refresh(failed_route.clone(), reason))
+    }
+
+    /// Records a store's `DataResponse::Moved`.
+    pub fn record_redirect(&mut self, name: &str, database: DatabaseId, home: Home) {
+        if let Some(route) = self.caches.routes.get_mut(name)
+            && route.database == database
+            && route.home.epoch < home.epoch
+        {
+            route.home = home;
+        }
+    }
+
+    pub fn start_command(&mut self, now: Instant, command: Command) -> Ticket {
+        let ticket = self.allocate_ticket();
+        self.commands.start_command(now, ticket, self.proof.get_generation(now), command);
+        ticket
+    }
+
+    pub fn start_query(&mut self, now: Instant, query: Query) -> Ticket {
+        let ticket = self.allocate_ticket();
+        self.commands.start_query(now, ticket, query);
+        ticket
+    }
+
+    /// Returns whether `call` was started by `flush` and has not finished.
+    pub fn owns_call(&self, call: CallId) -> bool {
+        self.proof.owns_call(call) || self.lookups.owns_call(call) || self.commands.owns_call(call)
+    }
+
+    /// Ignores a call that the client does not own.
+    pub fn handle_response(&mut self, now: Instant, call: CallId, result: Result<Response, CallError>) {
+        if self.proof.owns_call(call) {
+            self.proof.handle_response(call, result.ok(), &mut self.caches, &mut self.lookups);
+        } else if self.lookups.owns_call(call) {
+            self.lookups.handle_response(now, call, result.ok(), &mut self.caches);
+        } else {
+            self.commands.handle_response(now, call, result, &mut self.caches);
+        }
+    }
+
+    /// Sends queued requests. Returns the time by which it must be called again.
+    pub fn flush(&mut self, now: Instant, start_call: &mut StartCall<'_>) -> Instant {
+        let proof_deadline = self.proof.flush(now, &self.caches, start_call);
+        let lookup_deadline = self.lookups.flush(now, self.proof.get_directory(), &mut self.caches, start_call);
+        let command_deadline = self.commands.flush(now, &mut self.caches, start_call);
+        lookup_deadline.into_iter().chain(command_deadline).fold(proof_deadline, Instant::min)
+    }
+
+    pub fn poll_event(&mut self) -> Option<DirectoryEvent> {
+        self.caches.events.pop_front()
+    }
+
+    fn start_lookup(&mut self, key: EntryKey, purpose: Purpose) -> Ticket {
+        let ticket = self.allocate_ticket();
+        self.lookups.start_lookup(key, ticket, purpose, &mut self.caches);
+        ticket
+    }
+
+    fn allocate_ticket(&mut self) -> Ticket {
+        self.ticket_count += 1;
+        Ticket(self.ticket_count)
+    }
+}

@@ -1,0 +1,130 @@
+//! Polls a directory for the control feed, and for proof that the front knows every acknowledged revocation.
+//!
+//! A proof's age runs from the time when the poll was sent, so a pause or a delayed response only makes it older.
+
+use super::StartCall;
+use super::caches::Caches;
+use super::lookups::Lookups;
+use hearthdb_base::{Instant, RegionId, ShardId};
+use hearthdb_protocol::catalog::{ControlUpdate, DirectoryRequest, DirectoryResponse};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use std::time::Duration;
+
+/// A front serves only while its proof is younger than this.
+pub const MAX_PROOF_AGE: Duration = Duration::from_secs(8);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long without a proof from the local directory, the front also polls the other regions.
+const LOCAL_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_GENERATION_AGE: Duration = Duration::from_secs(5);
+
+struct Poll {
+    call: CallId,
+    region: RegionId,
+    send_time: Instant,
+}
+
+pub struct ProofTracker {
+    pub expiry_time: Instant,
+    local_region: RegionId,
+    lookup_region: RegionId,
+    /// `None` until the first poll.
+    failover_time: Option<Instant>,
+    next_poll_time: Instant,
+    /// At most one for each region.
+    polls: Vec<Poll>,
+    generation: u64,
+    generation_expiry_time: Instant,
+}
+
+impl ProofTracker {
+    pub fn new(local_region: RegionId) -> Self {
+        Self {
+            expiry_time: Instant::default(),
+            local_region,
+            lookup_region: local_region,
+            failover_time: None,
+            next_poll_time: Instant::default(),
+            polls: Vec::new(),
+            generation: 0,
+            generation_expiry_time: Instant::default(),
+        }
+    }
+
+    /// Returns the local directory, or another one while the local one does not answer.
+    pub fn get_directory(&self) -> ShardId {
+        ShardId::for_directory(self.lookup_region)
+    }
+
+    /// Returns the catalog's generation, or 0 if the known one may be about to expire.
+    pub fn get_generation(&self, now: Instant) -> u64 {
+        if now < self.generation_expiry_time { self.generation } else { 0 }
+    }
+
+    pub fn owns_call(&self, call: CallId) -> bool {
+        self.polls.iter().any(|poll| poll.call == call)
+    }
+
+    pub fn flush(&mut self, now: Instant, caches: &Caches, start_call: &mut StartCall<'_>) -> Instant {
+        if now < self.next_poll_time {
+            return self.next_poll_time;
+        }
+        let should_poll_all = now >= *self.failover_time.get_or_insert(now + LOCAL_DIRECTORY_TIMEOUT);
+        let other_regions = caches.topology.regions.iter().map(|region| region.id).filter(|_| should_poll_all);
+        for region in other_regions.chain([self.local_region]) {
+            if self.polls.iter().all(|poll| poll.region != region) {
+                let request = DirectoryRequest::GetProof { control_sequence: caches.control_sequence };
+                let call = start_call(ShardId::for_directory(region), Request::Directory(request), POLL_TIMEOUT);
+                self.polls.push(Poll { call, region, send_time: now });
+            }
+        }
+        self.next_poll_time = now + POLL_INTERVAL;
+        self.next_poll_time
+    }
+
+    pub fn handle_response(
+        &mut self,
+        call: CallId,
+        response: Option<Response>,
+        caches: &mut Caches,
+        lookups: &mut Lookups,
+    ) {
+        let Some(poll_index) = self.polls.iter().position(|poll| poll.call == call) else { return };
+        let poll = self.polls.swap_remove(poll_index);
+        let Some(Response::Directory(DirectoryResponse::Proof(proof))) = response else { return };
+
+        let unseen_count = proof.control_sequence.saturating_sub(caches.control_sequence) as usize;
+        match proof.update {
+            _ if unseen_count == 0 => {}
+            ControlUpdate::Changes(changes) => {
+                let Some(seen_count) = changes.len().checked_sub(unseen_count) else { return };
+                for change in changes.into_iter().skip(seen_count) {
+                    lookups.invalidate_batches(caches.control_sequence + 1, |key| *key == change.key);
+                    caches.apply_change(change);
+                }
+            }
+            ControlUpdate::Reset(topology) => {
+                lookups.invalidate_batches(proof.control_sequence, |_| true);
+                lookups.revalidate_users(caches.skip_changes(proof.control_sequence));
+                if let Some(topology) = topology {
+                    caches.merge_topology(topology);
+                }
+            }
+        }
+        if proof.generation >= self.generation {
+            self.generation = proof.generation;
+            self.generation_expiry_time = poll.send_time + MAX_GENERATION_AGE;
+        }
+
+        let Some(age) = proof.age_us.map(Duration::from_micros) else { return };
+        if !lookups.is_revalidating() {
+            self.expiry_time = self.expiry_time.max(poll.send_time + MAX_PROOF_AGE.saturating_sub(age));
+        }
+        if poll.region == self.local_region {
+            self.failover_time = Some(poll.send_time + LOCAL_DIRECTORY_TIMEOUT.saturating_sub(age));
+            self.lookup_region = poll.region;
+        } else if self.failover_time <= Some(poll.send_time) && age < LOCAL_DIRECTORY_TIMEOUT {
+            self.lookup_region = poll.region;
+        }
+    }
+}
