@@ -1,0 +1,192 @@
+//! The client connections of one worker.
+//!
+//! # Invariants
+//! - A client is not read while it is paused, closing, or has more than `READ_SUSPENSION_BYTES` of unsent replies.
+//! - After `write_clients`, the unsent replies of all clients total at most `max_output_bytes`.
+//! - Every removed client is reported by `pop_disconnected_client`, unless the worker closed it.
+
+use crate::clock;
+use crate::stream::{Stream, Token};
+use hearthdb_base::Instant;
+use hearthdb_protocol::worker::ConnectionId;
+use rustix::event::epoll::EventFlags;
+use slab::Slab;
+use std::mem;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use tokio::sync::OwnedSemaphorePermit;
+
+const READ_SUSPENSION_BYTES: usize = 64 << 10;
+/// The low bits of a `ConnectionId` are the client's index; the high bits are a serial number.
+const INDEX_BITS: u32 = 24;
+
+/// Counts a connection toward the node's limit and its worker's load until it is dropped.
+pub struct ClientPermit {
+    pub _node_permit: OwnedSemaphorePermit,
+    pub _worker_reference: Arc<()>,
+}
+
+struct Client {
+    id: ConnectionId,
+    stream: Stream,
+    is_paused: bool,
+    is_closing: bool,
+    /// Whether the client is in `Clients::pending_indexes`.
+    is_pending: bool,
+    /// Input arrived that must not be read yet. Read interest is removed only then, so that pausing a client that
+    /// waits for its reply costs no system call.
+    has_deferred_input: bool,
+    stalled_since: Option<Instant>,
+    _permit: ClientPermit,
+}
+
+impl Client {
+    fn is_readable(&self) -> bool {
+        !self.is_paused && !self.is_closing && self.stream.get_unsent_length() <= READ_SUSPENSION_BYTES
+    }
+}
+
+pub struct Clients {
+    clients: Slab<Client>,
+    next_serial: u64,
+    /// Clients whose output or epoll registration needs attention at the end of this iteration.
+    pending_indexes: Vec<usize>,
+    disconnected_ids: Vec<ConnectionId>,
+    output_bytes: usize,
+    max_output_bytes: usize,
+    connection_gauge: metrics::Gauge,
+}
+
+impl Clients {
+    pub fn new(max_output_bytes: usize) -> Self {
+        Self {
+            clients: Slab::new(),
+            next_serial: 1,
+            pending_indexes: Vec::new(),
+            disconnected_ids: Vec::new(),
+            output_bytes: 0,
+            max_output_bytes,
+            connection_gauge: metrics::gauge!("hearthdb_client_connections"),
+        }
+    }
+
+    /// Returns the index and the id of the new client.
+    pub fn add_client(&mut self, stream: Stream, permit: ClientPermit) -> (usize, ConnectionId) {
+        let index = self.clients.vacant_key();
+        assert!(index < 1 << INDEX_BITS, "client index {index} does not fit in {INDEX_BITS} bits");
+        let id = ConnectionId(self.next_serial << INDEX_BITS | index as u64);
+        self.clients.insert(Client {
+            id,
+            stream,
+            is_paused: false,
+            is_closing: false,
+            is_pending: false,
+            has_deferred_input: false,
+            stalled_since: None,
+            _permit: permit,
+        });
+        self.next_serial += 1;
+        self.connection_gauge.increment(1);
+        self.mark_pending(index);
+        (index, id)
+    }
+
+    /// Handles an epoll event. Returns the client's id if input was appended to the empty buffer `input`.
+    pub fn handle_readiness(&mut self, index: usize, flags: EventFlags, input: &mut Vec<u8>) -> Option<ConnectionId> {
+        let client = self.clients.get_mut(index)?;
+        let id = client.id;
+        let mut is_broken = flags.intersects(EventFlags::ERR | EventFlags::HUP);
+        if flags.contains(EventFlags::IN) && !is_broken {
+            client.has_deferred_input = !client.is_readable();
+            is_broken = client.is_readable() && client.stream.read_input(input).is_err();
+        }
+        if is_broken {
+            self.remove_client(index);
+            return None;
+        }
+        if client.has_deferred_input || flags.contains(EventFlags::OUT) {
+            self.mark_pending(index);
+        }
+        (!input.is_empty()).then_some(id)
+    }
+
+    pub fn send_data(&mut self, id: ConnectionId, data: &[u8]) {
+        if let Some(index) = self.find_open_client(id) {
+            self.clients[index].stream.get_output_buffer().extend_from_slice(data);
+            self.output_bytes += data.len();
+            self.mark_pending(index);
+        }
+    }
+
+    pub fn set_paused(&mut self, id: ConnectionId, is_paused: bool) {
+        if let Some(index) = self.find_open_client(id) {
+            self.clients[index].is_paused = is_paused;
+            if self.clients[index].has_deferred_input {
+                self.mark_pending(index);
+            }
+        }
+    }
+
+    pub fn close_client(&mut self, id: ConnectionId) {
+        if let Some(index) = self.find_open_client(id) {
+            self.clients[index].is_closing = true;
+            self.mark_pending(index);
+        }
+    }
+
+    pub fn has_disconnected_clients(&self) -> bool {
+        !self.disconnected_ids.is_empty()
+    }
+
+    pub fn pop_disconnected_client(&mut self) -> Option<ConnectionId> {
+        self.disconnected_ids.pop()
+    }
+
+    /// Writes once to each client that has new output or has become writable.
+    pub fn write_clients(&mut self, poller: &OwnedFd) {
+        let mut indexes = mem::take(&mut self.pending_indexes);
+        for index in indexes.drain(..) {
+            let Some(client) = self.clients.get_mut(index) else { continue };
+            client.is_pending = false;
+            self.output_bytes -= client.stream.get_unsent_length();
+            let result = client.stream.write_output(0).and_then(|()| {
+                client.has_deferred_input &= !client.is_readable();
+                client.stream.update_interest(poller, Token::Client(index), !client.has_deferred_input)
+            });
+            self.output_bytes += client.stream.get_unsent_length();
+            let is_stalled = client.stream.has_unsent_output();
+            client.stalled_since = is_stalled.then(|| client.stalled_since.unwrap_or_else(clock::get_time));
+            if result.is_err() || (client.is_closing && !is_stalled) {
+                self.remove_client(index);
+            }
+        }
+        self.pending_indexes = indexes;
+        while self.output_bytes > self.max_output_bytes {
+            let stalled_clients =
+                self.clients.iter().filter_map(|(index, client)| Some((client.stalled_since?, index)));
+            let (_, index) = stalled_clients.min().expect("unsent output belongs to a stalled client");
+            metrics::counter!("hearthdb_client_evictions_total").increment(1);
+            self.remove_client(index);
+        }
+    }
+
+    fn find_open_client(&self, id: ConnectionId) -> Option<usize> {
+        let index = (id.0 % (1 << INDEX_BITS)) as usize;
+        self.clients.get(index).is_some_and(|client| client.id == id && !client.is_closing).then_some(index)
+    }
+
+    fn mark_pending(&mut self, index: usize) {
+        if !mem::replace(&mut self.clients[index].is_pending, true) {
+            self.pending_indexes.push(index);
+        }
+    }
+
+    fn remove_client(&mut self, index: usize) {
+        let client = self.clients.remove(index);
+        self.output_bytes -= client.stream.get_unsent_length();
+        self.connection_gauge.decrement(1);
+        if !client.is_closing {
+            self.disconnected_ids.push(client.id);
+        }
+    }
+}

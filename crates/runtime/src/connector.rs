@@ -1,0 +1,102 @@
+//! Opens and accepts connections between nodes on the control thread, and transfers them to workers once they are
+//! authenticated. Name resolution and handshakes therefore never delay an event loop.
+
+use crate::handshake::{Authenticator, Hello};
+use crate::inbox::{Command, Inbox};
+use crate::listener::{accept_connections, configure_socket};
+use crate::peers::LinkKey;
+use crate::stream::Stream;
+use crate::tls::TlsContext;
+use anyhow::Context;
+use rustls::pki_types::ServerName;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
+
+/// A new attempt replaces the kernel's exponential SYN backoff, so a healed partition is noticed within this time.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds a whole attempt: name resolution, connection and handshakes.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection is replaced before its retransmission backoff grows beyond this time.
+const PEER_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Failures are logged at powers of two from this count on. A few are normal while a cluster starts.
+const MIN_LOGGED_FAILURE_COUNT: u32 = 8;
+const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
+
+pub struct Connector {
+    pub authenticator: Authenticator,
+    pub tls: Option<TlsContext>,
+    pub inboxes: Arc<[Arc<Inbox>]>,
+    pub control_runtime: tokio::runtime::Handle,
+}
+
+impl Connector {
+    /// Starts one attempt, after a delay that grows with `failure_count`. The worker receives either `AddPeer` or
+    /// `ReportConnectFailure`.
+    pub fn start_connection(self: &Arc<Self>, source_worker: u8, link: LinkKey, address: String, failure_count: u32) {
+        let connector = self.clone();
+        self.control_runtime.spawn(async move {
+            if failure_count > 0 {
+                sleep((RETRY_DELAY_STEP * failure_count).min(MAX_RETRY_DELAY)).await;
+            }
+            let attempt = timeout(ATTEMPT_TIMEOUT, connector.open_connection(source_worker, link, &address));
+            let command = match attempt.await.context("the handshake timed out").flatten() {
+                Ok((remote, stream)) => Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true },
+                Err(error) => {
+                    metrics::counter!("hearthdb_peer_connect_failures_total").increment(1);
+                    if failure_count >= MIN_LOGGED_FAILURE_COUNT && failure_count.is_power_of_two() {
+                        tracing::warn!(
+                            address,
+                            failure_count,
+                            error = format!("{error:#}"),
+                            "cannot connect to a peer"
+                        );
+                    }
+                    Command::ReportConnectFailure(link)
+                }
+            };
+            connector.inboxes[usize::from(source_worker)].send_command(command);
+        });
+    }
+
+    async fn open_connection(&self, worker: u8, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
+        let socket_addresses: Vec<_> = lookup_host(address).await?.collect();
+        let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(&socket_addresses[..]));
+        let mut socket = connection.await.context("the connection timed out")??;
+        configure_socket(&socket, PEER_STALL_TIMEOUT)?;
+        let Some(tls) = &self.tls else {
+            let remote = self.authenticator.initiate_handshake(&mut socket, worker, link.address, link.channel).await?;
+            return Ok((remote, Stream::from_tcp(socket)?));
+        };
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+        let mut stream = tls.peer_connector.connect(ServerName::try_from(host.to_owned())?, socket).await?;
+        let remote = self.authenticator.initiate_handshake(&mut stream, worker, link.address, link.channel).await?;
+        Ok((remote, Stream::from_tls(stream.into())?))
+    }
+
+    pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
+        accept_connections(listener, "peer", MAX_CONCURRENT_HANDSHAKES, |socket, permit| {
+            let connector = self.clone();
+            async move {
+                let (remote, stream) = connector.accept_connection(socket).await?;
+                drop(permit);
+                let inbox = &connector.inboxes[usize::from(remote.get_destination().worker)];
+                inbox.send_command(Command::AddPeer { stream, remote: Box::new(remote), is_outbound: false });
+                Ok(())
+            }
+        })
+        .await;
+    }
+
+    async fn accept_connection(&self, mut socket: TcpStream) -> anyhow::Result<(Hello, Stream)> {
+        configure_socket(&socket, PEER_STALL_TIMEOUT)?;
+        let Some(tls) = &self.tls else {
+            return Ok((self.authenticator.accept_handshake(&mut socket).await?, Stream::from_tcp(socket)?));
+        };
+        let mut stream = tls.peer_acceptor.accept(socket).await?;
+        Ok((self.authenticator.accept_handshake(&mut stream).await?, Stream::from_tls(stream.into())?))
+    }
+}

@@ -1,0 +1,81 @@
+//! The `Context` that an event loop gives its worker.
+
+use crate::clients::Clients;
+use crate::clock;
+use crate::inbox::{Command, Inbox};
+use crate::job_pool::JobPools;
+use crate::peers::Peers;
+use hearthdb_base::{Address, Instant, Job, JobId};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::topology::NodeDescriptor;
+use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
+use rand::RngCore;
+use rand::rngs::ThreadRng;
+use std::sync::Arc;
+
+pub struct LoopContext {
+    pub address: Address,
+    pub clients: Clients,
+    pub peers: Peers,
+    /// The inbox of each worker of this node.
+    pub inboxes: Arc<[Arc<Inbox>]>,
+    pub job_pools: JobPools,
+    pub last_job_id: JobId,
+    pub random_generator: ThreadRng,
+}
+
+impl LoopContext {
+    pub fn get_inbox(&self) -> &Arc<Inbox> {
+        &self.inboxes[usize::from(self.address.worker)]
+    }
+}
+
+impl Environment for LoopContext {
+    fn get_time(&self) -> Instant {
+        clock::get_time()
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        clock::get_unix_time_ms()
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.random_generator.next_u64()
+    }
+}
+
+impl Context for LoopContext {
+    fn get_address(&self) -> Address {
+        self.address
+    }
+
+    fn register_peer(&mut self, node: &NodeDescriptor) {
+        self.peers.register_peer(node);
+    }
+
+    fn send_message(&mut self, to: Address, message: &Message) {
+        if to.node != self.address.node {
+            self.peers.send_message(to, message);
+        } else if let Some(inbox) = self.inboxes.get(usize::from(to.worker)) {
+            inbox.send_command(Command::DeliverMessage { from: self.address, message: Box::new(message.clone()) });
+        }
+    }
+
+    fn spawn_job(&mut self, job: Job) -> JobId {
+        self.last_job_id.0 += 1;
+        self.job_pools.submit_job(self.last_job_id, job, self.get_inbox().clone());
+        self.last_job_id
+    }
+
+    fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]) {
+        self.clients.send_data(connection, data);
+    }
+
+    fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
+        self.clients.set_paused(connection, is_paused);
+    }
+
+    fn close_client(&mut self, connection: ConnectionId) {
+        self.clients.close_client(connection);
+    }
+}

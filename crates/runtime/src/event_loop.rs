@@ -1,0 +1,148 @@
+//! Drives one worker on its thread.
+//!
+//! An iteration waits in `epoll_pwait2`, reads once from each ready socket, handles the inbox, calls `Worker::flush`,
+//! and writes once to each connection that has output. It never polls without blocking unless work is pending.
+
+use crate::clock;
+use crate::context::LoopContext;
+use crate::inbox::Command;
+use crate::stream::Token;
+use anyhow::bail;
+use hearthdb_base::Instant;
+use hearthdb_protocol::worker::{Event, Worker, WorkerStatus};
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventFlags};
+use rustix::io::Errno;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+/// Bounds the time between the first read of an iteration and its writes.
+const MAX_EVENTS_PER_ITERATION: usize = 512;
+const INPUT_BUFFER_BYTES: usize = 256 << 10;
+/// `Worker::get_status` may be expensive, so outside a shutdown it is called at most this often.
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the time for which a failed worker without timers goes unnoticed.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+
+pub struct EventLoop {
+    worker: Box<dyn Worker>,
+    context: LoopContext,
+    poller: OwnedFd,
+    /// Shared by all connections, so that it stays in the CPU cache.
+    input: Vec<u8>,
+    is_shutting_down: bool,
+}
+
+impl EventLoop {
+    pub fn new(worker: Box<dyn Worker>, context: LoopContext) -> anyhow::Result<Self> {
+        let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(&poller, context.get_inbox(), Token::Inbox.into(), EventFlags::IN | EventFlags::ET)?;
+        Ok(Self { worker, context, poller, input: Vec::with_capacity(INPUT_BUFFER_BYTES), is_shutting_down: false })
+    }
+
+    /// Returns when the worker has stopped or failed.
+    pub fn run_worker(mut self) -> anyhow::Result<()> {
+        let labels = [("worker", self.context.address.worker.to_string())];
+        let iteration_counter = metrics::counter!("hearthdb_loop_iterations_total", &labels);
+        let busy_time_counter = metrics::counter!("hearthdb_loop_busy_microseconds_total", &labels);
+        let mut events = Vec::with_capacity(MAX_EVENTS_PER_ITERATION);
+        let mut commands = Vec::new();
+        let mut next_status_time = Instant::default();
+        loop {
+            let start_time = clock::get_time();
+            self.context.get_inbox().take_commands(&mut commands);
+            // Commands follow the socket events, because a new connection may reuse the index that an event names.
+            for epoll::Event { data, flags, .. } in events.drain(..) {
+                self.handle_readiness(data.into(), flags);
+            }
+            for command in commands.drain(..) {
+                self.handle_command(command);
+            }
+            self.context.peers.deliveries.release_due_events(start_time);
+            self.deliver_peer_events();
+            while let Some(connection) = self.context.clients.pop_disconnected_client() {
+                self.deliver_event(Event::ClientDisconnected(connection));
+            }
+
+            let deadline = self.worker.flush(&mut self.context);
+            self.context.peers.write_connections(&self.poller);
+            self.context.clients.write_clients(&self.poller);
+
+            if self.is_shutting_down || start_time >= next_status_time {
+                next_status_time = start_time + STATUS_INTERVAL;
+                match self.worker.get_status() {
+                    WorkerStatus::Stopped => return Ok(()),
+                    WorkerStatus::Failed { reason } => bail!(reason),
+                    WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
+                }
+            }
+            let end_time = clock::get_time();
+            iteration_counter.increment(1);
+            busy_time_counter.increment(end_time.as_micros() - start_time.as_micros());
+            self.wait_for_events(&mut events, end_time, deadline)?;
+        }
+    }
+
+    fn wait_for_events(&self, events: &mut Vec<epoll::Event>, now: Instant, deadline: Instant) -> anyhow::Result<()> {
+        let deadline = self.context.peers.deliveries.get_deadline().map_or(deadline, |time| time.min(deadline));
+        let may_block =
+            deadline > now && !self.context.clients.has_disconnected_clients() && self.context.get_inbox().begin_wait();
+        let timeout = if may_block { (deadline - now).min(MAX_WAIT) } else { Duration::ZERO };
+        match epoll::wait(&self.poller, spare_capacity(events), Some(&timeout.try_into()?)) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => bail!("epoll_pwait2, which requires Linux 5.11 or later, failed: {error}"),
+        }
+    }
+
+    fn handle_readiness(&mut self, token: Token, flags: EventFlags) {
+        self.input.clear();
+        match token {
+            Token::Inbox => {}
+            Token::Client(index) => {
+                if let Some(connection) = self.context.clients.handle_readiness(index, flags, &mut self.input) {
+                    self.worker.handle_event(&mut self.context, Event::ClientData { connection, data: &self.input });
+                }
+            }
+            Token::Peer(index) => {
+                self.context.peers.handle_readiness(index, flags, &mut self.input);
+                self.deliver_peer_events();
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::CompleteJob { job, output } => self.deliver_event(Event::JobCompleted { job, output }),
+            Command::DeliverMessage { from, message } => self.deliver_event(Event::Message { from, message: *message }),
+            // A new connection is read immediately, because epoll does not report input that TLS has buffered.
+            Command::AddClient { stream, permit } => {
+                let (index, connection) = self.context.clients.add_client(stream, permit);
+                self.deliver_event(Event::ClientConnected(connection));
+                self.handle_readiness(Token::Client(index), EventFlags::IN);
+            }
+            Command::AddPeer { stream, remote, is_outbound } => {
+                let index = self.context.peers.add_connection(stream, *remote, is_outbound);
+                self.handle_readiness(Token::Peer(index), EventFlags::IN);
+            }
+            Command::ReportConnectFailure(link) => self.context.peers.handle_connect_failure(link),
+            Command::GetStatus(reply) => {
+                // The HTTP request may have timed out.
+                let _ = reply.send(self.worker.get_status());
+            }
+            Command::StartShutdown => {
+                self.is_shutting_down = true;
+                self.deliver_event(Event::ShutdownRequested);
+            }
+        }
+    }
+
+    fn deliver_peer_events(&mut self) {
+        while let Some(event) = self.context.peers.deliveries.pop_event() {
+            self.deliver_event(event);
+        }
+    }
+
+    fn deliver_event(&mut self, event: Event<'_>) {
+        self.worker.handle_event(&mut self.context, event);
+    }
+}

@@ -1,0 +1,122 @@
+//! The `FileSystem` of a real data directory, which one process at a time may open.
+
+use anyhow::{Context, bail};
+use hearthdb_base::file_system::{File, FileSystem, OpenOptions};
+use rustix::fs::OFlags;
+use rustix::io::{Errno, ReadWriteFlags};
+use std::fs::{self, TryLockError};
+use std::io::{self, IoSliceMut};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub struct DataDirectory {
+    root: PathBuf,
+    /// Holds an exclusive `flock` on the directory itself, so an empty directory stays empty.
+    locked_handle: fs::File,
+}
+
+impl DataDirectory {
+    /// Creates `root` with mode 0700 if it is missing, and locks it until the value is dropped.
+    pub fn open(root: &Path) -> anyhow::Result<Self> {
+        let locked_handle = create_private_directory(root)
+            .and_then(|()| fs::File::open(root))
+            .with_context(|| format!("cannot open directory {}", root.display()))?;
+        match locked_handle.try_lock() {
+            Ok(()) => Ok(Self { root: root.to_owned(), locked_handle }),
+            Err(TryLockError::WouldBlock) => bail!("directory {} is in use by another process", root.display()),
+            Err(TryLockError::Error(error)) => bail!("cannot lock directory {}: {error}", root.display()),
+        }
+    }
+}
+
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+impl FileSystem for DataDirectory {
+    fn open_file(&self, path: &str, options: OpenOptions) -> io::Result<Arc<dyn File>> {
+        let flags = if options.is_direct { OFlags::DIRECT } else { OFlags::empty() };
+        let file = fs::OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(options.should_create)
+            .mode(0o600)
+            .custom_flags(flags.bits() as i32)
+            .open(self.root.join(path))?;
+        Ok(Arc::new(DiskFile { file, is_direct: options.is_direct }))
+    }
+
+    fn rename_file(&self, source_path: &str, target_path: &str) -> io::Result<()> {
+        fs::rename(self.root.join(source_path), self.root.join(target_path))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        create_private_directory(&self.root.join(path))
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        fs::remove_dir_all(self.root.join(path))
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(self.root.join(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.locked_handle)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}
+
+struct DiskFile {
+    file: fs::File,
+    is_direct: bool,
+}
+
+impl File for DiskFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        // With `O_DIRECT`, `RWF_NOWAIT` still waits for the device.
+        if self.is_direct {
+            return Ok(false);
+        }
+        let expected_length = buffer.len();
+        match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            Ok(length) => Ok(length == expected_length),
+            Err(Errno::AGAIN | Errno::INTR | Errno::OPNOTSUPP) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(buffer, offset)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+}

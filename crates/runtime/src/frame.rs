@@ -1,0 +1,76 @@
+//! The framing of messages between nodes. The handshake carries the format's version.
+//!
+//! ```text
+//! payload length: u32 LE | CRC-32C of the payload: u32 LE | payload: one postcard-encoded `Message`
+//! ```
+
+use anyhow::{Context, ensure};
+use hearthdb_protocol::message::Message;
+
+const HEADER_BYTES: usize = 8;
+/// Well above the largest transaction (64 MiB by default). A receiver allocates only for bytes that have arrived.
+const MAX_PAYLOAD_BYTES: usize = 1 << 30;
+
+/// Appends the frame of `message` to `output`, which is unchanged on failure.
+pub fn encode_frame(message: &Message, output: &mut Vec<u8>) -> anyhow::Result<()> {
+    let frame_offset = output.len();
+    output.extend_from_slice(&[0; HEADER_BYTES]);
+    postcard::to_io(message, &mut *output).expect("every message is serializable");
+    let (header, payload) = output[frame_offset..].split_at_mut(HEADER_BYTES);
+    header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());
+    check_payload_length(payload.len()).inspect_err(|_| output.truncate(frame_offset))
+}
+
+/// Decodes the frame at the start of `input` and advances `input` past it. Returns `None` for an incomplete frame.
+pub fn decode_frame(input: &mut &[u8]) -> anyhow::Result<Option<Message>> {
+    let Some((header, remainder)) = input.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+    let header = u64::from_le_bytes(*header);
+    let (length, expected_checksum) = (header as u32 as usize, (header >> 32) as u32);
+    check_payload_length(length)?;
+    let Some((payload, remainder)) = remainder.split_at_checked(length) else { return Ok(None) };
+    let checksum = crc32c::crc32c(payload);
+    ensure!(checksum == expected_checksum, "frame checksum is {checksum:#010x}, expected {expected_checksum:#010x}");
+    *input = remainder;
+    postcard::from_bytes(payload).map(Some).context("cannot decode a message")
+}
+
+fn check_payload_length(length: usize) -> anyhow::Result<()> {
+    ensure!(length <= MAX_PAYLOAD_BYTES, "message length {length} exceeds the limit of {MAX_PAYLOAD_BYTES} bytes");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hearthdb_protocol::message::CallId;
+
+    fn encode_sample() -> Vec<u8> {
+        let mut frame = Vec::new();
+        encode_frame(&Message::NotLeader { call: CallId(7), leader: None }, &mut frame).unwrap();
+        frame
+    }
+
+    #[test]
+    fn decode_only_complete_frames() {
+        let frame = encode_sample();
+        for length in 0..frame.len() {
+            let mut input = &frame[..length];
+            assert!(decode_frame(&mut input).unwrap().is_none());
+            assert_eq!(input.len(), length);
+        }
+        let frames = frame.repeat(2);
+        let mut input = &frames[..];
+        assert!(matches!(decode_frame(&mut input), Ok(Some(Message::NotLeader { call: CallId(7), leader: None }))));
+        assert_eq!(input, frame);
+    }
+
+    #[test]
+    fn deliver_no_frame_with_a_flipped_bit() {
+        for bit_index in 0..encode_sample().len() * 8 {
+            let mut frames = encode_sample().repeat(4);
+            frames[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(!matches!(decode_frame(&mut &frames[..]), Ok(Some(_))), "bit_index={bit_index}");
+        }
+    }
+}

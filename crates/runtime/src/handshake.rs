@@ -1,0 +1,193 @@
+//! Mutual authentication of two workers by the cluster secret, which is never sent.
+//!
+//! ```text
+//! initiator -> acceptor: hello
+//! acceptor -> initiator: hello
+//! initiator -> acceptor: HMAC-SHA-256(secret, "initiator" | both hellos)
+//! acceptor -> initiator: HMAC-SHA-256(secret, "acceptor" | both hellos)
+//!
+//! hello: "HRTH" | protocol version: u16 LE | length: u16 LE | postcard-encoded `Hello`
+//! ```
+//! Each hello contains a random challenge, so a proof cannot be replayed, and the labels prevent reflection. The
+//! acceptor proves itself last, so an unauthenticated initiator obtains nothing that depends on the secret.
+
+use crate::secret::Secret;
+use anyhow::{Context, ensure};
+use hearthdb_base::{Address, NodeId};
+use hearthdb_protocol::message::{Channel, PROTOCOL_VERSION};
+use hmac::{Hmac, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const MAGIC: [u8; 4] = *b"HRTH";
+const INITIATOR_LABEL: &str = "initiator";
+const ACCEPTOR_LABEL: &str = "acceptor";
+
+pub trait Transport: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Transport for T {}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeIdentity {
+    pub name: String,
+    pub region: String,
+    /// Random for each start of the process. A new value shows that older connections to the node are dead.
+    pub start_id: u64,
+    pub worker_count: u8,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub node: NodeIdentity,
+    pub channel: Channel,
+    worker: u8,
+    destination: Address,
+    challenge: [u8; 32],
+}
+
+impl Hello {
+    pub fn get_source(&self) -> Address {
+        Address { node: NodeId::from_name(&self.node.name), worker: self.worker }
+    }
+
+    pub fn get_destination(&self) -> Address {
+        self.destination
+    }
+
+    /// Checks that the sender of this hello is the existing worker `expected`.
+    fn check_source(&self, expected: Address) -> anyhow::Result<()> {
+        let NodeIdentity { name, worker_count, .. } = &self.node;
+        ensure!(self.get_source() == expected, "the connection reached node {name:?}, but is meant for another node");
+        ensure!(
+            expected.worker < *worker_count,
+            "node {name:?} has no worker {} (threads={worker_count}); a region's stores need equal thread counts",
+            expected.worker
+        );
+        Ok(())
+    }
+}
+
+pub struct Authenticator {
+    pub identity: NodeIdentity,
+    pub secret: Secret,
+}
+
+impl Authenticator {
+    /// Returns the acceptor's authenticated hello.
+    pub async fn initiate_handshake(
+        &self,
+        transport: &mut impl Transport,
+        source_worker: u8,
+        destination: Address,
+        channel: Channel,
+    ) -> anyhow::Result<Hello> {
+        let local = self.build_hello(source_worker, destination, channel);
+        write_hello(transport, &local).await?;
+        let remote = read_hello(transport).await?;
+        remote.check_source(destination)?;
+        write_proof(transport, self.build_mac(INITIATOR_LABEL, &local, &remote)?).await?;
+        verify_proof(transport, self.build_mac(ACCEPTOR_LABEL, &local, &remote)?).await?;
+        Ok(remote)
+    }
+
+    /// Returns the initiator's authenticated hello, whose destination is a worker of this node.
+    pub async fn accept_handshake(&self, transport: &mut impl Transport) -> anyhow::Result<Hello> {
+        let remote = read_hello(transport).await?;
+        let local = self.build_hello(remote.destination.worker, remote.get_source(), remote.channel);
+        write_hello(transport, &local).await?;
+        local.check_source(remote.destination)?;
+        verify_proof(transport, self.build_mac(INITIATOR_LABEL, &remote, &local)?).await?;
+        write_proof(transport, self.build_mac(ACCEPTOR_LABEL, &remote, &local)?).await?;
+        Ok(remote)
+    }
+
+    fn build_hello(&self, worker: u8, destination: Address, channel: Channel) -> Hello {
+        Hello { node: self.identity.clone(), channel, worker, destination, challenge: rand::random() }
+    }
+
+    fn build_mac(&self, label: &str, initiator: &Hello, acceptor: &Hello) -> anyhow::Result<Hmac<Sha256>> {
+        let mac = Hmac::<Sha256>::new_from_slice(self.secret.expose_text().as_bytes()).expect("HMAC accepts any key");
+        Ok(mac.chain_update(postcard::to_stdvec(&(label, initiator, acceptor))?))
+    }
+}
+
+async fn write_hello(transport: &mut impl Transport, hello: &Hello) -> anyhow::Result<()> {
+    let body = postcard::to_stdvec(hello)?;
+    let length = u16::try_from(body.len()).context("the node's name or region is too long")?;
+    transport.write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &length.to_le_bytes(), &body].concat()).await?;
+    Ok(transport.flush().await?)
+}
+
+async fn read_hello(transport: &mut impl Transport) -> anyhow::Result<Hello> {
+    let mut magic = [0; MAGIC.len()];
+    transport.read_exact(&mut magic).await.context("the peer sent no hello")?;
+    ensure!(magic == MAGIC, "the peer is not a HearthDB node, or only one side uses TLS");
+    let version = transport.read_u16_le().await?;
+    ensure!(version == PROTOCOL_VERSION, "the peer uses protocol version {version}, expected {PROTOCOL_VERSION}");
+    let mut body = vec![0; transport.read_u16_le().await?.into()];
+    transport.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).context("cannot decode the peer's hello")
+}
+
+async fn write_proof(transport: &mut impl Transport, mac: Hmac<Sha256>) -> anyhow::Result<()> {
+    transport.write_all(&mac.finalize().into_bytes()).await?;
+    Ok(transport.flush().await?)
+}
+
+async fn verify_proof(transport: &mut impl Transport, mac: Hmac<Sha256>) -> anyhow::Result<()> {
+    let mut proof = [0; 32];
+    transport.read_exact(&mut proof).await.context("the peer sent no proof; its cluster secret may differ")?;
+    mac.verify_slice(&proof).ok().context("the peer has a different cluster secret")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_authenticator(name: &str, secret: &Secret) -> Authenticator {
+        let identity = NodeIdentity { name: name.into(), region: "us-east".into(), start_id: 1, worker_count: 2 };
+        Authenticator { identity, secret: secret.clone() }
+    }
+
+    /// Connects node `a` to node `b`, and returns both results, the initiator's first.
+    async fn run_handshake(secrets: [&Secret; 2], destination_name: &str, worker: u8) -> [anyhow::Result<Hello>; 2] {
+        let (mut initiator_end, mut acceptor_end) = tokio::io::duplex(1024);
+        let destination = Address { node: NodeId::from_name(destination_name), worker };
+        let (initiator, acceptor) = (create_authenticator("a", secrets[0]), create_authenticator("b", secrets[1]));
+        tokio::join!(
+            async move { initiator.initiate_handshake(&mut initiator_end, 0, destination, Channel::Bulk).await },
+            async move { acceptor.accept_handshake(&mut acceptor_end).await }
+        )
+        .into()
+    }
+
+    #[tokio::test]
+    async fn authenticate_both_sides() {
+        let results = run_handshake([&Secret::generate(); 2], "b", 1).await;
+        assert_eq!(results.map(|result| result.unwrap().node.name), ["b", "a"]);
+    }
+
+    #[tokio::test]
+    async fn report_each_mismatch_on_both_sides() {
+        let (secret, other_secret) = (Secret::generate(), Secret::generate());
+        for (acceptor_secret, name, worker, expected) in [
+            (&other_secret, "b", 0, "cluster secret"),
+            (&secret, "c", 0, "another node"),
+            (&secret, "b", 2, "threads=2"),
+        ] {
+            for result in run_handshake([&secret, acceptor_secret], name, worker).await {
+                let message = result.unwrap_err().to_string();
+                assert!(message.contains(expected), "{message}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn reject_another_protocol_version() {
+        let (mut initiator_end, mut acceptor_end) = tokio::io::duplex(1024);
+        initiator_end.write_all(b"HRTH\xff\xff").await.unwrap();
+        let result = create_authenticator("b", &Secret::generate()).accept_handshake(&mut acceptor_end).await;
+        assert!(result.unwrap_err().to_string().contains("protocol version 65535"));
+    }
+}

@@ -1,0 +1,95 @@
+//! The queue through which other threads reach an event loop.
+//!
+//! A sender makes a system call only if the loop is blocked in `epoll_wait`. The eventfd is registered edge-triggered,
+//! so the loop never reads it.
+
+use crate::clients::ClientPermit;
+use crate::handshake::Hello;
+use crate::peers::LinkKey;
+use crate::stream::Stream;
+use hearthdb_base::{Address, JobId, JobOutput};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::worker::WorkerStatus;
+use rustix::event::{EventfdFlags, eventfd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Mutex, MutexGuard};
+use std::{io, mem};
+use tokio::sync::oneshot;
+
+pub enum Command {
+    CompleteJob {
+        job: JobId,
+        output: JobOutput,
+    },
+    /// A message from a worker of the same node.
+    DeliverMessage {
+        from: Address,
+        message: Box<Message>,
+    },
+    AddClient {
+        stream: Stream,
+        permit: ClientPermit,
+    },
+    AddPeer {
+        stream: Stream,
+        remote: Box<Hello>,
+        is_outbound: bool,
+    },
+    ReportConnectFailure(LinkKey),
+    GetStatus(oneshot::Sender<WorkerStatus>),
+    StartShutdown,
+}
+
+#[derive(Default)]
+struct State {
+    /// Bounded by the senders: jobs in flight, connection limits and concurrent HTTP requests.
+    commands: Vec<Command>,
+    is_waiting: bool,
+}
+
+pub struct Inbox {
+    state: Mutex<State>,
+    event_descriptor: OwnedFd,
+}
+
+impl Inbox {
+    pub fn new() -> io::Result<Self> {
+        let event_descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Self { state: Mutex::default(), event_descriptor })
+    }
+
+    pub fn send_command(&self, command: Command) {
+        let was_waiting = {
+            let mut state = self.lock_state();
+            state.commands.push(command);
+            mem::take(&mut state.is_waiting)
+        };
+        if was_waiting {
+            rustix::io::write(&self.event_descriptor, &1u64.to_ne_bytes()).expect("the eventfd counter has 64 bits");
+        }
+    }
+
+    /// Returns whether the loop may block. If so, the next command wakes it.
+    pub fn begin_wait(&self) -> bool {
+        let mut state = self.lock_state();
+        state.is_waiting = state.commands.is_empty();
+        state.is_waiting
+    }
+
+    /// Ends the wait, and moves the queued commands to `commands`.
+    pub fn take_commands(&self, commands: &mut Vec<Command>) {
+        let mut state = self.lock_state();
+        state.is_waiting = false;
+        commands.append(&mut state.commands);
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+}
+
+impl AsFd for Inbox {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.event_descriptor.as_fd()
+    }
+}

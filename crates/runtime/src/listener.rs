@@ -1,0 +1,102 @@
+//! Listening sockets, socket options, and the accept loop for clients. Runs on the control thread.
+
+use crate::clients::ClientPermit;
+use crate::inbox::{Command, Inbox};
+use crate::stream::Stream;
+use anyhow::Context;
+use rustix::net::sockopt;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::TlsAcceptor;
+
+const LISTEN_BACKLOG: u32 = 16_384;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Bounds a handshake or an HTTP exchange.
+const HANDLER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that acknowledges nothing, or leaves its receive window closed, is disconnected after this time.
+const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket
+        .bind(address)
+        .and_then(|()| socket.listen(LISTEN_BACKLOG))
+        .with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Disables Nagle's algorithm, and makes the kernel close the connection once output has made no progress for
+/// `stall_timeout` or an idle remote end has stopped answering.
+pub fn configure_socket(socket: &TcpStream, stall_timeout: Duration) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    sockopt::set_tcp_user_timeout(socket, stall_timeout.as_millis() as u32)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, Duration::from_secs(60))?;
+    Ok(sockopt::set_tcp_keepintvl(socket, Duration::from_secs(10))?)
+}
+
+/// Runs `handle_connection` as a task for each accepted connection. A connection that finds all `max_connection_count`
+/// permits in use is closed immediately.
+pub async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
+    listener: TcpListener,
+    listener_name: &'static str,
+    max_connection_count: usize,
+    handle_connection: impl Fn(TcpStream, OwnedSemaphorePermit) -> F,
+) {
+    let permits = Arc::new(Semaphore::new(max_connection_count));
+    let refusal_counter = metrics::counter!("hearthdb_connections_refused_total", "listener" => listener_name);
+    let failure_counter = metrics::counter!("hearthdb_handshake_failures_total", "listener" => listener_name);
+    loop {
+        let (socket, remote_address) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) => {
+                tracing::warn!(listener = listener_name, %error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            refusal_counter.increment(1);
+            continue;
+        };
+        let handler = tokio::time::timeout(HANDLER_TIMEOUT, handle_connection(socket, permit));
+        let failure_counter = failure_counter.clone();
+        tokio::spawn(async move {
+            if let Err(error) = handler.await.context("timed out").flatten() {
+                failure_counter.increment(1);
+                // Not a warning, because unauthenticated hosts could fill the log.
+                tracing::debug!(listener = listener_name, %remote_address, error = format!("{error:#}"), "handshake failed");
+            }
+        });
+    }
+}
+
+/// Transfers each client to the worker that has the fewest connections.
+pub async fn accept_clients(
+    listener: TcpListener,
+    max_connection_count: usize,
+    tls_acceptor: Option<TlsAcceptor>,
+    inboxes: Arc<[Arc<Inbox>]>,
+) {
+    let workers: Vec<_> = inboxes.iter().map(|inbox| (inbox.clone(), Arc::new(()))).collect();
+    accept_connections(listener, "client", max_connection_count, |socket, node_permit| {
+        let least_loaded = workers.iter().min_by_key(|(_, reference)| Arc::strong_count(reference));
+        let (inbox, worker_reference) = least_loaded.expect("a node has at least one worker").clone();
+        let permit = ClientPermit { _node_permit: node_permit, _worker_reference: worker_reference };
+        let tls_acceptor = tls_acceptor.clone();
+        async move {
+            configure_socket(&socket, CLIENT_STALL_TIMEOUT)?;
+            let stream = match tls_acceptor {
+                Some(acceptor) => Stream::from_tls(acceptor.accept(socket).await?.into())?,
+                None => Stream::from_tcp(socket)?,
+            };
+            inbox.send_command(Command::AddClient { stream, permit });
+            Ok(())
+        }
+    })
+    .await;
+}

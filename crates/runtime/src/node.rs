@@ -1,0 +1,204 @@
+//! Starts the threads and listeners of one node, and shuts them down.
+
+use crate::clients::Clients;
+use crate::connector::Connector;
+use crate::context::LoopContext;
+use crate::delivery_queue::DeliveryQueue;
+use crate::event_loop::EventLoop;
+use crate::handshake::{Authenticator, NodeIdentity};
+use crate::http::{METRICS_RECORDER, run_metrics_upkeep, serve_http};
+use crate::inbox::{Command, Inbox};
+use crate::job_pool::{JobPools, THREAD_STACK_BYTES};
+use crate::listener::{accept_clients, bind_listener};
+use crate::network_conditions::ConditionsReader;
+use crate::peers::Peers;
+use crate::secret::Secret;
+use crate::settings::RuntimeSettings;
+use crate::tls::TlsContext;
+use anyhow::{Context as _, ensure};
+use hearthdb_base::{Address, JobId};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_protocol::worker::{Context, Worker};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroU8;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+/// The node exits after this time even if a worker has not stopped. That loses no acknowledged data.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+/// One in this many file descriptors is kept from clients, so that a connection flood cannot cut a front off.
+const RESERVED_DESCRIPTOR_DIVISOR: u64 = 8;
+
+/// Builds a worker on the thread that will run it. `Context::get_address` tells which one.
+pub type WorkerFactory = Arc<dyn Fn(&mut dyn Context) -> anyhow::Result<Box<dyn Worker>> + Send + Sync>;
+
+pub struct NodeOptions {
+    pub descriptor: NodeDescriptor,
+    pub worker_count: NonZeroU8,
+    /// A front accepts clients on this address; the other roles accept nodes.
+    pub listen_address: SocketAddr,
+    pub metrics_address: Option<SocketAddr>,
+    pub cluster_secret: Secret,
+    pub tls: Option<TlsContext>,
+    /// Permits listening beyond loopback without TLS.
+    pub insecure_no_tls: bool,
+    pub network_conditions_file: Option<PathBuf>,
+    pub settings: RuntimeSettings,
+}
+
+/// A node whose ports are bound. The Tokio runtime on which it is used becomes its control thread.
+pub struct Node {
+    options: Arc<NodeOptions>,
+    listener: TcpListener,
+    metrics_listener: Option<TcpListener>,
+}
+
+impl Node {
+    pub fn bind_ports(options: NodeOptions) -> anyhow::Result<Self> {
+        for address in options.metrics_address.iter().chain([&options.listen_address]) {
+            ensure!(
+                address.ip().is_loopback() || options.tls.is_some() || options.insecure_no_tls,
+                "listening on {address}, which is not a loopback address, requires TLS: configure the [tls] table, or \
+                 opt out with --insecure-no-tls"
+            );
+        }
+        Ok(Self {
+            listener: bind_listener(options.listen_address)?,
+            metrics_listener: options.metrics_address.map(bind_listener).transpose()?,
+            options: Arc::new(options),
+        })
+    }
+
+    pub fn get_listen_address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    pub fn get_metrics_address(&self) -> io::Result<Option<SocketAddr>> {
+        self.metrics_listener.as_ref().map(TcpListener::local_addr).transpose()
+    }
+
+    /// Runs the workers until all have stopped or one has failed. `shutdown_request` starts a graceful shutdown.
+    pub async fn run_workers(self, factory: WorkerFactory, shutdown_request: impl Future) -> anyhow::Result<()> {
+        let Self { options, listener, metrics_listener } = self;
+        LazyLock::force(&METRICS_RECORDER);
+        let descriptor_limit = raise_descriptor_limit()?;
+        let connector = Arc::new(create_connector(&options)?);
+        let inboxes = connector.inboxes.clone();
+        let mut workers = pin!(start_workers(&options, &connector, &factory)?);
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn(run_metrics_upkeep());
+        let client_acceptor = options.tls.as_ref().map(|tls| tls.client_acceptor.clone());
+        if let Some(listener) = metrics_listener {
+            let is_loopback = listener.local_addr()?.ip().is_loopback();
+            tasks.spawn(serve_http(listener, client_acceptor.clone().filter(|_| !is_loopback), inboxes.clone()));
+        }
+        let client_task = if options.descriptor.role == NodeRole::Front {
+            let max_connection_count = u64::from(options.settings.max_client_connections.get())
+                .min(descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR);
+            tracing::info!(max_connection_count, descriptor_limit, "accepting clients");
+            Some(tasks.spawn(accept_clients(listener, max_connection_count as usize, client_acceptor, inboxes.clone())))
+        } else {
+            tasks.spawn(connector.accept_peers(listener));
+            None
+        };
+
+        tokio::select! {
+            result = &mut workers => return result,
+            _ = shutdown_request => tracing::info!("shutting down"),
+        }
+        client_task.inspect(|task| task.abort());
+        inboxes.iter().for_each(|inbox| inbox.send_command(Command::StartShutdown));
+        let result = tokio::time::timeout(SHUTDOWN_TIMEOUT, workers).await;
+        result.with_context(|| format!("the workers did not stop within {SHUTDOWN_TIMEOUT:?}"))?
+    }
+}
+
+/// Installs handlers for SIGINT and SIGTERM. The returned future completes when either signal arrives.
+pub fn listen_for_shutdown_signal() -> io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Raises the soft limit on file descriptors to the hard limit, and returns it.
+fn raise_descriptor_limit() -> anyhow::Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise RLIMIT_NOFILE")?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}
+
+fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
+    let identity = NodeIdentity {
+        name: options.descriptor.name.clone(),
+        region: options.descriptor.region.clone(),
+        start_id: rand::random(),
+        worker_count: options.worker_count.get(),
+    };
+    Ok(Connector {
+        inboxes: (0..identity.worker_count).map(|_| Inbox::new().map(Arc::new)).collect::<io::Result<_>>()?,
+        authenticator: Authenticator { identity, secret: options.cluster_secret.clone() },
+        tls: options.tls.clone(),
+        control_runtime: tokio::runtime::Handle::current(),
+    })
+}
+
+/// Starts the worker threads. The returned future completes when all have stopped or one has failed.
+fn start_workers(
+    options: &Arc<NodeOptions>,
+    connector: &Arc<Connector>,
+    factory: &WorkerFactory,
+) -> io::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
+    let worker_count = options.worker_count.get();
+    let (result_sender, mut results) = mpsc::channel(worker_count.into());
+    for (worker_index, job_pools) in (0..worker_count).zip(JobPools::create_for_workers(&options.settings)) {
+        let (options, connector, factory) = (options.clone(), connector.clone(), factory.clone());
+        let result_sender = result_sender.clone();
+        std::thread::Builder::new().name(format!("worker-{worker_index}")).stack_size(THREAD_STACK_BYTES).spawn(
+            move || {
+                let result = create_context(&options, connector, worker_index, job_pools)
+                    .and_then(|mut context| EventLoop::new(factory(&mut context)?, context)?.run_worker());
+                // The receiver is gone if another worker has failed.
+                let _ = result_sender.try_send(result.with_context(|| format!("worker {worker_index} failed")));
+            },
+        )?;
+    }
+    Ok(async move {
+        for _ in 0..worker_count {
+            results.recv().await.context("a worker thread panicked")??;
+        }
+        Ok(())
+    })
+}
+
+fn create_context(
+    options: &NodeOptions,
+    connector: Arc<Connector>,
+    worker_index: u8,
+    job_pools: JobPools,
+) -> anyhow::Result<LoopContext> {
+    let address = Address { node: options.descriptor.get_id(), worker: worker_index };
+    let conditions_file = options.network_conditions_file.as_deref();
+    let conditions = conditions_file.map(|path| ConditionsReader::open(path, &options.descriptor.name)).transpose()?;
+    Ok(LoopContext {
+        address,
+        clients: Clients::new(options.settings.max_client_output_bytes),
+        inboxes: connector.inboxes.clone(),
+        peers: Peers::new(address, connector, DeliveryQueue::new(conditions)),
+        job_pools,
+        last_job_id: JobId(0),
+        random_generator: rand::rng(),
+    })
+}

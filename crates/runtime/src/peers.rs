@@ -1,0 +1,261 @@
+//! One worker's connections to the workers of other nodes.
+//!
+//! A link joins this worker to one remote worker on one channel. Either side opens a connection when it has a message
+//! and no connection, and both sides send over it. If both connect simultaneously, both send over the connection that
+//! the lower address opened, so that TCP acknowledgements travel with replies.
+//!
+//! Messages are dropped if the link's queue is full, its connection breaks, or a connection attempt fails. The last
+//! two cases produce `PeerDisconnected`.
+
+use crate::connector::Connector;
+use crate::delivery_queue::DeliveryQueue;
+use crate::frame::{decode_frame, encode_frame};
+use crate::handshake::{Hello, NodeIdentity};
+use crate::stream::{Stream, Token};
+use hearthdb_base::{Address, NodeId};
+use hearthdb_protocol::message::{Channel, Message};
+use hearthdb_protocol::topology::NodeDescriptor;
+use hearthdb_protocol::worker::Event;
+use metrics::{Counter, counter};
+use rustc_hash::FxHashMap;
+use rustix::event::epoll::EventFlags;
+use slab::Slab;
+use std::mem;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+/// A message is dropped if its link already has more unsent bytes than this.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct LinkKey {
+    pub address: Address,
+    pub channel: Channel,
+}
+
+#[derive(Default)]
+struct Link {
+    /// Indexes of the connections that the lower and the higher address opened, in this order.
+    connection_indexes: [Option<usize>; 2],
+    /// Frames that wait for a connection. Empty while one exists.
+    queued_frames: Vec<u8>,
+    is_connecting: bool,
+    /// Consecutive failed connection attempts.
+    failure_count: u32,
+}
+
+impl Link {
+    fn get_sending_index(&self) -> Option<usize> {
+        self.connection_indexes[0].or(self.connection_indexes[1])
+    }
+}
+
+struct Connection {
+    link: LinkKey,
+    remote: NodeIdentity,
+    stream: Stream,
+    /// The received part of an incomplete frame.
+    partial_frame: Vec<u8>,
+    /// Whether the connection is in `Peers::pending_indexes`.
+    is_pending: bool,
+    /// The socket's send buffer is full. Writes resume when epoll reports space.
+    is_blocked: bool,
+}
+
+struct PeerMetrics {
+    sent_messages: Counter,
+    dropped_messages: Counter,
+    sent_bytes: Counter,
+    writes: Counter,
+    reads: Counter,
+    connections: metrics::Gauge,
+}
+
+impl PeerMetrics {
+    fn new(worker: u8) -> Self {
+        let labels = [("worker", worker.to_string())];
+        Self {
+            sent_messages: counter!("hearthdb_peer_messages_sent_total", &labels),
+            dropped_messages: counter!("hearthdb_peer_messages_dropped_total", &labels),
+            sent_bytes: counter!("hearthdb_peer_sent_bytes_total", &labels),
+            writes: counter!("hearthdb_peer_writes_total", &labels),
+            reads: counter!("hearthdb_peer_reads_total", &labels),
+            connections: metrics::gauge!("hearthdb_peer_connections"),
+        }
+    }
+}
+
+pub struct Peers {
+    pub deliveries: DeliveryQueue,
+    local_address: Address,
+    connector: Arc<Connector>,
+    /// The `host:port` of each registered node.
+    socket_addresses: FxHashMap<NodeId, String>,
+    links: FxHashMap<LinkKey, Link>,
+    connections: Slab<Connection>,
+    /// Connections to write to at the end of this iteration.
+    pending_indexes: Vec<usize>,
+    metrics: PeerMetrics,
+}
+
+impl Peers {
+    pub fn new(local_address: Address, connector: Arc<Connector>, deliveries: DeliveryQueue) -> Self {
+        Self {
+            deliveries,
+            local_address,
+            connector,
+            socket_addresses: FxHashMap::default(),
+            links: FxHashMap::default(),
+            connections: Slab::new(),
+            pending_indexes: Vec::new(),
+            metrics: PeerMetrics::new(local_address.worker),
+        }
+    }
+
+    pub fn register_peer(&mut self, node: &NodeDescriptor) {
+        if !node.peer_address.is_empty() {
+            self.socket_addresses.entry(node.get_id()).or_default().clone_from(&node.peer_address);
+        }
+    }
+
+    pub fn send_message(&mut self, to: Address, message: &Message) {
+        let key = LinkKey { address: to, channel: message.get_channel() };
+        match self.prepare_output(key).map(|output| encode_frame(message, output)) {
+            Some(Ok(())) => return self.metrics.sent_messages.increment(1),
+            Some(Err(error)) => tracing::error!(%error, "cannot send a message"),
+            None => {}
+        }
+        self.metrics.dropped_messages.increment(1);
+    }
+
+    /// Returns the buffer for the link's next frame and schedules its transmission, or `None` to drop the message.
+    fn prepare_output(&mut self, key: LinkKey) -> Option<&mut Vec<u8>> {
+        if self.deliveries.is_isolated_from(key.address.node) {
+            return None;
+        }
+        if let Some(index) = self.links.get(&key).and_then(Link::get_sending_index) {
+            self.mark_pending(index);
+            let stream = &mut self.connections[index].stream;
+            return (stream.get_unsent_length() <= MAX_QUEUED_BYTES).then(|| stream.get_output_buffer());
+        }
+        let socket_address = self.socket_addresses.get(&key.address.node)?;
+        let link = self.links.entry(key).or_default();
+        if !mem::replace(&mut link.is_connecting, true) {
+            self.connector.start_connection(self.local_address.worker, key, socket_address.clone(), link.failure_count);
+        }
+        (link.queued_frames.len() <= MAX_QUEUED_BYTES).then_some(&mut link.queued_frames)
+    }
+
+    /// Returns the index of the new connection.
+    pub fn add_connection(&mut self, mut stream: Stream, remote: Hello, is_outbound: bool) -> usize {
+        let key = LinkKey { address: remote.get_source(), channel: remote.channel };
+        let slot = usize::from(is_outbound != (self.local_address < key.address));
+        let old_indexes = self.links.get(&key).map_or([None; 2], |link| link.connection_indexes);
+        for old_index in old_indexes.into_iter().flatten() {
+            if self.connections[old_index].remote.start_id != remote.node.start_id {
+                self.remove_connection(old_index, "the peer has restarted, or two nodes have its name");
+            } else if old_indexes[slot] == Some(old_index) {
+                self.remove_connection(old_index, "a new connection replaces it");
+            }
+        }
+        let link = self.links.entry(key).or_default();
+        link.is_connecting &= !is_outbound;
+        link.failure_count = 0;
+        *stream.get_output_buffer() = mem::take(&mut link.queued_frames);
+        let index = self.connections.insert(Connection {
+            link: key,
+            remote: remote.node,
+            stream,
+            partial_frame: Vec::new(),
+            is_pending: false,
+            is_blocked: false,
+        });
+        link.connection_indexes[slot] = Some(index);
+        self.metrics.connections.increment(1);
+        self.mark_pending(index);
+        index
+    }
+
+    pub fn handle_connect_failure(&mut self, key: LinkKey) {
+        let link = self.links.entry(key).or_default();
+        link.is_connecting = false;
+        if link.get_sending_index().is_none() {
+            link.failure_count = link.failure_count.saturating_add(1);
+            link.queued_frames = Vec::new();
+            self.deliveries.push_event(key.address.node, Event::PeerDisconnected(key.address.node));
+        }
+    }
+
+    /// Handles an epoll event, and adds the received messages to `deliveries`. `shared_input` must be empty.
+    pub fn handle_readiness(&mut self, index: usize, flags: EventFlags, shared_input: &mut Vec<u8>) {
+        let Some(connection) = self.connections.get_mut(index) else { return };
+        if flags.contains(EventFlags::OUT) {
+            connection.is_blocked = false;
+            self.mark_pending(index);
+        }
+        if flags != EventFlags::OUT
+            && let Err(error) = self.read_messages(index, shared_input)
+        {
+            self.remove_connection(index, &format!("{error:#}"));
+        }
+    }
+
+    fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
+        let Connection { link, stream, partial_frame, .. } = &mut self.connections[index];
+        // The rest of an incomplete frame is received in place, so a large message is not copied between buffers.
+        let is_continuation = !partial_frame.is_empty();
+        let input = if is_continuation { &mut *partial_frame } else { shared_input };
+        stream.read_input(input)?;
+        self.metrics.reads.increment(1);
+        let mut remainder = &input[..];
+        while let Some(message) = decode_frame(&mut remainder)? {
+            self.deliveries.push_event(link.address.node, Event::Message { from: link.address, message });
+        }
+        if !is_continuation || remainder.len() < input.len() {
+            *partial_frame = remainder.to_vec();
+        }
+        Ok(())
+    }
+
+    /// Writes once to each connection that has new output or has become writable.
+    pub fn write_connections(&mut self, poller: &OwnedFd) {
+        let mut indexes = mem::take(&mut self.pending_indexes);
+        for index in indexes.drain(..) {
+            let Some(Connection { stream, is_pending, is_blocked, .. }) = self.connections.get_mut(index) else {
+                continue;
+            };
+            let unsent_length = stream.get_unsent_length();
+            let result = stream.write_output(RETAINED_OUTPUT_BYTES);
+            (*is_pending, *is_blocked) = (false, stream.has_unsent_output());
+            self.metrics.writes.increment(1);
+            self.metrics.sent_bytes.increment((unsent_length - stream.get_unsent_length()) as u64);
+            if let Err(error) = result.and_then(|()| stream.update_interest(poller, Token::Peer(index), true)) {
+                self.remove_connection(index, &error.to_string());
+            }
+        }
+        self.pending_indexes = indexes;
+    }
+
+    fn mark_pending(&mut self, index: usize) {
+        let connection = &mut self.connections[index];
+        if !connection.is_blocked && !mem::replace(&mut connection.is_pending, true) {
+            self.pending_indexes.push(index);
+        }
+    }
+
+    fn remove_connection(&mut self, index: usize, reason: &str) {
+        let Connection { link: key, remote, .. } = self.connections.remove(index);
+        tracing::info!(peer = remote.name, peer_worker = key.address.worker, reason, "closed a peer connection");
+        self.metrics.connections.decrement(1);
+        let link = self.links.get_mut(&key).expect("every connection belongs to a link");
+        link.connection_indexes = link.connection_indexes.map(|slot| slot.filter(|other_index| *other_index != index));
+        if link.get_sending_index().is_none() {
+            let node = key.address.node;
+            self.deliveries.push_event(node, Event::PeerDisconnected(node));
+            if !link.is_connecting {
+                self.links.remove(&key);
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! An established non-blocking TCP connection, with or without TLS, and its unsent output.
+
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use std::io::{self, BufRead, ErrorKind, Write};
+use std::mem::MaybeUninit;
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use tokio_rustls::TlsStream;
+
+/// The minimum buffer space that a read offers to the kernel.
+const READ_BYTES: usize = 64 << 10;
+
+/// Identifies the source of an epoll event.
+#[derive(Clone, Copy)]
+pub enum Token {
+    Inbox,
+    Client(usize),
+    Peer(usize),
+}
+
+impl From<Token> for EventData {
+    fn from(token: Token) -> Self {
+        Self::new_u64(match token {
+            Token::Inbox => 0,
+            Token::Client(index) => (index as u64) << 2 | 1,
+            Token::Peer(index) => (index as u64) << 2 | 2,
+        })
+    }
+}
+
+impl From<EventData> for Token {
+    fn from(data: EventData) -> Self {
+        let index = (data.u64() >> 2) as usize;
+        match data.u64() & 3 {
+            0 => Self::Inbox,
+            1 => Self::Client(index),
+            _ => Self::Peer(index),
+        }
+    }
+}
+
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    /// Plaintext. The bytes before `output_offset` have been sent.
+    output: Vec<u8>,
+    output_offset: usize,
+    /// `None` until the socket is registered with epoll. Closing the socket removes the registration.
+    interest: Option<EventFlags>,
+}
+
+impl Stream {
+    pub fn from_tcp(socket: tokio::net::TcpStream) -> io::Result<Self> {
+        Ok(Self { socket: socket.into_std()?, tls: None, output: Vec::new(), output_offset: 0, interest: None })
+    }
+
+    pub fn from_tls(stream: TlsStream<tokio::net::TcpStream>) -> io::Result<Self> {
+        let (socket, connection) = match stream {
+            TlsStream::Client(stream) => {
+                let (socket, connection) = stream.into_inner();
+                (socket, connection.into())
+            }
+            TlsStream::Server(stream) => {
+                let (socket, connection) = stream.into_inner();
+                (socket, connection.into())
+            }
+        };
+        Ok(Self { tls: Some(Box::new(connection)), ..Self::from_tcp(socket)? })
+    }
+
+    /// Returns the buffer to which the caller appends output.
+    pub fn get_output_buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.output
+    }
+
+    pub fn get_unsent_length(&self) -> usize {
+        self.output.len() - self.output_offset
+    }
+
+    pub fn has_unsent_output(&self) -> bool {
+        self.get_unsent_length() > 0 || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// Requests level-triggered events: for input if `should_read`, and for buffer space while output is unsent.
+    /// Makes a system call only if that changes the registration.
+    pub fn update_interest(&mut self, poller: &OwnedFd, token: Token, should_read: bool) -> io::Result<()> {
+        let mut interest = EventFlags::empty();
+        interest.set(EventFlags::IN, should_read);
+        interest.set(EventFlags::OUT, self.has_unsent_output());
+        match self.interest.replace(interest) {
+            None => epoll::add(poller, &self.socket, token.into(), interest)?,
+            Some(previous) if previous != interest => epoll::modify(poller, &self.socket, token.into(), interest)?,
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Appends the plaintext that one `recv` yields, which may be none, to `input`. The end of the stream is an error.
+    pub fn read_input(&mut self, input: &mut Vec<u8>) -> io::Result<()> {
+        match &mut self.tls {
+            None => {
+                input.reserve(READ_BYTES);
+                get_received_data(recv(&self.socket, spare_capacity(input), RecvFlags::empty())).map(drop)
+            }
+            Some(tls) => read_tls_input(&self.socket, tls, input),
+        }
+    }
+
+    /// Sends as much output as the socket accepts. An emptied buffer keeps at most `retained_capacity` bytes.
+    pub fn write_output(&mut self, retained_capacity: usize) -> io::Result<()> {
+        match self.send_output() {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            _ => {}
+        }
+        // Compacting only after half of the buffer has been sent keeps the total cost linear.
+        if self.output_offset >= self.get_unsent_length() {
+            self.output.drain(..self.output_offset);
+            self.output_offset = 0;
+            if self.output.is_empty() && self.output.capacity() > retained_capacity {
+                self.output = Vec::new();
+            }
+        }
+        Ok(())
+    }
+
+    fn send_output(&mut self) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else {
+            if self.get_unsent_length() > 0 {
+                self.output_offset += send(&self.socket, &self.output[self.output_offset..], SendFlags::NOSIGNAL)?;
+            }
+            return Ok(());
+        };
+        loop {
+            self.output_offset += tls.writer().write(&self.output[self.output_offset..])?;
+            if !tls.wants_write() {
+                return Ok(());
+            }
+            tls.write_tls(&mut self.socket)?;
+        }
+    }
+}
+
+/// Interprets the result of `recv`: `None` if the socket has no input.
+fn get_received_data<T>(result: Result<(T, usize), Errno>) -> io::Result<Option<T>> {
+    match result {
+        Ok((_, 0)) => Err(ErrorKind::UnexpectedEof.into()),
+        Ok((data, _)) => Ok(Some(data)),
+        Err(Errno::AGAIN) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+// Not inlined, so that plaintext reads do not probe the large stack frame.
+#[inline(never)]
+fn read_tls_input(socket: &TcpStream, tls: &mut rustls::Connection, input: &mut Vec<u8>) -> io::Result<()> {
+    // rustls reads 4 KiB at a time, so it is given a buffer instead of the socket.
+    let mut buffer = [MaybeUninit::<u8>::uninit(); READ_BYTES];
+    let received = get_received_data(recv(socket, &mut buffer, RecvFlags::empty()))?;
+    let mut ciphertext: &[u8] = received.map_or(&[], |(initialized, _)| initialized);
+    loop {
+        tls.process_new_packets().map_err(io::Error::other)?;
+        let mut reader = tls.reader();
+        while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
+            let length = plaintext.len();
+            input.extend_from_slice(plaintext);
+            reader.consume(length);
+        }
+        if ciphertext.is_empty() {
+            return Ok(());
+        }
+        if tls.read_tls(&mut ciphertext)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Loads TLS configurations from PEM files, and issues certificates from a cluster's own certificate authority.
+
+use crate::secret::{Secret, write_private_file};
+use anyhow::{Context, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+const DAY: Duration = Duration::from_hours(24);
+const AUTHORITY_VALIDITY_DAYS: u32 = 3650;
+const NODE_VALIDITY_DAYS: u32 = 730;
+
+/// The `[tls]` table of a node's configuration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The authorities that sign the certificates of the cluster's nodes.
+    pub ca_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// A different certificate to present to clients, for example one from a public authority.
+    pub clients: Option<CertificateFiles>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+#[derive(Clone)]
+pub struct TlsContext {
+    pub(crate) client_acceptor: TlsAcceptor,
+    /// Requires a certificate from the connecting node.
+    pub(crate) peer_acceptor: TlsAcceptor,
+    pub(crate) peer_connector: TlsConnector,
+}
+
+impl TlsContext {
+    pub fn load(files: &TlsFiles) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        for certificate in load_certificates(&files.ca_file).context("tls.ca_file")? {
+            roots.add(certificate).context("tls.ca_file")?;
+        }
+        let roots = Arc::new(roots);
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let server_builder =
+            ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
+        let (mut chain, mut key) = load_identity("tls", &files.certificate_file, &files.key_file)?;
+        let peer_server = server_builder
+            .clone()
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .context("tls.key_file does not match tls.certificate_file")?;
+        let peer_client = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        if let Some(clients) = &files.clients {
+            (chain, key) = load_identity("tls.clients", &clients.certificate_file, &clients.key_file)?;
+        }
+        let client_server = server_builder
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .context("tls.clients.key_file does not match tls.clients.certificate_file")?;
+        Ok(Self {
+            client_acceptor: Arc::new(client_server).into(),
+            peer_acceptor: Arc::new(peer_server).into(),
+            peer_connector: Arc::new(peer_client).into(),
+        })
+    }
+}
+
+fn load_identity(
+    table_name: &str,
+    certificate_file: &Path,
+    key_file: &Path,
+) -> anyhow::Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let chain = load_certificates(certificate_file).with_context(|| format!("{table_name}.certificate_file"))?;
+    let key = PrivateKeyDer::from_pem_file(key_file)
+        .with_context(|| format!("{table_name}.key_file: cannot read a private key from {}", key_file.display()))?;
+    Ok((chain, key))
+}
+
+fn load_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
+    ensure!(!certificates.is_empty(), "{} contains no PEM certificate", path.display());
+    Ok(certificates)
+}
+
+/// Writes `NAME.crt` and `NAME.key`, valid for `hosts`, to `directory`. The signing authority is `ca.pem` with
+/// `ca-key.pem` in the same directory, which the first call creates.
+pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyhow::Result<TlsFiles> {
+    let files = TlsFiles {
+        ca_file: directory.join("ca.pem"),
+        certificate_file: directory.join(format!("{name}.crt")),
+        key_file: directory.join(format!("{name}.key")),
+        clients: None,
+    };
+    let issuer = load_or_create_authority(&files.ca_file, &directory.join("ca-key.pem"))?;
+    let mut parameters = build_parameters(name, hosts, NODE_VALIDITY_DAYS)?;
+    parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    parameters.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate()?;
+    write_private_file(&files.key_file, key.serialize_pem())?;
+    write_private_file(&files.certificate_file, parameters.signed_by(&key, &issuer)?.pem())?;
+    Ok(files)
+}
+
+fn load_or_create_authority(certificate_file: &Path, key_file: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
+    let mut parameters = build_parameters("HearthDB cluster authority", &[], AUTHORITY_VALIDITY_DAYS)?;
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    if !certificate_file.exists() {
+        let key = KeyPair::generate()?;
+        write_private_file(key_file, key.serialize_pem())?;
+        write_private_file(certificate_file, parameters.self_signed(&key)?.pem())?;
+    }
+    let key = KeyPair::from_pem(Secret::load(key_file)?.expose_text())
+        .with_context(|| format!("cannot parse {}", key_file.display()))?;
+    Ok(Issuer::new(parameters, key))
+}
+
+fn build_parameters(common_name: &str, hosts: &[String], validity_days: u32) -> anyhow::Result<CertificateParams> {
+    let mut parameters = CertificateParams::new(hosts).with_context(|| format!("invalid host names {hosts:?}"))?;
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    // Backdated, because the verifier's clock may lag.
+    parameters.not_before = (SystemTime::now() - DAY).into();
+    parameters.not_after = (SystemTime::now() + DAY * validity_days).into();
+    Ok(parameters)
+}
