@@ -9,6 +9,7 @@ use crate::stream::Stream;
 use crate::tls::TlsContext;
 use anyhow::Context;
 use rustls::pki_types::ServerName;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream, lookup_host};
@@ -29,6 +30,7 @@ const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
 pub struct Connector {
     pub authenticator: Authenticator,
     pub tls: Option<TlsContext>,
+    pub address_overrides: BTreeMap<String, String>,
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub control_runtime: tokio::runtime::Handle,
 }

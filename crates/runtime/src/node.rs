@@ -15,11 +15,12 @@ use crate::peers::Peers;
 use crate::secret::Secret;
 use crate::settings::RuntimeSettings;
 use crate::tls::TlsContext;
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use hearthdb_base::{Address, JobId};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::{Context, Worker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU8;
@@ -45,11 +46,14 @@ pub struct NodeOptions {
     pub worker_count: NonZeroU8,
     /// A front accepts clients on this address; the other roles accept nodes.
     pub listen_address: SocketAddr,
-    pub metrics_address: Option<SocketAddr>,
+    /// Further clients are disconnected as soon as they are accepted.
+    pub max_client_connections: usize,
+    /// Served over HTTPS if it is not a loopback address and `tls` is set.
+    pub metrics_address: SocketAddr,
+    /// Maps node names to the `host:port` to use instead of the one that the cluster has recorded.
+    pub peer_address_overrides: BTreeMap<String, String>,
     pub cluster_secret: Secret,
     pub tls: Option<TlsContext>,
-    /// Permits listening beyond loopback without TLS.
-    pub insecure_no_tls: bool,
     pub network_conditions_file: Option<PathBuf>,
     pub settings: RuntimeSettings,
 }
@@ -58,21 +62,14 @@ pub struct NodeOptions {
 pub struct Node {
     options: Arc<NodeOptions>,
     listener: TcpListener,
-    metrics_listener: Option<TcpListener>,
+    metrics_listener: TcpListener,
 }
 
 impl Node {
     pub fn bind_ports(options: NodeOptions) -> anyhow::Result<Self> {
-        for address in options.metrics_address.iter().chain([&options.listen_address]) {
-            ensure!(
-                address.ip().is_loopback() || options.tls.is_some() || options.insecure_no_tls,
-                "listening on {address}, which is not a loopback address, requires TLS: configure the [tls] table, or \
-                 opt out with --insecure-no-tls"
-            );
-        }
         Ok(Self {
             listener: bind_listener(options.listen_address)?,
-            metrics_listener: options.metrics_address.map(bind_listener).transpose()?,
+            metrics_listener: bind_listener(options.metrics_address)?,
             options: Arc::new(options),
         })
     }
@@ -81,8 +78,8 @@ impl Node {
         self.listener.local_addr()
     }
 
-    pub fn get_metrics_address(&self) -> io::Result<Option<SocketAddr>> {
-        self.metrics_listener.as_ref().map(TcpListener::local_addr).transpose()
+    pub fn get_metrics_address(&self) -> io::Result<SocketAddr> {
+        self.metrics_listener.local_addr()
     }
 
     /// Runs the workers until all have stopped or one has failed. `shutdown_request` starts a graceful shutdown.
@@ -97,12 +94,10 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn(run_metrics_upkeep());
         let client_acceptor = options.tls.as_ref().map(|tls| tls.client_acceptor.clone());
-        if let Some(listener) = metrics_listener {
-            let is_loopback = listener.local_addr()?.ip().is_loopback();
-            tasks.spawn(serve_http(listener, client_acceptor.clone().filter(|_| !is_loopback), inboxes.clone()));
-        }
+        let metrics_acceptor = client_acceptor.clone().filter(|_| !options.metrics_address.ip().is_loopback());
+        tasks.spawn(serve_http(metrics_listener, metrics_acceptor, inboxes.clone()));
         let client_task = if options.descriptor.role == NodeRole::Front {
-            let max_connection_count = u64::from(options.settings.max_client_connections.get())
+            let max_connection_count = (options.max_client_connections as u64)
                 .min(descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR);
             tracing::info!(max_connection_count, descriptor_limit, "accepting clients");
             Some(tasks.spawn(accept_clients(listener, max_connection_count as usize, client_acceptor, inboxes.clone())))
@@ -151,6 +146,7 @@ fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
         inboxes: (0..identity.worker_count).map(|_| Inbox::new().map(Arc::new)).collect::<io::Result<_>>()?,
         authenticator: Authenticator { identity, secret: options.cluster_secret.clone() },
         tls: options.tls.clone(),
+        address_overrides: options.peer_address_overrides.clone(),
         control_runtime: tokio::runtime::Handle::current(),
     })
 }

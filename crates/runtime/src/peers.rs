@@ -114,8 +114,9 @@ impl Peers {
     }
 
     pub fn register_peer(&mut self, node: &NodeDescriptor) {
-        if !node.peer_address.is_empty() {
-            self.socket_addresses.entry(node.get_id()).or_default().clone_from(&node.peer_address);
+        let address = self.connector.address_overrides.get(&node.name).unwrap_or(&node.peer_address);
+        if !address.is_empty() {
+            self.socket_addresses.entry(node.get_id()).or_default().clone_from(address);
         }
     }
 

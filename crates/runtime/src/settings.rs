@@ -1,13 +1,11 @@
 //! The `[runtime]` table of a node's configuration.
 
 use serde::{Deserialize, Serialize};
-use std::num::{NonZeroU16, NonZeroU32};
+use std::num::NonZeroU16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// Further client connections are closed as soon as they are accepted.
-    pub max_client_connections: NonZeroU32,
     /// Unsent replies of one worker thread. Above this bound, the clients that stalled first are disconnected.
     pub max_client_output_bytes: usize,
     /// The maximum number of concurrent disk reads. Like all job threads, these start on demand.
@@ -20,7 +18,6 @@ impl Default for RuntimeSettings {
     fn default() -> Self {
         const {
             Self {
-                max_client_connections: NonZeroU32::new(50_000).unwrap(),
                 max_client_output_bytes: 512 << 20,
                 read_threads: NonZeroU16::new(64).unwrap(),
                 query_threads: NonZeroU16::new(4).unwrap(),

@@ -53,6 +53,7 @@ impl TlsContext {
             roots.add(certificate).context("tls.ca_file")?;
         }
         let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let server_builder =
