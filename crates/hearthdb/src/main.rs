@@ -1,3 +1,62 @@
-//! The `hearthdb` command.
+//! The `hearthdb` binary: every node role, the local cluster and the operator's commands.
 
-fn main() {}
+mod cluster;
+mod config;
+mod credentials;
+mod node;
+mod workers;
+
+use clap::{Parser, Subcommand};
+use hearthdb_protocol::topology::NodeRole;
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run and control a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Run a front, which accepts MongoDB clients and routes their requests
+    Front(node::NodeArgs),
+    /// Run a store, which holds replicas of a region's databases
+    Store(node::NodeArgs),
+    /// Run a replica of the catalog of regions, databases, users and schemas
+    Catalog(node::NodeArgs),
+    #[command(flatten)]
+    Credentials(credentials::CredentialsCommand),
+}
+
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::Cluster(command) => run_async(cluster::run_command(command)),
+        Command::Front(args) => node::run_node(NodeRole::Front, args),
+        Command::Store(args) => node::run_node(NodeRole::Store, args),
+        Command::Catalog(args) => node::run_node(NodeRole::Catalog, args),
+        Command::Credentials(command) => credentials::run_command(command),
+    };
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::from(get_exit_code(&error))
+}
+
+/// Runs `future` to completion on the calling thread.
+fn run_async(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = tokio::task::LocalSet::new().block_on(&runtime, future);
+    // Dropping the runtime would wait for name lookups that are still blocked.
+    runtime.shutdown_background();
+    result
+}
+
+fn get_exit_code(error: &anyhow::Error) -> u8 {
+    if error.is::<config::ConfigError>() { 2 } else { 1 }
+}

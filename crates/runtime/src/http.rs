@@ -24,13 +24,17 @@ const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const DURATION_BUCKETS_SECONDS: [f64; 16] =
     [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 3.0, 10.0, 60.0];
 
-/// The process's recorder. Force it before any metric handle is created, because earlier handles record nothing.
-pub static METRICS_RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
+static METRICS_RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKETS_SECONDS)
         .and_then(PrometheusBuilder::install_recorder)
         .expect("the process has no other metrics recorder")
 });
+
+/// Call this before any metric handle is created, because earlier handles record nothing.
+pub fn install_metrics_recorder() {
+    LazyLock::force(&METRICS_RECORDER);
+}
 
 pub async fn run_metrics_upkeep() {
     loop {

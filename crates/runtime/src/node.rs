@@ -6,7 +6,7 @@ use crate::context::LoopContext;
 use crate::delivery_queue::DeliveryQueue;
 use crate::event_loop::EventLoop;
 use crate::handshake::{Authenticator, NodeIdentity};
-use crate::http::{METRICS_RECORDER, run_metrics_upkeep, serve_http};
+use crate::http::{run_metrics_upkeep, serve_http};
 use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, THREAD_STACK_BYTES};
 use crate::listener::{accept_clients, bind_listener};
@@ -26,7 +26,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -85,7 +85,6 @@ impl Node {
     /// Runs the workers until all have stopped or one has failed. `shutdown_request` starts a graceful shutdown.
     pub async fn run_workers(self, factory: WorkerFactory, shutdown_request: impl Future) -> anyhow::Result<()> {
         let Self { options, listener, metrics_listener } = self;
-        LazyLock::force(&METRICS_RECORDER);
         let descriptor_limit = raise_descriptor_limit()?;
         let connector = Arc::new(create_connector(&options)?);
         let inboxes = connector.inboxes.clone();

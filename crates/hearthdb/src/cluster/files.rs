@@ -1,0 +1,179 @@
+//! Generates the files of a local cluster: node configurations, the layout and `cluster.json`.
+
+use super::StartArgs;
+use super::layout::{Layout, LocalNode, get_default_thread_count};
+use super::process::NodeProcess;
+use crate::config::{CatalogNodeEntry, ConfigSource, Override, RegionEntry, StoreEntry};
+use anyhow::Context;
+use hearthdb_protocol::topology::NodeRole;
+use hearthdb_runtime::DataDirectory;
+use hearthdb_runtime::secret::{Secret, write_private_file};
+use hearthdb_runtime::tls::{TlsFiles, issue_certificate};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+const DESCRIPTION_FILE: &str = "cluster.json";
+const LAYOUT_FILE: &str = "layout.json";
+const NETWORK_FILE: &str = "network.json";
+const SECRET_FILE: &str = "config/cluster.secret";
+const ROOT_PASSWORD_FILE: &str = "config/root.password";
+
+/// Holds the lock on the cluster's directory. `cluster.json` is removed when this value is created and dropped.
+pub struct ClusterFiles {
+    /// `dir` is absolute.
+    pub args: StartArgs,
+    root_password: Secret,
+    tls: Option<TlsFiles>,
+    _lock: DataDirectory,
+}
+
+/// Returns the connection string of the first region of the cluster that is running in `directory`.
+pub fn read_connection_string(directory: &Path) -> anyhow::Result<String> {
+    let path = directory.join(DESCRIPTION_FILE);
+    let text = fs::read(&path).with_context(|| format!("no cluster is running in {}", directory.display()))?;
+    let uri = serde_json::from_slice(&text).ok().and_then(|description: serde_json::Value| {
+        Some(description["regions"][description["nodes"][0]["region"].as_str()?]["uri"].as_str()?.to_owned())
+    });
+    uri.with_context(|| format!("{} does not describe a cluster", path.display()))
+}
+
+impl ClusterFiles {
+    pub fn open(mut args: StartArgs) -> anyhow::Result<Self> {
+        args.set.extend(Override::new("front.enable_test_commands", args.enable_test_commands.then_some(true)));
+        ConfigSource { file: None, overrides: args.set.clone() }.load_config()?;
+        args.dir = std::path::absolute(&args.dir)?;
+        let lock = DataDirectory::open(&args.dir)?;
+        remove_description(&args.dir);
+        fs::create_dir_all(args.dir.join("logs"))?;
+        Secret::load_or_create(&args.dir.join(SECRET_FILE))?;
+        let root_password = Secret::load_or_create(&args.dir.join(ROOT_PASSWORD_FILE))?;
+        let hosts = [Ipv4Addr::LOCALHOST.to_string(), "localhost".to_owned()];
+        let tls = args.tls.then(|| issue_certificate(&args.dir.join("config"), "node", &hosts)).transpose()?;
+        Ok(Self { args, root_password, tls, _lock: lock })
+    }
+
+    pub fn load_or_create_layout(&self) -> anyhow::Result<Layout> {
+        let path = self.args.dir.join(LAYOUT_FILE);
+        if path.exists() {
+            Layout::load(&path, &self.args.shape).with_context(|| format!("cannot reopen {}", path.display()))
+        } else {
+            Layout::create(&self.args.shape)
+        }
+    }
+
+    pub fn write_layout(&self, layout: &Layout) -> anyhow::Result<()> {
+        write_private_file(&self.args.dir.join(LAYOUT_FILE), serde_json::to_vec_pretty(layout)?)
+    }
+
+    pub fn get_network_path(&self) -> PathBuf {
+        self.args.dir.join(NETWORK_FILE)
+    }
+
+    pub fn get_log_path(&self, node: &LocalNode) -> PathBuf {
+        self.args.dir.join(format!("logs/{}.log", node.name))
+    }
+
+    pub fn get_metrics_address(&self, node: &LocalNode) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.args.base_port + node.metrics_port_offset).into()
+    }
+
+    fn get_address(&self, node: &LocalNode) -> String {
+        format!("{}:{}", Ipv4Addr::LOCALHOST, self.args.base_port + node.port_offset)
+    }
+
+    pub fn build_connection_string<'a>(&self, fronts: impl Iterator<Item = &'a LocalNode>) -> String {
+        let hosts: Vec<_> = fronts.map(|node| self.get_address(node)).collect();
+        let tls_options = self.tls.as_ref().map(|tls| {
+            format!("&tls=true&tlsCAFile={}", utf8_percent_encode(&tls.ca_file.to_string_lossy(), NON_ALPHANUMERIC))
+        });
+        let (password, tls_options) = (self.root_password.expose_text(), tls_options.unwrap_or_default());
+        format!("mongodb://root:{password}@{}/?authSource=admin{tls_options}", hosts.join(","))
+    }
+
+    pub fn build_region_entry(&self, layout: &Layout, region: &str) -> RegionEntry {
+        let stores = layout.list_nodes(region, NodeRole::Store).filter(|node| node.is_initial_member).map(|node| {
+            StoreEntry { name: node.name.clone(), zone: Some(node.zone.clone()), address: self.get_address(node) }
+        });
+        RegionEntry { name: region.to_owned(), stores: stores.collect() }
+    }
+
+    /// Returns the path of the written file.
+    pub fn write_node_config(&self, layout: &Layout, node: &LocalNode) -> anyhow::Result<PathBuf> {
+        let StartArgs { dir, front_threads, front_cpus, store_cpus, set, .. } = &self.args;
+        let (thread_count, cpus) = match node.role {
+            NodeRole::Front => (front_threads.or(Some(get_default_thread_count(layout.front_count))), front_cpus),
+            NodeRole::Store => (Some(layout.store_thread_count), store_cpus),
+            NodeRole::Catalog => (None, &None),
+        };
+        let peers = || layout.nodes.iter().filter(|node| node.role != NodeRole::Front);
+        let catalog_nodes = peers().filter(|node| node.role == NodeRole::Catalog).map(|node| CatalogNodeEntry {
+            name: node.name.clone(),
+            region: node.region.clone(),
+            address: self.get_address(node),
+        });
+        let regions = layout.regions.iter().map(|region| self.build_region_entry(layout, region));
+        // The addresses recorded in the data are stale after the cluster is reopened with another base port.
+        let peer_addresses: BTreeMap<_, _> = peers().map(|node| (&node.name, self.get_address(node))).collect();
+        let entries = [
+            Override::new("name", &node.name),
+            Override::new("region", &node.region),
+            Override::new("zone", (node.role == NodeRole::Store).then_some(&node.zone)),
+            Override::new("address", peer_addresses.get(&node.name)),
+            Override::new("listen", self.get_address(node)),
+            Override::new("metrics_listen", self.get_metrics_address(node)),
+            Override::new("data_dir", dir.join(&node.name)),
+            Override::new("secret_file", dir.join(SECRET_FILE)),
+            Override::new("root_password_file", dir.join(ROOT_PASSWORD_FILE)),
+            Override::new("network_conditions_file", self.get_network_path()),
+            Override::new("threads", thread_count),
+            Override::new("cpus", cpus),
+            Override::new("tls", &self.tls),
+            Override::new("catalog_nodes", catalog_nodes.collect::<Vec<_>>()),
+            Override::new("regions", regions.collect::<Vec<_>>()),
+            Override::new("peer_addresses", &peer_addresses),
+        ];
+        let source = ConfigSource { file: None, overrides: entries.into_iter().flatten().chain(set.clone()).collect() };
+        let path = dir.join(format!("config/{}.toml", node.name));
+        fs::write(&path, source.load_table()?.to_string())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    pub fn write_description(&self, layout: &Layout, processes: &BTreeMap<String, NodeProcess>) -> anyhow::Result<()> {
+        let regions = layout.regions.iter().map(|region| {
+            (region.clone(), json!({"uri": self.build_connection_string(layout.list_nodes(region, NodeRole::Front))}))
+        });
+        let nodes = layout.nodes.iter().filter_map(|node| {
+            let process = processes.get(&node.name)?;
+            Some(json!({
+                "name": node.name,
+                "role": node.role,
+                "region": node.region,
+                "zone": node.zone,
+                "pid": process.pid,
+                "state": if process.is_running() { "running" } else { "exited" },
+                "address": self.get_address(node),
+                "data_dir": self.args.dir.join(&node.name),
+                "log_file": self.get_log_path(node),
+                "metrics_url": format!("http://{}/metrics", self.get_metrics_address(node)),
+            }))
+        });
+        let description = json!({"regions": serde_json::Map::from_iter(regions), "nodes": Vec::from_iter(nodes)});
+        write_private_file(&self.args.dir.join(DESCRIPTION_FILE), format!("{description:#}\n"))
+    }
+}
+
+impl Drop for ClusterFiles {
+    fn drop(&mut self) {
+        remove_description(&self.args.dir);
+    }
+}
+
+fn remove_description(directory: &Path) {
+    // The file usually does not exist.
+    let _ = fs::remove_file(directory.join(DESCRIPTION_FILE));
+}

@@ -1,0 +1,210 @@
+//! Supervises the processes of a local cluster and executes control requests. Runs on the main thread only.
+//!
+//! A node that exits stays down until it is restarted. Nodes never outlive the launcher.
+
+use super::StartArgs;
+use super::control::{self, ControlRequest};
+use super::files::ClusterFiles;
+use super::layout::{Layout, LocalNode};
+use super::process::NodeProcess;
+use crate::config::RegionEntry;
+use anyhow::{Context, ensure};
+use futures_util::StreamExt;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::stream::FuturesUnordered;
+use hearthdb_client::Client;
+use hearthdb_protocol::topology::NodeRole;
+use hearthdb_runtime::listen_for_shutdown_signal;
+use hearthdb_runtime::network_conditions::{ConditionsFile, NetworkConditions};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+use tokio::net::UnixListener;
+use tokio::time::timeout;
+
+/// When all nodes stop there is nobody to hand leadership to, and killing them loses nothing.
+const CLUSTER_STOP_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Bounds both the shutdown and the later wait for readiness when a running node is restarted.
+const ROLLING_RESTART_TIMEOUT: Duration = Duration::from_secs(30);
+/// A restarted dead node may be unable to become ready, for example while it is isolated.
+const RESTART_READINESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct Launcher {
+    files: ClusterFiles,
+    conditions_file: ConditionsFile,
+    conditions: RefCell<NetworkConditions>,
+    layout: RefCell<Layout>,
+    /// The latest process of each node.
+    processes: RefCell<BTreeMap<String, NodeProcess>>,
+    /// Whether `cluster.json` is kept current.
+    is_serving: Cell<bool>,
+    /// Serializes changes of `layout`.
+    growth_lock: tokio::sync::Mutex<()>,
+}
+
+pub async fn run_cluster(args: StartArgs) -> anyhow::Result<()> {
+    let shutdown_signal = listen_for_shutdown_signal()?;
+    args.cpus.as_ref().map(|cpus| cpus.set_affinity()).transpose()?;
+    let files = ClusterFiles::open(args)?;
+    let layout = files.load_or_create_layout()?;
+    let listener = control::bind_listener(&files.args.dir)?;
+    let launcher = Rc::new(Launcher {
+        conditions_file: ConditionsFile::create(&files.get_network_path(), &NetworkConditions::default())?,
+        files,
+        conditions: RefCell::default(),
+        layout: RefCell::new(layout.clone()),
+        processes: RefCell::default(),
+        is_serving: Cell::new(false),
+        growth_lock: tokio::sync::Mutex::default(),
+    });
+    let result = tokio::select! {
+        result = launcher.serve_cluster(layout, listener) => result,
+        () = shutdown_signal => Ok(()),
+    };
+    launcher.is_serving.set(false);
+    join_all(launcher.processes.take().values().map(|process| process.stop_node(CLUSTER_STOP_GRACE_PERIOD))).await;
+    result
+}
+
+impl Launcher {
+    async fn serve_cluster(self: &Rc<Self>, layout: Layout, listener: UnixListener) -> anyhow::Result<()> {
+        self.start_new_nodes(layout.clone()).await?;
+        self.is_serving.set(true);
+        println!("The cluster in {} is serving. Press Ctrl-C to stop it.", self.files.args.dir.display());
+        for region in &layout.regions {
+            println!("{region}: {}", self.build_region_uri(region));
+        }
+        self.update_description()?;
+        let mut requests = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                connection = listener.accept() => {
+                    requests.push(control::serve_request(connection?.0, async |request| self.handle_request(request).await));
+                }
+                Some(result) = requests.next() => {
+                    result.unwrap_or_else(|error| eprintln!("a control request failed: {error:#}"));
+                }
+            }
+        }
+    }
+
+    /// Returns the text that the requesting command prints.
+    async fn handle_request(self: &Rc<Self>, request: ControlRequest) -> anyhow::Result<String> {
+        match request {
+            ControlRequest::Restart(name) => self.restart_node(&name).await,
+            ControlRequest::Isolate(name) => self.isolate_target(name),
+            ControlRequest::Heal => {
+                self.conditions.take();
+                self.publish_conditions().map(|()| "healed".to_owned())
+            }
+            ControlRequest::AddStore(region) => self.add_store(&region).await,
+            ControlRequest::AddRegion(region) => self.add_region(&region).await,
+        }
+    }
+
+    /// Adopts `layout`, starts its nodes that have never run, and waits until they are ready.
+    async fn start_new_nodes(self: &Rc<Self>, layout: Layout) -> anyhow::Result<()> {
+        let mut new_nodes = layout.nodes.clone();
+        new_nodes.retain(|node| !self.processes.borrow().contains_key(&node.name));
+        // Otherwise another cluster on the same ports would answer the readiness checks.
+        for address in new_nodes.iter().map(|node| self.files.get_metrics_address(node)) {
+            std::net::TcpListener::bind(address)
+                .with_context(|| format!("cannot listen on {address}; choose another --base-port"))?;
+        }
+        self.files.write_layout(&layout)?;
+        self.layout.replace(layout);
+        self.publish_conditions()?;
+        let processes = new_nodes.iter().map(|node| self.start_node(node)).collect::<anyhow::Result<Vec<_>>>()?;
+        try_join_all(processes.iter().map(|process| process.wait_for_endpoint("/ready"))).await.map(drop)
+    }
+
+    fn start_node(self: &Rc<Self>, node: &LocalNode) -> anyhow::Result<NodeProcess> {
+        let config_path = self.files.write_node_config(&self.layout.borrow(), node)?;
+        let (log_path, metrics_address) = (self.files.get_log_path(node), self.files.get_metrics_address(node));
+        let process = NodeProcess::spawn_node(&node.name, node.role, &config_path, log_path, metrics_address)?;
+        self.processes.borrow_mut().insert(node.name.clone(), process.clone());
+        let (launcher, monitored_process) = (Rc::downgrade(self), process.clone());
+        tokio::task::spawn_local(async move {
+            let exit_description = monitored_process.wait_for_exit().await;
+            if let Some(launcher) = launcher.upgrade().filter(|launcher| launcher.is_serving.get()) {
+                launcher.update_description().unwrap_or_else(|error| eprintln!("{error:#}"));
+                eprintln!("{exit_description}");
+            }
+        });
+        self.update_description().map(|()| process)
+    }
+
+    async fn restart_node(self: &Rc<Self>, name: &str) -> anyhow::Result<String> {
+        let node = self.layout.borrow().find_node(name).with_context(|| format!("there is no node {name:?}"))?.clone();
+        let get_running_process = || self.processes.borrow().get(name).filter(|process| process.is_running()).cloned();
+        let mut readiness_timeout = RESTART_READINESS_TIMEOUT;
+        if let Some(process) = get_running_process() {
+            process.stop_node(ROLLING_RESTART_TIMEOUT).await;
+            if process.has_stopped_gracefully() {
+                readiness_timeout = ROLLING_RESTART_TIMEOUT;
+            }
+        }
+        // A concurrent request may have started the node in the meantime.
+        let process = get_running_process().map_or_else(|| self.start_node(&node), Ok)?;
+        process.wait_for_endpoint("/health").await?;
+        timeout(readiness_timeout, process.wait_for_endpoint("/ready")).await.unwrap_or(Ok(()))?;
+        let note = process.check_endpoint("/ready").await.err().map(|reason| format!(", but is not ready: {reason}"));
+        Ok(format!("{name} is running as process {}{}", process.pid, note.unwrap_or_default()))
+    }
+
+    fn isolate_target(&self, name: String) -> anyhow::Result<String> {
+        let output = format!("isolated {name}");
+        if self.layout.borrow().has_region(&name) {
+            self.conditions.borrow_mut().isolated_regions.insert(name);
+        } else {
+            ensure!(self.layout.borrow().find_node(&name).is_some(), "there is no node or region {name:?}");
+            self.conditions.borrow_mut().isolated_nodes.insert(name);
+        }
+        self.publish_conditions().map(|()| output)
+    }
+
+    async fn add_store(self: &Rc<Self>, region: &str) -> anyhow::Result<String> {
+        let _guard = self.growth_lock.lock().await;
+        let mut layout = self.layout.borrow().clone();
+        let index = layout.nodes.len();
+        layout.add_node(region, NodeRole::Store)?;
+        let name = layout.nodes[index].name.clone();
+        self.start_new_nodes(layout).await.map(|()| name)
+    }
+
+    async fn add_region(self: &Rc<Self>, region: &str) -> anyhow::Result<String> {
+        let _guard = self.growth_lock.lock().await;
+        let mut layout = self.layout.borrow().clone();
+        let uri = self.files.build_connection_string(layout.nodes.iter().filter(|node| node.role == NodeRole::Front));
+        layout.add_region(region)?;
+        let command = build_add_region_command(&self.files.build_region_entry(&layout, region))?;
+        Client::connect(&uri).await?.start_session().run_command("admin", &command).await?;
+        self.start_new_nodes(layout).await?;
+        Ok(self.build_region_uri(region))
+    }
+
+    fn build_region_uri(&self, region: &str) -> String {
+        self.files.build_connection_string(self.layout.borrow().list_nodes(region, NodeRole::Front))
+    }
+
+    fn publish_conditions(&self) -> anyhow::Result<()> {
+        let (layout, mut conditions) = (self.layout.borrow(), self.conditions.borrow_mut());
+        conditions.node_regions = layout.nodes.iter().map(|node| (node.name.clone(), node.region.clone())).collect();
+        conditions.round_trips = layout.list_round_trips(&self.files.args.rtt_ms);
+        self.conditions_file.publish_conditions(&conditions)
+    }
+
+    fn update_description(&self) -> anyhow::Result<()> {
+        if !self.is_serving.get() {
+            return Ok(());
+        }
+        self.files.write_description(&self.layout.borrow(), &self.processes.borrow())
+    }
+}
+
+fn build_add_region_command(region: &RegionEntry) -> anyhow::Result<bson::RawDocumentBuf> {
+    Ok(bson::serialize_to_raw_document_buf(
+        &bson::doc! {"addRegion": &region.name, "stores": bson::serialize_to_bson(&region.stores)?},
+    )?)
+}

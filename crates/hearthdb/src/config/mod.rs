@@ -1,0 +1,85 @@
+//! The configuration of a node: a TOML file, overridden by flags. See `docs/configuration.md`.
+
+mod cpu_list;
+mod source;
+#[cfg(test)]
+mod tests;
+mod topology;
+
+pub use cpu_list::{CpuList, parse_range};
+pub use source::{ConfigError, ConfigSource, KeyError, Override};
+pub use topology::{CatalogNodeEntry, Membership, RegionEntry, StoreEntry, parse_name};
+
+use hearthdb_front::FrontOptions;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_runtime::RuntimeSettings;
+use hearthdb_runtime::tls::TlsFiles;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZeroU8;
+use std::path::PathBuf;
+
+/// A role ignores the keys of other roles, so that all nodes of a cluster can share one file.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: Option<String>,
+    pub region: Option<String>,
+    pub zone: Option<String>,
+    /// The `host:port` by which other nodes reach this one.
+    pub address: Option<String>,
+    pub listen: Option<SocketAddr>,
+    pub metrics_listen: Option<SocketAddr>,
+    pub data_dir: Option<PathBuf>,
+    pub secret_file: Option<PathBuf>,
+    pub root_password_file: Option<PathBuf>,
+    pub threads: Option<NonZeroU8>,
+    pub cpus: Option<CpuList>,
+    pub log_level: LogLevel,
+    pub log_format: LogFormat,
+    pub insecure_no_tls: bool,
+    pub tls: Option<TlsFiles>,
+    /// Set by `hearthdb cluster start` to inject delay and isolation.
+    pub network_conditions_file: Option<PathBuf>,
+    pub catalog_nodes: Vec<CatalogNodeEntry>,
+    pub regions: Vec<RegionEntry>,
+    /// Maps node names to addresses that take precedence over those recorded in the cluster.
+    pub peer_addresses: BTreeMap<String, String>,
+    pub limits: Limits,
+    pub runtime: RuntimeSettings,
+    pub front: FrontOptions,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}
+
+impl From<LogLevel> for tracing::Level {
+    fn from(level: LogLevel) -> Self {
+        match level {
+            LogLevel::Error => Self::ERROR,
+            LogLevel::Warn => Self::WARN,
+            LogLevel::Info => Self::INFO,
+            LogLevel::Debug => Self::DEBUG,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Json,
+    Text,
+}
+
+pub fn require_value<'a, T>(key: &str, value: &'a Option<T>) -> Result<&'a T, KeyError> {
+    value.as_ref().ok_or_else(|| KeyError::new(key, format!("missing; set it, or pass --{}", key.replace('_', "-"))))
+}

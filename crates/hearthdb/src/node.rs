@@ -1,0 +1,178 @@
+//! The `front`, `store` and `catalog` commands, which run one node in this process.
+
+use crate::config::{ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, require_value};
+use crate::workers::create_worker_factory;
+use anyhow::ensure;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_runtime::secret::Secret;
+use hearthdb_runtime::tls::TlsContext;
+use hearthdb_runtime::{Node, NodeOptions, WorkerFactory, listen_for_shutdown_signal};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use std::backtrace::Backtrace;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU8;
+use std::path::PathBuf;
+
+const DEFAULT_CLIENT_PORT: u16 = 27017;
+const MIN_SECRET_LENGTH: usize = 16;
+const PANIC_EXIT_CODE: i32 = 101;
+
+/// Each flag overrides the configuration key of the same name.
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The TOML configuration file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The node's name, unique in the cluster [default for a front: random]
+    #[arg(long)]
+    name: Option<String>,
+    /// The region of a front, or of a store that is not listed in the configuration
+    #[arg(long)]
+    region: Option<String>,
+    /// The failure domain of a store that is not listed in the configuration
+    #[arg(long)]
+    zone: Option<String>,
+    /// How other nodes reach a store that is not listed in the configuration
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where to accept connections [default: the node's address; for a front, 127.0.0.1:27017]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where to serve /metrics, /health and /ready [default: 127.0.0.1, one port above --listen]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// The data directory of a store or catalog node
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<String>,
+    /// The file with the secret that all nodes of the cluster share
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<String>,
+    /// The file with the initial password of the user `root` (catalog nodes)
+    #[arg(long, value_name = "FILE")]
+    root_password_file: Option<String>,
+    /// The number of worker threads [default: one per CPU; for a catalog node, 1]
+    #[arg(long)]
+    threads: Option<NonZeroU8>,
+    /// Allow listening beyond loopback without TLS, which exposes all data to the network
+    #[arg(long)]
+    insecure_no_tls: bool,
+    /// Set any configuration key, for example limits.max_document_depth=50
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Override>,
+    /// Makes the kernel kill this process when its parent, which must have this id, exits
+    #[arg(long, hide = true)]
+    launcher_pid: Option<u32>,
+}
+
+impl NodeArgs {
+    fn into_source(self) -> ConfigSource {
+        let flags = [
+            Override::new("name", self.name),
+            Override::new("region", self.region),
+            Override::new("zone", self.zone),
+            Override::new("address", self.address),
+            Override::new("listen", self.listen),
+            Override::new("metrics_listen", self.metrics_listen),
+            Override::new("data_dir", self.data_dir),
+            Override::new("secret_file", self.secret_file),
+            Override::new("root_password_file", self.root_password_file),
+            Override::new("threads", self.threads),
+            Override::new("insecure_no_tls", self.insecure_no_tls.then_some(true)),
+        ];
+        ConfigSource { file: self.config, overrides: flags.into_iter().flatten().chain(self.set).collect() }
+    }
+}
+
+pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
+    if let Some(launcher_pid) = args.launcher_pid {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(std::os::unix::process::parent_id() == launcher_pid, "the launcher has exited");
+    }
+    let source = args.into_source();
+    let config = source.load_config()?;
+    install_logging(&config);
+    hearthdb_runtime::install_metrics_recorder();
+    let (options, factory) = prepare_node(&config, role).map_err(|error| source.locate_error(error))?;
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        node = options.descriptor.name,
+        region = options.descriptor.region,
+        listen = %options.listen_address,
+        threads = options.worker_count,
+        "starting"
+    );
+    crate::run_async(async { Node::bind_ports(options)?.run_workers(factory, listen_for_shutdown_signal()?).await })
+}
+
+/// Also makes a panic on any thread end the process, because the node's state may be inconsistent after it.
+fn install_logging(config: &NodeConfig) {
+    let builder = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    let builder = builder.with_max_level(tracing::Level::from(config.log_level));
+    match config.log_format {
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+        LogFormat::Text => builder.init(),
+    }
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(thread = std::thread::current().name(), backtrace = %Backtrace::force_capture(), "{panic}");
+        std::process::exit(PANIC_EXIT_CODE);
+    }));
+}
+
+fn prepare_node(config: &NodeConfig, role: NodeRole) -> Result<(NodeOptions, WorkerFactory), KeyError> {
+    if let Some(cpus) = &config.cpus {
+        cpus.set_affinity().map_err(|error| KeyError::new("cpus", error))?;
+    }
+    let membership = config.build_membership(role)?;
+    let options = build_options(config, &membership)?;
+    let factory = create_worker_factory(config, membership, options.worker_count)?;
+    Ok((options, factory))
+}
+
+fn build_options(config: &NodeConfig, Membership { node, .. }: &Membership) -> Result<NodeOptions, KeyError> {
+    let listen_address = config.listen.map_or_else(|| get_default_listen_address(node), Ok)?;
+    let default_metrics_address = (Ipv4Addr::LOCALHOST, listen_address.port().wrapping_add(1)).into();
+    let metrics_address = config.metrics_listen.unwrap_or(default_metrics_address);
+    for (key, address) in [("listen", listen_address), ("metrics_listen", metrics_address)] {
+        if !(address.ip().is_loopback() || config.tls.is_some() || config.insecure_no_tls) {
+            let problem = "is beyond loopback and requires TLS; configure [tls], or opt out with --insecure-no-tls";
+            return Err(KeyError::new(key, format!("{address} {problem}")));
+        }
+    }
+    let default_worker_count = if node.role == NodeRole::Catalog { NonZeroU8::MIN } else { get_cpu_count() };
+    Ok(NodeOptions {
+        descriptor: node.clone(),
+        worker_count: config.threads.unwrap_or(default_worker_count),
+        listen_address,
+        max_client_connections: config.front.max_connections,
+        metrics_address,
+        peer_address_overrides: config.peer_addresses.clone(),
+        cluster_secret: load_cluster_secret(config)?,
+        tls: config.tls.as_ref().map(TlsContext::load).transpose().map_err(|error| KeyError::new("tls", error))?,
+        network_conditions_file: config.network_conditions_file.clone(),
+        settings: config.runtime.clone(),
+    })
+}
+
+fn get_default_listen_address(node: &NodeDescriptor) -> Result<SocketAddr, KeyError> {
+    if node.role == NodeRole::Front {
+        return Ok((Ipv4Addr::LOCALHOST, DEFAULT_CLIENT_PORT).into());
+    }
+    let address = node.peer_address.to_socket_addrs().into_iter().flatten().next();
+    address.ok_or_else(|| KeyError::new("listen", format!("missing, and {:?} does not resolve", node.peer_address)))
+}
+
+fn load_cluster_secret(config: &NodeConfig) -> Result<Secret, KeyError> {
+    const KEY: &str = "secret_file";
+    let secret = Secret::load(require_value(KEY, &config.secret_file)?).map_err(|error| KeyError::new(KEY, error))?;
+    if secret.expose_text().len() < MIN_SECRET_LENGTH {
+        let problem =
+            format!("the secret has fewer than {MIN_SECRET_LENGTH} characters; use `hearthdb generate-secret`");
+        return Err(KeyError::new(KEY, problem));
+    }
+    Ok(secret)
+}
+
+/// Returns the number of CPUs that this process may use.
+pub fn get_cpu_count() -> NonZeroU8 {
+    std::thread::available_parallelism().map_or(NonZeroU8::MIN, |count| count.try_into().unwrap_or(NonZeroU8::MAX))
+}

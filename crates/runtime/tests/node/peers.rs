@@ -1,0 +1,136 @@
+use crate::harness::{ReportedEvent, TestNode, build_options};
+use bytes::Bytes;
+use hearthdb_protocol::data::{DataResponse, TransactionState};
+use hearthdb_protocol::message::{CallId, Message, Response};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_runtime::NodeOptions;
+use hearthdb_runtime::network_conditions::{ConditionsFile, NetworkConditions, RoundTrip};
+use hearthdb_runtime::secret::Secret;
+use hearthdb_runtime::tls::{TlsContext, TlsFiles, issue_certificate};
+use std::num::NonZeroU8;
+use std::time::{Duration, Instant};
+
+fn build_message(payload: impl Into<Bytes>) -> Message {
+    let response =
+        DataResponse::Executed { reply: payload.into(), cursor: None, transaction: TransactionState::Closed };
+    Message::Response { call: CallId(1), response: Response::Data(response), claim: None }
+}
+
+#[track_caller]
+fn expect_message(node: &TestNode, sender: &TestNode, payload: impl Into<Bytes>) {
+    let event = node.receive_event();
+    let ReportedEvent::Message(from, message) = event else { panic!("expected a message, received {event:?}") };
+    assert_eq!(from.node, sender.descriptor.get_id());
+    assert!(postcard::to_stdvec(&message) == postcard::to_stdvec(&build_message(payload)), "unexpected payload");
+}
+
+#[track_caller]
+fn expect_disconnection(node: &TestNode, peer: &NodeDescriptor) {
+    let event = node.receive_event();
+    assert!(matches!(event, ReportedEvent::PeerDisconnected(id) if id == peer.get_id()), "{event:?}");
+}
+
+#[track_caller]
+fn transfer_message(sender: &TestNode, receiver: &TestNode, payload: &'static str) {
+    sender.send_message(&receiver.descriptor, 0, build_message(payload));
+    expect_message(receiver, sender, payload);
+}
+
+fn issue_loopback_certificate(directory: &tempfile::TempDir) -> TlsFiles {
+    issue_certificate(directory.path(), "node", &["127.0.0.1".into()]).unwrap()
+}
+
+#[test]
+fn exchange_small_and_large_messages_with_and_without_tls() {
+    let directory = tempfile::tempdir().unwrap();
+    let data = Bytes::from(Vec::from_iter(0..251).repeat(340_000));
+    let lengths = [0, 1, 70_000, 5, 80 << 20, 300_000, 9];
+    for tls in [None, Some(TlsContext::load(&issue_loopback_certificate(&directory)).unwrap())] {
+        let front = TestNode::start(NodeOptions { tls: tls.clone(), ..build_options("front", NodeRole::Front) });
+        let store = TestNode::start(NodeOptions { tls, ..build_options("store", NodeRole::Store) });
+        // The front has no peer address, so the store can only answer over the inbound connection.
+        for (sender, receiver) in [(&front, &store), (&store, &front)] {
+            for length in lengths {
+                sender.send_message(&receiver.descriptor, 0, build_message(data.slice(..length)));
+            }
+            for length in lengths {
+                expect_message(receiver, sender, data.slice(..length));
+            }
+        }
+    }
+}
+
+#[test]
+fn reach_each_worker_of_the_same_node_and_of_another() {
+    let worker_count = NonZeroU8::new(2).unwrap();
+    let nodes =
+        ["a", "b"].map(|name| TestNode::start(NodeOptions { worker_count, ..build_options(name, NodeRole::Store) }));
+    for (receiver, worker) in nodes.iter().flat_map(|node| [(node, 0), (node, 1)]) {
+        nodes[0].send_message(&receiver.descriptor, worker, build_message("payload"));
+        expect_message(receiver, &nodes[0], "payload");
+    }
+}
+
+#[test]
+fn report_a_stopped_peer_and_reconnect_after_its_restart() {
+    let [first, second] = ["a", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
+    transfer_message(&first, &second, "before");
+    let descriptor = second.descriptor.clone();
+    second.stop_node();
+    expect_disconnection(&first, &descriptor);
+    transfer_message(&first, &TestNode::start(build_options("b", NodeRole::Store)), "after");
+}
+
+#[test]
+fn refuse_a_peer_without_the_secret_or_a_trusted_certificate() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [trusted, untrusted] = directories.each_ref().map(issue_loopback_certificate);
+    let untrusted = TlsFiles { ca_file: trusted.ca_file.clone(), ..untrusted };
+    let [trusted, untrusted] = [trusted, untrusted].map(|files| Some(TlsContext::load(&files).unwrap()));
+    let store = TestNode::start(NodeOptions { tls: trusted.clone(), ..build_options("store", NodeRole::Store) });
+    for options in [
+        NodeOptions { tls: trusted, cluster_secret: Secret::generate(), ..build_options("front", NodeRole::Front) },
+        NodeOptions { tls: untrusted, ..build_options("front", NodeRole::Front) },
+        build_options("front", NodeRole::Front),
+    ] {
+        let front = TestNode::start(options);
+        front.send_message(&store.descriptor, 0, build_message("payload"));
+        expect_disconnection(&front, &store.descriptor);
+    }
+    assert!(store.events.try_recv().is_err());
+}
+
+#[test]
+fn inject_delay_and_isolation() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("network.json");
+    let regions = [("us-1", "us"), ("us-2", "us"), ("eu-1", "eu")];
+    let connected = NetworkConditions {
+        node_regions: regions.map(|(name, region)| (name.into(), region.into())).into(),
+        round_trips: vec![RoundTrip { regions: ["eu".into(), "us".into()], duration_ms: 100 }],
+        ..NetworkConditions::default()
+    };
+    let file = ConditionsFile::create(&path, &connected).unwrap();
+    let [sender, local, remote] = regions.map(|(name, _)| {
+        TestNode::start(NodeOptions {
+            network_conditions_file: Some(path.clone()),
+            ..build_options(name, NodeRole::Store)
+        })
+    });
+    let start = Instant::now();
+    transfer_message(&sender, &remote, "request");
+    transfer_message(&remote, &sender, "response");
+    assert!(start.elapsed() >= Duration::from_millis(100));
+
+    file.publish_conditions(&NetworkConditions { isolated_regions: ["us".into()].into(), ..connected.clone() })
+        .unwrap();
+    sender.send_message(&remote.descriptor, 0, build_message("dropped"));
+    transfer_message(&sender, &local, "within the isolated region");
+    file.publish_conditions(&NetworkConditions { isolated_nodes: ["us-2".into()].into(), ..connected.clone() })
+        .unwrap();
+    sender.send_message(&local.descriptor, 0, build_message("dropped"));
+    file.publish_conditions(&connected).unwrap();
+    // A connection delivers in order, so these show that the earlier messages were dropped.
+    transfer_message(&sender, &local, "healed");
+    transfer_message(&sender, &remote, "healed");
+}
