@@ -1,0 +1,116 @@
+//! Creates and fills databases, and creates users.
+
+use crate::arguments::{CommonArguments, CreateArguments, LoadArguments};
+use crate::model::Shape;
+use crate::model_table::{Dataset, ModelTable};
+use crate::statements::{build_insert, check_write_count};
+use crate::target::Target;
+use crate::threads::{BulkReport, run_for_each, run_with_session};
+use anyhow::{Context, Result, ensure};
+use bson::{RawDocumentBuf, raw::cstr, rawdoc};
+use hearthdb_client::Session;
+use rand::distr::{Alphanumeric, SampleString};
+use std::time::{Duration, Instant};
+
+const INSERT_BATCH_SIZE: usize = 1000;
+const OVERLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+
+fn build_indexes() -> [(&'static str, RawDocumentBuf); 2] {
+    [
+        ("checkins", rawdoc! {"key": {"habit_id": 1, "day": 1}, "name": "by_habit_day", "unique": true}),
+        ("entries", rawdoc! {"key": {"created_at": -1}, "name": "by_time"}),
+    ]
+}
+
+/// Bulk work runs at the server's limit, so it outlasts the session's own retries, which include a backoff.
+async fn retry_on_overload(
+    mut send_request: impl AsyncFnMut() -> hearthdb_client::Result<RawDocumentBuf>,
+) -> hearthdb_client::Result<RawDocumentBuf> {
+    let start = Instant::now();
+    loop {
+        match send_request().await {
+            Err(error) if error.is_overload() && start.elapsed() < OVERLOAD_RETRY_TIMEOUT => {}
+            result => return result,
+        }
+    }
+}
+
+/// Creates a database with the workload's indexes, which come from `schema` if it is given.
+pub async fn create_database(session: &mut Session, target: &Target, name: &str, schema: Option<&str>) -> Result<()> {
+    if let Some(region) = &target.region {
+        let mut command = rawdoc! {"createDatabase": name, "region": region.as_str()};
+        if let Some(schema) = schema {
+            command.append(cstr!("schema"), schema);
+        }
+        retry_on_overload(async || session.run_command("admin", &command).await).await?;
+    }
+    if schema.is_none() {
+        for (collection, index) in build_indexes() {
+            let command = rawdoc! {"createIndexes": collection, "indexes": [index]};
+            retry_on_overload(async || session.run_command(name, &command).await).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn fill_database(session: &mut Session, dataset: &Dataset, index: usize) -> Result<()> {
+    let name = dataset.get_database_name(index);
+    for (collection, documents) in dataset.build_initial_model(index).build_collections() {
+        let mut documents = documents.peekable();
+        while documents.peek().is_some() {
+            let batch = Vec::from_iter(documents.by_ref().take(INSERT_BATCH_SIZE));
+            let document_count = batch.len() as i64;
+            let command = build_insert(collection, batch);
+            let reply = retry_on_overload(async || session.run_retryable_write(&name, &command).await).await?;
+            check_write_count(&name, &reply, document_count)?;
+        }
+    }
+    Ok(())
+}
+
+/// Creates and fills the personal databases, and writes the model file.
+pub fn load_databases(common: &CommonArguments, arguments: &LoadArguments) -> Result<BulkReport> {
+    let target = Target::new(common)?;
+    let dataset = Dataset {
+        prefix: arguments.prefix.clone(),
+        first_user_id: arguments.first_index.into(),
+        database_count: arguments.databases,
+        shape: Shape::from_size(arguments.database_kb),
+    };
+    let schema = arguments.schema.as_deref();
+    if let Some(schema) = schema {
+        ensure!(target.region.is_some(), "--schema requires --region or --dir");
+        let [checkins, entries] = build_indexes().map(|(_, index)| rawdoc! {"indexes": [index]});
+        let command = rawdoc! {"applySchema": schema, "collections": {"checkins": checkins, "entries": entries}};
+        run_with_session(&target, async |session| Ok(session.run_command("admin", &command).await?))?;
+    }
+    let load_database = async |index, session: &mut Session| {
+        let name = dataset.get_database_name(index);
+        create_database(session, &target, &name, schema).await.with_context(|| format!("cannot create {name}"))?;
+        let result = fill_database(session, &dataset, index).await;
+        result.with_context(|| format!("cannot fill {name}, which must be empty (see --prefix and --first-index)"))
+    };
+    let report = run_for_each(&target, "Databases loaded", arguments.databases, arguments.connections, load_database)?;
+    ModelTable::new(dataset).write_file(&target.model_file)?;
+    Ok(report)
+}
+
+/// Creates empty databases, then users. The model file is not involved.
+pub fn create_names(common: &CommonArguments, arguments: &CreateArguments) -> Result<BulkReport> {
+    let target = Target::new(common)?;
+    let region = target.region.as_deref().context("`bench create` requires --region or --dir")?;
+    let get_name = |index: usize| format!("{}{}", arguments.prefix, arguments.first_index as usize + index);
+    let database_count = arguments.databases as usize;
+    let count = database_count + arguments.users as usize;
+    run_for_each(&target, "Databases and users created", count, arguments.connections, async |index, session| {
+        let name = get_name(index.checked_sub(database_count).unwrap_or(index));
+        let command = if index < database_count {
+            rawdoc! {"createDatabase": name.as_str(), "region": region}
+        } else {
+            let password = Alphanumeric.sample_string(&mut rand::rng(), 24);
+            rawdoc! {"createUser": name.as_str(), "pwd": password, "roles": [{"role": "readWrite", "db": name.as_str()}]}
+        };
+        let result = retry_on_overload(async || session.run_command("admin", &command).await).await;
+        result.map(drop).with_context(|| format!("cannot create {name}"))
+    })
+}

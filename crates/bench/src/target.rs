@@ -1,0 +1,67 @@
+//! Resolves the servers under test from `--uri`, or from the `cluster.json` of a local cluster.
+
+use crate::CommonArguments;
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use std::path::{Path, PathBuf};
+
+#[derive(Deserialize)]
+pub struct ClusterFile {
+    regions: serde_json::Map<String, serde_json::Value>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub pid: Option<u32>,
+}
+
+impl ClusterFile {
+    pub fn read_from(cluster_directory: &Path) -> Result<Self> {
+        let path = cluster_directory.join("cluster.json");
+        let bytes = std::fs::read(&path).with_context(|| format!("cannot read {path:?}; is the cluster running?"))?;
+        serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {path:?}"))
+    }
+
+    pub fn get_uri(&self, region: &str) -> Result<String> {
+        let uri = self.regions.get(region).and_then(|entry| entry["uri"].as_str()).map(String::from);
+        uri.with_context(|| {
+            format!("the cluster has no region {region:?}, only {:?}", Vec::from_iter(self.regions.keys()))
+        })
+    }
+}
+
+pub struct Target {
+    pub uri: String,
+    /// `None` for a server without `createDatabase`.
+    pub region: Option<String>,
+    pub cluster_directory: Option<PathBuf>,
+    pub model_file: PathBuf,
+    pub thread_count: usize,
+}
+
+impl Target {
+    pub fn new(arguments: &CommonArguments) -> Result<Self> {
+        let (uri, region, default_model_file) = match &arguments.dir {
+            Some(directory) => {
+                let cluster = ClusterFile::read_from(directory)?;
+                let region = arguments.region.as_ref().or(cluster.regions.keys().next());
+                let region = region.context("cluster.json lists no region")?;
+                (cluster.get_uri(region)?, Some(region.clone()), directory.join(format!("bench-{region}.model")))
+            }
+            None => {
+                let uri = arguments.uri.clone().context("pass --dir for a local cluster, or --uri")?;
+                (uri, arguments.region.clone(), "bench.model".into())
+            }
+        };
+        Ok(Self {
+            uri,
+            region,
+            cluster_directory: arguments.dir.clone(),
+            model_file: arguments.model_file.clone().unwrap_or(default_model_file),
+            thread_count: arguments.threads.unwrap_or(std::thread::available_parallelism()?.get()),
+        })
+    }
+}
