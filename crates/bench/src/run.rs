@@ -123,7 +123,7 @@ fn sample_processes(run: &RunContext) -> Result<Vec<ProcessUsage>> {
     match &run.target.cluster_directory {
         Some(directory) if run.arguments.server_pids.is_empty() => {
             let nodes = ClusterFile::read_from(directory)?.nodes;
-            processes.extend(nodes.iter().filter_map(|node| sample_process(node.pid?, &node.role)));
+            processes.extend(nodes.iter().filter_map(|node| sample_process(node.get_pid()?, &node.role)));
         }
         _ => processes.extend(run.arguments.server_pids.iter().filter_map(|pid| sample_process(*pid, "server"))),
     }

@@ -15,7 +15,16 @@ pub struct ClusterFile {
 pub struct Node {
     pub name: String,
     pub role: String,
-    pub pid: Option<u32>,
+    region: String,
+    pid: u32,
+    state: String,
+}
+
+impl Node {
+    /// Returns `None` after the node has exited, because its pid may have been reused.
+    pub fn get_pid(&self) -> Option<u32> {
+        (self.state == "running").then_some(self.pid)
+    }
 }
 
 impl ClusterFile {
@@ -47,7 +56,7 @@ impl Target {
         let (uri, region, default_model_file) = match &arguments.dir {
             Some(directory) => {
                 let cluster = ClusterFile::read_from(directory)?;
-                let region = arguments.region.as_ref().or(cluster.regions.keys().next());
+                let region = arguments.region.as_ref().or(cluster.nodes.first().map(|node| &node.region));
                 let region = region.context("cluster.json lists no region")?;
                 (cluster.get_uri(region)?, Some(region.clone()), directory.join(format!("bench-{region}.model")))
             }

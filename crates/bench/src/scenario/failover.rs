@@ -43,7 +43,7 @@ impl Failover {
         let leaders = Vec::from_iter(shards);
         let (_, name) = *leaders.last().with_context(|| format!("no shard of region {region:?} has a leader"))?;
         let node = ClusterFile::read_from(&cluster_directory)?.nodes.into_iter().find(|node| node.name == name);
-        let pid = node.and_then(|node| Pid::from_raw(node.pid?.try_into().ok()?));
+        let pid = node.and_then(|node| Pid::from_raw(node.get_pid()?.try_into().ok()?));
         let pid = pid.with_context(|| format!("cluster.json has no pid for node {name:?}"))?;
 
         let affected_flags = Vec::from_iter((0..run.steady_database_count).map(|_| AtomicBool::new(false)));
