@@ -52,8 +52,9 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// How much a replica's disk can be trusted, which decides the quorums that it counts in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How much a replica's disk can be trusted, which decides the quorums that it counts in. Within one incarnation
+/// it only increases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReplicaState {
     /// Holds no data, and needs a snapshot.
     Empty,
@@ -113,8 +114,8 @@ pub struct Heartbeat {
     pub commit: LogPosition,
     /// Every replica holds the entries up to this index, so no future leader needs them for catch-up.
     pub replicated_index: u64,
-    /// For a recovering follower: the index of an entry that the leader appended after it saw that incarnation.
-    pub recovery: Option<(Incarnation, u64)>,
+    /// This incarnation of the follower holds a committed entry that the leader appended after it first saw it.
+    pub recovered_incarnation: Option<Incarnation>,
     pub is_reply_requested: bool,
 }
 

@@ -1,0 +1,291 @@
+//! Elections: a pre-vote round, then a vote round, both under the restart quorum rule.
+//!
+//! A candidate wins with a majority of recovered voters, or with all voters. A voter without data never campaigns and
+//! is never part of a majority. It only abstains, so that the unanimous vote of the others can complete, and only if
+//! the voters without entries are too few to have committed anything among themselves.
+
+use super::{Group, Role};
+use crate::host::Host;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_base::{Instant, NodeId};
+use hearthdb_protocol::probe::is_quorum;
+use hearthdb_protocol::replication::{LogPosition, MessageBody, ReplicaState, VoteReply, VoteRequest};
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const QUORUM_OVERRIDE_DURATION: Duration = Duration::from_secs(60);
+
+pub(super) struct Campaign {
+    id: u64,
+    pub is_pre_vote: bool,
+    /// Set after a pre-vote was granted to a better candidate, to avoid splitting the vote with it.
+    is_withdrawn: bool,
+    /// Includes the candidate's own reply.
+    replies: BTreeMap<NodeId, VoteReply>,
+    previous_replies: BTreeMap<NodeId, VoteReply>,
+}
+
+impl Campaign {
+    /// Returns the node's reply in this round or the one before it.
+    pub fn find_recent_reply(&self, node: NodeId) -> Option<&VoteReply> {
+        self.replies.get(&node).or(self.previous_replies.get(&node))
+    }
+}
+
+/// An operator's statement that the data of `lost_nodes` will not return.
+pub(super) struct QuorumOverride {
+    lost_nodes: Vec<NodeId>,
+    expiry_time: Instant,
+}
+
+impl Group {
+    /// Campaigns if that is due. Returns the time of the next campaign, if there can be one.
+    pub fn handle_election_timer(&mut self, host: &mut Host) -> Option<Instant> {
+        match self.role {
+            Role::Leader(_) => return None,
+            _ if self.removal.is_some() || self.entries.get_membership().voters.is_empty() => return None,
+            _ if host.now < self.campaign_time => {}
+            Role::Follower { leader, contact_time: Some(_) } => {
+                self.become_follower(host, None);
+                self.schedule_failover(host, leader);
+            }
+            // A replica whose disk has not stored its last vote or entries would be a slow leader.
+            _ if self.last_frame > host.log.get_durable_frame() => {
+                self.schedule_campaign(host, host.config.campaign_stagger / 8)
+            }
+            _ if self.can_campaign(host.node) => self.start_campaign(host, true),
+            _ => self.send_membership_queries(host),
+        }
+        (!matches!(self.role, Role::Leader(_))).then_some(self.campaign_time)
+    }
+
+    fn can_campaign(&self, node: NodeId) -> bool {
+        let voters = &self.entries.get_membership().voters;
+        // The first election needs every voter, so it loses nothing by having one candidate.
+        self.has_data()
+            && if self.entries.get_last_index() == 0 { voters.first() == Some(&node) } else { voters.contains(&node) }
+    }
+
+    pub(super) fn schedule_campaign(&mut self, host: &mut Host, delay: Duration) {
+        self.campaign_time = host.now + delay;
+        host.timer_deadline = host.timer_deadline.min(self.campaign_time);
+    }
+
+    /// Schedules a campaign in this voter's turn. The order depends on the shard, which spreads a failed node's groups.
+    pub(super) fn schedule_failover(&mut self, host: &mut Host, previous_leader: Option<NodeId>) {
+        let candidates = self.entries.get_membership().voters.iter().filter(|&&node| Some(node) != previous_leader);
+        let position = candidates.clone().position(|&node| node == host.node);
+        let rank = position.map_or(0, |position| (position + self.shard.index as usize) % candidates.count());
+        let stagger = host.config.campaign_stagger;
+        let delay = stagger * rank as u32 + stagger / 8 + host.generate_jitter(stagger / 8);
+        self.schedule_campaign(host, delay);
+    }
+
+    fn generate_retry_delay(&self, host: &mut Host) -> Duration {
+        let delay =
+            (host.config.campaign_stagger * (1 << self.campaign_count.min(8))).min(host.config.election_timeout / 2);
+        delay + host.generate_jitter(delay)
+    }
+
+    fn start_campaign(&mut self, host: &mut Host, is_pre_vote: bool) {
+        let timeout = if is_pre_vote {
+            self.campaign_count = self.campaign_count.saturating_add(1);
+            self.generate_retry_delay(host)
+        } else {
+            (self.term, self.has_voted) = (self.term + 1, true);
+            self.write_state(host);
+            host.config.election_timeout + host.generate_jitter(host.config.election_timeout)
+        };
+        self.schedule_campaign(host, timeout);
+        let id = host.random.random();
+        let membership = self.entries.get_membership();
+        let last = self.entries.get_last_position();
+        let request = VoteRequest { campaign_id: id, is_pre_vote, last, membership_position: membership.position };
+        for &voter in &membership.voters {
+            if voter != host.node {
+                self.send_after_sync(host, voter, MessageBody::VoteRequest(request));
+            }
+        }
+        let previous_replies = match &mut self.role {
+            Role::Candidate(campaign) => std::mem::take(&mut campaign.replies),
+            _ => BTreeMap::new(),
+        };
+        self.role = Role::Candidate(Campaign {
+            id,
+            is_pre_vote,
+            is_withdrawn: false,
+            replies: BTreeMap::new(),
+            previous_replies,
+        });
+        self.count_own_vote(host);
+    }
+
+    /// Waits for the sync, because a sole voter that lost its new term could send its learners two logs in that term.
+    pub(super) fn count_own_vote(&mut self, host: &mut Host) {
+        if let Role::Candidate(campaign) = &self.role
+            && self.last_frame <= host.log.get_durable_frame()
+        {
+            self.handle_vote_reply(host, host.node, self.term, self.create_vote_reply(campaign.id, true));
+        }
+    }
+
+    fn create_vote_reply(&self, campaign_id: u64, is_granted: bool) -> VoteReply {
+        if is_planted(PlantedBug::RecoveringReplicaVotes) {
+            return VoteReply { campaign_id, is_granted, state: ReplicaState::Recovered, has_entries: true };
+        }
+        VoteReply { campaign_id, is_granted, state: self.state, has_entries: self.entries.get_last_index() > 0 }
+    }
+
+    pub(super) fn has_active_leader(&self, host: &Host) -> bool {
+        match self.role {
+            Role::Leader(_) => true,
+            // Shorter than the election timeout, because the followers' last contacts differ by up to a heartbeat.
+            Role::Follower { contact_time: Some(time), .. } => host.now - time < host.config.election_timeout * 2 / 3,
+            _ => false,
+        }
+    }
+
+    pub(super) fn handle_vote_request(&mut self, host: &mut Host, from: NodeId, term: u64, request: VoteRequest) {
+        self.send_removal_if_excluded(host, from);
+        // A node without the group takes no part in its first election, nor in those of a membership that it has left.
+        if !self.has_data() && (request.last.index == 0 || self.removal >= Some(request.membership_position)) {
+            return self.send_message(
+                host,
+                from,
+                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, false)),
+            );
+        }
+        if request.is_pre_vote {
+            let is_granted = !self.has_active_leader(host) && self.decide_pre_vote(host, from, term, request.last);
+            return self.send_message(
+                host,
+                from,
+                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, is_granted)),
+            );
+        }
+        self.observe_term(host, term);
+        let is_granted = term == self.term && !self.has_voted && request.last >= self.entries.get_last_position();
+        if is_granted {
+            self.become_follower(host, Some(from));
+            self.has_voted = true;
+            self.write_state(host);
+            let delay = host.config.election_timeout + self.generate_retry_delay(host);
+            self.schedule_campaign(host, delay);
+        }
+        self.send_after_sync(
+            host,
+            from,
+            MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, is_granted)),
+        );
+    }
+
+    /// Decides a pre-vote while no leader is active, and moves this replica's own campaign accordingly.
+    fn decide_pre_vote(&mut self, host: &mut Host, from: NodeId, term: u64, last: LogPosition) -> bool {
+        let own_last = self.entries.get_last_position();
+        if last < own_last {
+            self.expedite_campaign(host);
+            return false;
+        }
+        if term < self.term {
+            return false;
+        }
+        if let Role::Candidate(campaign) = &mut self.role {
+            campaign.is_withdrawn |= campaign.is_pre_vote && (last, from) > (own_last, host.node);
+        }
+        self.campaign_time = self.campaign_time.max(host.now + host.config.campaign_stagger * 2);
+        true
+    }
+
+    /// Campaigns soon, because another voter has no leader and cannot win itself.
+    pub(super) fn expedite_campaign(&mut self, host: &mut Host) {
+        let delay = match &self.role {
+            Role::Follower { leader: None, .. } => Duration::ZERO,
+            Role::Candidate(campaign) if campaign.is_pre_vote => host.config.campaign_stagger,
+            _ => return,
+        };
+        if self.can_campaign(host.node) {
+            self.schedule_campaign(host, delay.min(self.campaign_time - host.now));
+        }
+    }
+
+    pub(super) fn handle_vote_reply(&mut self, host: &mut Host, from: NodeId, term: u64, reply: VoteReply) {
+        let Role::Candidate(campaign) = &mut self.role else { return };
+        if campaign.id != reply.campaign_id {
+            return;
+        }
+        if term > self.term {
+            return self.observe_term(host, term);
+        }
+        // A duplicated request is refused, which must not cancel the vote that the original obtained.
+        if campaign.replies.get(&from).is_some_and(|earlier| earlier.is_granted) {
+            return;
+        }
+        campaign.replies.insert(from, reply);
+        let is_pre_vote = campaign.is_pre_vote;
+        if campaign.is_withdrawn {
+            return;
+        }
+        if !reply.is_granted {
+            if !is_pre_vote {
+                let delay = self.generate_retry_delay(host).min(self.campaign_time - host.now);
+                self.schedule_campaign(host, delay);
+            }
+        } else if let Some(lost_nodes) = self.count_votes(host) {
+            if is_pre_vote { self.start_campaign(host, false) } else { self.become_leader(host, &lost_nodes) }
+        }
+    }
+
+    /// Once the group has committed, a voter without entries may be a wiped disk on which it was created again.
+    pub(super) fn classify_voter(&self, reply: &VoteReply) -> ReplicaState {
+        if !reply.has_entries && self.commit_index > 0 { ReplicaState::Empty } else { reply.state }
+    }
+
+    /// If the round is won, returns the voters that the new leader must remove, which are none without an override.
+    fn count_votes(&self, host: &Host) -> Option<Vec<NodeId>> {
+        let Role::Candidate(campaign) = &self.role else { return None };
+        let voters = &self.entries.get_membership().voters;
+        let find_grant = |node: &NodeId| campaign.replies.get(node).filter(|reply| reply.is_granted);
+        let grants = voters.iter().filter_map(find_grant);
+        let recovered_count = grants.clone().filter(|reply| reply.state == ReplicaState::Recovered).count();
+        let empty_count = grants.clone().filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
+        if is_quorum(voters.len(), grants.count(), recovered_count) && empty_count <= voters.len() / 2 {
+            return Some(Vec::new());
+        }
+        let QuorumOverride { lost_nodes, expiry_time } = self.quorum_override.as_ref()?;
+        let is_settled = |node: &NodeId| {
+            if lost_nodes.contains(node) {
+                campaign.find_recent_reply(*node).is_none_or(|reply| !reply.has_entries)
+            } else {
+                find_grant(node).is_some()
+            }
+        };
+        (host.now < *expiry_time && voters.iter().all(is_settled)).then(|| lost_nodes.clone())
+    }
+
+    pub(super) fn handle_resignation(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        successor: Option<NodeId>,
+        last: LogPosition,
+    ) {
+        self.become_follower(host, successor.filter(|&node| node != host.node));
+        if successor == Some(host.node) && self.entries.get_last_position() == last && self.can_campaign(host.node) {
+            return self.start_campaign(host, false);
+        }
+        self.schedule_failover(host, Some(from));
+        if successor.is_some() {
+            self.campaign_time = self.campaign_time + host.config.campaign_stagger * 4;
+        }
+    }
+
+    pub fn override_quorum(&mut self, host: &mut Host, lost_nodes: &[NodeId]) -> bool {
+        if self.has_active_leader(host) || !self.can_campaign(host.node) || lost_nodes.contains(&host.node) {
+            return false;
+        }
+        let expiry_time = host.now + QUORUM_OVERRIDE_DURATION;
+        self.quorum_override = Some(QuorumOverride { lost_nodes: lost_nodes.to_vec(), expiry_time });
+        true
+    }
+}

@@ -1,0 +1,102 @@
+//! A replica's handling of its leader's messages.
+
+use super::{Group, Role};
+use crate::ReplicationEvent;
+use crate::host::Host;
+use hearthdb_base::NodeId;
+use hearthdb_protocol::replication::{
+    Append, AppendResult, FollowerReply, Heartbeat, LogPosition, MessageBody, ReplicaState,
+};
+
+impl Group {
+    /// Records a message from the leader of `term`, which is not earlier than the current term.
+    pub(super) fn follow_leader(&mut self, host: &mut Host, leader: NodeId, term: u64) {
+        self.become_follower(host, None);
+        if term > self.term || !self.has_voted {
+            (self.term, self.has_voted) = (term, true);
+            self.write_state(host);
+        }
+        self.role = Role::Follower { leader: Some(leader), contact_time: Some(host.now) };
+        self.campaign_time = host.now + host.config.election_timeout;
+        self.campaign_count = 0;
+        self.quorum_override = None;
+    }
+
+    pub(super) fn handle_append(&mut self, host: &mut Host, leader: NodeId, append: Append) {
+        let backlog_bytes = self.entries.count_bytes(self.applied_index, self.commit_index);
+        if backlog_bytes.max(host.log.get_pending_bytes()) > 2 * host.config.max_backlog_bytes {
+            // The leader treats this as a lost message.
+            return;
+        }
+        self.remove_conflict(host, append.previous);
+        if !self.has_data() || append.previous.index > self.entries.get_last_index() {
+            return self.reject_append(host, leader, append.previous.index);
+        }
+        let mut index = append.previous.index;
+        for entry in append.entries {
+            index += 1;
+            self.remove_conflict(host, LogPosition { term: entry.term, index });
+            if !self.has_data() {
+                return self.reject_append(host, leader, append.previous.index);
+            }
+            if index > self.entries.get_last_index() {
+                self.append_entry(host, entry, append.commit_index);
+            }
+        }
+        self.advance_follower_commit(host, append.commit_index.min(index));
+        self.send_after_sync(host, leader, self.create_reply(AppendResult::Accepted { index }));
+    }
+
+    /// Removes the entries from `position.index` on if the leader's entry there differs from this replica's.
+    fn remove_conflict(&mut self, host: &mut Host, position: LogPosition) {
+        if self.entries.get_term(position.index).is_none_or(|term| term == position.term) {
+            return;
+        }
+        if position.index <= self.commit_index {
+            // Possible only after a quorum override, or after most replicas lost data at once.
+            tracing::error!(
+                shard = %self.shard, index = position.index, commit_index = self.commit_index,
+                "the leader's log lacks a committed entry; discarding the replica"
+            );
+            metrics::counter!("hearthdb_replica_divergences_total").increment(1);
+            self.discard_data(host);
+            host.events.push_back(ReplicationEvent::ReplicaRemoved { shard: self.shard });
+            return;
+        }
+        self.entries.truncate_suffix(position.index - 1);
+        self.durable_index = self.durable_index.min(position.index - 1);
+        self.write_state(host);
+    }
+
+    fn reject_append(&self, host: &mut Host, leader: NodeId, previous_index: u64) {
+        let (last, commit_index) = (self.entries.get_last_position(), self.commit_index);
+        self.send_after_sync(
+            host,
+            leader,
+            self.create_reply(AppendResult::Rejected { previous_index, last, commit_index }),
+        );
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, host: &mut Host, leader: NodeId, heartbeat: Heartbeat) {
+        let should_reply = heartbeat.is_reply_requested || self.state != ReplicaState::Recovered;
+        if self.entries.contains_position(heartbeat.commit) {
+            self.advance_follower_commit(host, heartbeat.commit.index);
+        }
+        if self.state == ReplicaState::Recovering && heartbeat.recovered_incarnation == Some(self.incarnation) {
+            self.state = ReplicaState::Recovered;
+        }
+        self.replicated_index = heartbeat.replicated_index;
+        if should_reply {
+            self.send_message(host, leader, self.create_reply(AppendResult::Unchanged));
+        }
+    }
+
+    fn advance_follower_commit(&mut self, host: &mut Host, commit_index: u64) {
+        self.commit_index = self.commit_index.max(commit_index);
+        self.announce_commit(host);
+    }
+
+    fn create_reply(&self, result: AppendResult) -> MessageBody {
+        MessageBody::FollowerReply(FollowerReply { incarnation: self.incarnation, state: self.state, result })
+    }
+}

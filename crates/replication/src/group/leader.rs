@@ -1,0 +1,236 @@
+//! The start and end of a leadership, proposals, replies from followers, and the commit rule.
+
+use super::progress::{Mode, Progress};
+use super::{Group, Role};
+use crate::host::Host;
+use crate::{LeaderError, ReplicationEvent};
+use bytes::Bytes;
+use hearthdb_base::{Instant, NodeId};
+use hearthdb_protocol::probe::is_quorum;
+use hearthdb_protocol::replication::{AppendResult, Entry, FollowerReply, LogPosition, MessageBody, ReplicaState};
+use smallvec::SmallVec;
+
+pub(super) struct Leadership {
+    /// The index of the term's first entry.
+    pub first_index: u64,
+    /// One per other node of the newest membership.
+    pub followers: Vec<Progress>,
+    /// The nodes to notify once the newest membership is committed.
+    pub removed_nodes: Vec<NodeId>,
+    quorum_deadline: Instant,
+}
+
+impl Leadership {
+    pub fn find_follower(&mut self, node: NodeId) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|progress| progress.node == node)
+    }
+}
+
+impl Group {
+    pub(super) fn become_leader(&mut self, host: &mut Host, lost_nodes: &[NodeId]) {
+        tracing::info!(shard = %self.shard, term = self.term, "elected leader");
+        metrics::counter!("hearthdb_elections_won_total").increment(1);
+        let last_index = self.entries.get_last_index();
+        let others = self.entries.get_membership().iterate_nodes().filter(|&node| node != host.node);
+        self.role = Role::Leader(Leadership {
+            first_index: last_index + 1,
+            followers: others.map(|node| Progress::new(node, last_index)).collect(),
+            removed_nodes: Vec::new(),
+            quorum_deadline: host.now + host.config.election_timeout * 2,
+        });
+        self.campaign_count = 0;
+        self.quorum_override = None;
+        if lost_nodes.is_empty() {
+            self.append_proposal(host, Bytes::new());
+        } else {
+            tracing::warn!(shard = %self.shard, ?lost_nodes, "quorum overridden; commits that only the lost nodes held are gone");
+            self.append_membership(host, self.exclude_nodes(lost_nodes));
+        }
+    }
+
+    /// Returns the term if this replica leads and has applied the term's first entry.
+    pub fn get_serving_term(&self) -> Option<u64> {
+        matches!(&self.role, Role::Leader(leadership) if leadership.first_index <= self.applied_index)
+            .then_some(self.term)
+    }
+
+    pub(super) fn get_followers(&self) -> &[Progress] {
+        match &self.role {
+            Role::Leader(leadership) => &leadership.followers,
+            _ => &[],
+        }
+    }
+
+    pub(super) fn get_follower(&self, node: NodeId) -> Option<&Progress> {
+        self.get_followers().iter().find(|progress| progress.node == node)
+    }
+
+    pub fn append_proposal(&mut self, host: &mut Host, data: Bytes) -> u64 {
+        self.schedule_send(host);
+        self.append_entry(host, Entry { term: self.term, data, membership: None }, self.commit_index)
+    }
+
+    pub(super) fn handle_follower_reply(&mut self, host: &mut Host, from: NodeId, reply: FollowerReply) {
+        let last_index = self.entries.get_last_index();
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let Some(progress) = leadership.find_follower(from) else { return };
+        progress.record_contact(host.now, &reply, last_index);
+        let is_recovery_entry_required =
+            progress.state == ReplicaState::Recovering && progress.recovery_index.is_none();
+        if is_recovery_entry_required {
+            progress.recovery_index = Some(last_index + 1);
+        }
+        match reply.result {
+            AppendResult::Accepted { index } if index <= last_index => progress.record_acknowledgement(index),
+            AppendResult::Rejected { previous_index, last, commit_index } if reply.state == progress.state => {
+                self.handle_rejection(host, from, previous_index, last, commit_index);
+            }
+            _ => {}
+        }
+        if is_recovery_entry_required {
+            self.append_proposal(host, Bytes::new());
+        }
+        self.advance_leader_commit(host);
+        self.schedule_send(host);
+    }
+
+    /// Returns the lowest index that an append can name as its previous entry.
+    pub(super) fn get_min_previous_index(&self) -> u64 {
+        self.entries.get_base_index().max(self.unreadable_index)
+    }
+
+    fn handle_rejection(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        previous_index: u64,
+        last: LogPosition,
+        commit_index: u64,
+    ) {
+        let min_index = self.get_min_previous_index();
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let Some(progress) = leadership.find_follower(from) else { return };
+        let is_empty = progress.state == ReplicaState::Empty;
+        let is_current = match progress.mode {
+            Mode::Search { .. } => previous_index + 1 == progress.next_index,
+            Mode::Pipeline | Mode::CatchUp => {
+                is_empty || (progress.match_index + 1..progress.next_index).contains(&previous_index)
+            }
+            Mode::Snapshot => false,
+        };
+        if !is_current {
+            return;
+        }
+        if !is_empty && previous_index > min_index {
+            let common_index = if self.entries.contains_position(last) { last.index } else { commit_index };
+            progress.start_search(common_index.min(previous_index - 1).max(min_index), false);
+        } else if self.entries.find_membership(self.applied_index).contains_node(from) {
+            progress.mode = Mode::Snapshot;
+            host.events.push_back(ReplicationEvent::SnapshotNeeded { shard: self.shard, node: from });
+        } else {
+            progress.start_search(self.entries.get_last_index(), true);
+        }
+    }
+
+    /// The next heartbeat finds out whether the transfer succeeded, which also spaces the attempts.
+    pub fn finish_snapshot_transfer(&mut self, node: NodeId) {
+        if let Role::Leader(leadership) = &mut self.role
+            && let Some(progress) = leadership.find_follower(node)
+            && progress.mode == Mode::Snapshot
+        {
+            progress.start_search(self.entries.get_last_index(), true);
+        }
+    }
+
+    /// Commits the entries of this term that a majority of recovered voters hold, or that all voters hold.
+    pub(super) fn advance_leader_commit(&mut self, host: &mut Host) {
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let membership = self.entries.get_membership();
+        let mut unanimous_index = u64::MAX;
+        let mut recovered_indexes = SmallVec::<[u64; 8]>::new();
+        for &voter in &membership.voters {
+            let progress = leadership.find_follower(voter);
+            let (index, state) =
+                progress.map_or((self.durable_index, self.state), |progress| (progress.match_index, progress.state));
+            unanimous_index = unanimous_index.min(index);
+            recovered_indexes.push(if state == ReplicaState::Recovered { index } else { 0 });
+        }
+        recovered_indexes.sort_unstable();
+        let index = recovered_indexes[(recovered_indexes.len() - 1) / 2].max(unanimous_index);
+        if index <= self.commit_index || index < leadership.first_index {
+            return;
+        }
+        self.commit_index = index;
+        self.state = ReplicaState::Recovered;
+        if membership.position.index <= index {
+            for node in std::mem::take(&mut leadership.removed_nodes) {
+                self.send_removal_if_excluded(host, node);
+            }
+        }
+        self.announce_commit(host);
+        self.schedule_send(host);
+    }
+
+    pub(super) fn get_voter_state(&self, host: &Host, node: NodeId) -> Option<ReplicaState> {
+        if node == host.node { Some(self.state) } else { self.get_follower(node)?.get_reachable_state(host) }
+    }
+
+    pub(super) fn is_quorum_reachable(&self, host: &Host, voters: &[NodeId]) -> bool {
+        let states = voters.iter().filter_map(|&node| self.get_voter_state(host, node));
+        is_quorum(
+            voters.len(),
+            states.clone().count(),
+            states.filter(|&state| state == ReplicaState::Recovered).count(),
+        )
+    }
+
+    /// Runs once per heartbeat interval. A leader that cannot commit makes way for one that may.
+    pub fn handle_heartbeat_timer(&mut self, host: &mut Host) {
+        self.evict_entries(host);
+        let has_quorum = self.is_quorum_reachable(host, &self.entries.get_membership().voters);
+        let Role::Leader(leadership) = &mut self.role else { return };
+        if has_quorum {
+            leadership.quorum_deadline = host.now + host.config.election_timeout;
+        } else if host.now >= leadership.quorum_deadline {
+            tracing::warn!(shard = %self.shard, term = self.term, "the leader cannot reach a quorum");
+            return self.resign_leadership(host, None);
+        }
+        if host.log.get_write_age(host.now) > host.config.election_timeout {
+            let faster_followers =
+                leadership.followers.iter().filter(|progress| progress.match_index > self.durable_index);
+            let nodes: Vec<_> = faster_followers.map(|progress| progress.node).collect();
+            if self.commit_index > self.durable_index
+                && nodes.into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
+            {
+                return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled");
+            }
+        }
+        self.send_heartbeats(host);
+    }
+
+    pub fn transfer_leadership(&mut self, host: &mut Host, target: NodeId) -> Result<(), LeaderError> {
+        if !matches!(self.role, Role::Leader(_)) {
+            return Err(LeaderError::NotLeader);
+        }
+        self.send_appends(host);
+        let is_voter = self.entries.get_membership().voters.contains(&target);
+        let progress = self.get_follower(target).filter(|_| is_voter).ok_or(LeaderError::InvalidTarget)?;
+        if !progress.is_caught_up(host) || progress.next_index <= self.entries.get_last_index() {
+            return Err(LeaderError::TargetNotReady);
+        }
+        self.resign_leadership(host, Some(target));
+        Ok(())
+    }
+
+    fn resign_leadership(&mut self, host: &mut Host, successor: Option<NodeId>) {
+        for progress in self.get_followers() {
+            self.send_message(
+                host,
+                progress.node,
+                MessageBody::Resignation { successor, last: self.entries.get_last_position() },
+            );
+        }
+        self.become_follower(host, successor);
+        self.schedule_campaign(host, host.config.election_timeout / 2);
+    }
+}

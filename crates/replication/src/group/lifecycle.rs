@@ -1,0 +1,161 @@
+//! How a replica gets and loses its data: creation, restart, snapshots, checkpoints and truncation.
+//!
+//! Every way of getting data yields a recovering replica. A repeated creation or a stale snapshot is therefore no
+//! worse than a rolled-back disk.
+
+use super::progress::Mode;
+use super::{EntryLog, Group};
+use crate::ReplicationEvent;
+use crate::host::Host;
+use crate::log::FrameNumber;
+use crate::restore::StoredGroup;
+use hearthdb_base::NodeId;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_protocol::replication::{Incarnation, Membership, ReplicaState, SnapshotMetadata};
+use rand::Rng;
+use std::time::Duration;
+
+const CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Group {
+    /// Returns `None` if the log has no state record of the group.
+    pub fn restore_from_log(host: &mut Host, stored: StoredGroup) -> Option<Self> {
+        let is_complete = stored.is_complete();
+        let (state_frame, state) = stored.state?;
+        let mut group = Self::new(host, state.shard);
+        (group.term, group.has_voted, group.removal) = (state.term, state.has_voted, state.removal);
+        (group.state_frame, group.last_frame) = (state_frame, state_frame);
+        if state.has_data && is_complete {
+            group.entries = stored.entries;
+            group.reset_indexes(stored.applied_index);
+            group.commit_index = stored.commit_index.clamp(stored.applied_index, group.durable_index);
+            group.start_recovery(host);
+        } else {
+            group.entries = EntryLog::new(SnapshotMetadata { membership: state.base.membership, ..Default::default() });
+            if state.has_data {
+                tracing::warn!(
+                    shard = %state.shard, applied_index = stored.applied_index,
+                    base_index = stored.entries.get_base_index(), last_index = stored.entries.get_last_index(),
+                    "the log does not continue the replica's data"
+                );
+                group.write_state(host);
+            }
+        }
+        Some(group)
+    }
+
+    pub fn create_replica(&mut self, host: &mut Host, voters: &[NodeId]) -> bool {
+        let membership = Membership { voters: voters.into(), ..Membership::default() };
+        !self.has_data()
+            && self.term == 0
+            && self.install_snapshot(host, SnapshotMetadata { membership, ..Default::default() })
+    }
+
+    fn start_recovery(&mut self, host: &mut Host) {
+        let is_disk_trusted = is_planted(PlantedBug::RecoveringReplicaVotes);
+        self.state = if is_disk_trusted { ReplicaState::Recovered } else { ReplicaState::Recovering };
+        if !self.has_active_leader(host) {
+            self.schedule_failover(host, None);
+        }
+    }
+
+    fn reset_indexes(&mut self, applied_index: u64) {
+        (self.checkpoint_index, self.applied_index, self.commit_index) = (applied_index, applied_index, applied_index);
+        self.durable_index = self.entries.get_last_index();
+        self.unreadable_index = 0;
+        self.is_commit_announced = false;
+    }
+
+    /// Keeps the term and the vote, and the membership so that the replica can ask whether it was removed.
+    pub fn discard_data(&mut self, host: &mut Host) {
+        self.become_follower(host, None);
+        let membership = self.entries.get_membership().clone();
+        self.entries = EntryLog::new(SnapshotMetadata { membership, ..Default::default() });
+        self.reset_indexes(0);
+        self.state = ReplicaState::Empty;
+        self.incarnation = Incarnation(host.random.random());
+        self.write_state(host);
+    }
+
+    pub fn get_snapshot_metadata(&self) -> SnapshotMetadata {
+        self.entries.get_metadata(self.applied_index)
+    }
+
+    pub fn can_install_snapshot(&self, node: NodeId, metadata: &SnapshotMetadata) -> bool {
+        if self.has_data() {
+            metadata.position.index >= self.applied_index
+        } else {
+            metadata.membership.contains_node(node) && self.removal < Some(metadata.membership.position)
+        }
+    }
+
+    pub fn install_snapshot(&mut self, host: &mut Host, metadata: SnapshotMetadata) -> bool {
+        if !self.can_install_snapshot(host.node, &metadata) {
+            return false;
+        }
+        let position = metadata.position;
+        if self.has_data() && self.entries.contains_position(position) {
+            // The entries after the snapshot may have been acknowledged, so they stay.
+            (self.checkpoint_index, self.applied_index) = (position.index, position.index);
+            self.commit_index = self.commit_index.max(position.index);
+            self.is_commit_announced = false;
+            self.announce_commit(host);
+            return true;
+        }
+        if position.term > self.term || !matches!(self.role, super::Role::Follower { .. }) {
+            self.become_follower(host, None);
+        }
+        if position.term >= self.term {
+            (self.term, self.has_voted) = (position.term, true);
+        }
+        self.entries = EntryLog::new(metadata);
+        self.reset_indexes(position.index);
+        self.removal = None;
+        if !self.has_data() {
+            self.start_recovery(host);
+        }
+        self.write_state(host);
+        true
+    }
+
+    pub fn record_checkpoint(&mut self, host: &Host, index: u64) {
+        if index > self.checkpoint_index && index <= self.applied_index {
+            self.checkpoint_index = index;
+            self.next_checkpoint_request_time = host.now;
+        }
+    }
+
+    /// Requests a checkpoint if an applied entry up to `frame` has none. Returns whether it did.
+    pub fn request_checkpoint(&mut self, host: &mut Host, frame: FrameNumber) -> bool {
+        let is_due = host.now >= self.next_checkpoint_request_time
+            && self.checkpoint_index < self.applied_index
+            && !self.is_checkpointed(frame);
+        if is_due {
+            self.next_checkpoint_request_time = host.now + CHECKPOINT_REQUEST_INTERVAL;
+            host.events.push_back(ReplicationEvent::CheckpointNeeded { shard: self.shard });
+        }
+        is_due
+    }
+
+    pub fn is_checkpointed(&self, frame: FrameNumber) -> bool {
+        self.entries.get_frame(self.checkpoint_index + 1).is_none_or(|next_frame| next_frame > frame)
+    }
+
+    pub fn is_replicated(&self, frame: FrameNumber) -> bool {
+        self.entries.find_last_index(frame) <= self.replicated_index.max(self.entries.get_base_index())
+    }
+
+    /// Returns whether a follower is receiving a snapshot or old entries from this leader.
+    pub fn is_rebuilding_follower(&self, host: &Host) -> bool {
+        self.get_followers().iter().any(|progress| progress.mode != Mode::Pipeline && progress.is_reachable(host))
+    }
+
+    /// Makes the group independent of the frames up to `frame`, whose entries a checkpoint covers.
+    pub fn release_frames(&mut self, host: &mut Host, frame: FrameNumber) {
+        let index = self.entries.find_last_index(frame);
+        if index > self.entries.get_base_index() || self.state_frame <= frame {
+            self.entries.truncate_prefix(self.entries.get_metadata(index));
+            self.write_state(host);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Single-step membership change, and how a replica learns that it was removed.
+//!
+//! # Invariants
+//! - A leader appends a membership only when the previous one and an entry of its own term are committed, so the
+//!   memberships that can elect or commit at any moment differ by at most one voter.
+//! - A node becomes a voter only when it is recovered, and the leader is always a voter.
+
+use super::progress::Progress;
+use super::{Group, Role};
+use crate::host::Host;
+use crate::{LeaderError, MembershipChange, ReplicationEvent};
+use bytes::Bytes;
+use hearthdb_base::NodeId;
+use hearthdb_protocol::replication::{Entry, LogPosition, Membership, MessageBody};
+
+impl Group {
+    pub fn change_membership(&mut self, host: &mut Host, change: MembershipChange) -> Result<(), LeaderError> {
+        self.get_serving_term().ok_or(LeaderError::NotLeader)?;
+        let current = self.entries.get_membership();
+        let (node, is_in_effect) = match change {
+            MembershipChange::AddLearner(node) => (node, current.contains_node(node)),
+            MembershipChange::PromoteLearner(node) => (node, current.voters.contains(&node)),
+            MembershipChange::RemoveNode(node) => (node, !current.contains_node(node)),
+        };
+        if is_in_effect {
+            return Ok(());
+        }
+        if current.position.index > self.commit_index {
+            return Err(LeaderError::ChangeInProgress);
+        }
+        let mut membership = self.exclude_nodes(&[node]);
+        match change {
+            MembershipChange::AddLearner(_) => membership.learners.push(node),
+            MembershipChange::PromoteLearner(_) => {
+                let progress = self.get_follower(node).ok_or(LeaderError::InvalidTarget)?;
+                if !progress.is_caught_up(host) || progress.match_index < current.position.index {
+                    return Err(LeaderError::TargetNotReady);
+                }
+                membership.voters.push(node);
+            }
+            MembershipChange::RemoveNode(_) if node == host.node => return Err(LeaderError::InvalidTarget),
+            MembershipChange::RemoveNode(_) => {}
+        }
+        if !self.is_quorum_reachable(host, &membership.voters) {
+            return Err(LeaderError::QuorumAtRisk);
+        }
+        self.append_membership(host, membership);
+        Ok(())
+    }
+
+    pub(super) fn exclude_nodes(&self, nodes: &[NodeId]) -> Membership {
+        let mut membership = self.entries.get_membership().clone();
+        membership.voters.retain(|node| !nodes.contains(node));
+        membership.learners.retain(|node| !nodes.contains(node));
+        membership
+    }
+
+    pub(super) fn append_membership(&mut self, host: &mut Host, mut membership: Membership) {
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let last_index = self.entries.get_last_index();
+        membership.position = LogPosition { term: self.term, index: last_index + 1 };
+        tracing::info!(shard = %self.shard, voters = ?membership.voters, learners = ?membership.learners, "changing membership");
+        let removed = leadership.followers.extract_if(.., |progress| !membership.contains_node(progress.node));
+        leadership.removed_nodes.extend(removed.map(|progress| progress.node));
+        for node in membership.iterate_nodes() {
+            if node != host.node && leadership.find_follower(node).is_none() {
+                leadership.followers.push(Progress::new(node, last_index));
+            }
+        }
+        let entry = Entry { term: self.term, data: Bytes::new(), membership: Some(Box::new(membership)) };
+        self.append_entry(host, entry, self.commit_index);
+        self.schedule_send(host);
+    }
+
+    /// Asks the other members whether this replica, which has no leader and cannot campaign, is still one of them.
+    pub(super) fn send_membership_queries(&mut self, host: &mut Host) {
+        for node in self.entries.get_membership().iterate_nodes() {
+            if node != host.node {
+                self.send_message(host, node, MessageBody::MembershipQuery);
+            }
+        }
+        self.become_follower(host, None);
+        self.schedule_campaign(host, host.config.election_timeout * 2);
+    }
+
+    pub(super) fn handle_membership_query(&mut self, host: &mut Host, from: NodeId) {
+        self.send_removal_if_excluded(host, from);
+        if self.entries.get_last_index() == 0 {
+            // The sender has just been created, so the first election may succeed now.
+            self.expedite_campaign(host);
+        }
+    }
+
+    pub(super) fn send_removal_if_excluded(&self, host: &mut Host, node: NodeId) {
+        if self.has_data() && !self.entries.find_membership(self.commit_index).contains_node(node) {
+            self.send_message(
+                host,
+                node,
+                MessageBody::Removal { position: self.entries.get_position(self.commit_index) },
+            );
+        }
+    }
+
+    /// Leaves a tombstone, unless this replica knows a membership after `position`, which may have added it again.
+    pub fn handle_removal(&mut self, host: &mut Host, position: LogPosition) {
+        let membership = self.entries.get_membership();
+        if position < membership.position || self.removal >= Some(position) {
+            return;
+        }
+        let had_data = self.has_data();
+        self.removal = Some(position);
+        self.discard_data(host);
+        if had_data {
+            tracing::info!(shard = %self.shard, index = position.index, "replica removed");
+            host.events.push_back(ReplicationEvent::ReplicaRemoved { shard: self.shard });
+        }
+    }
+}

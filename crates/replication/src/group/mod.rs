@@ -1,0 +1,261 @@
+//! One replica of one Raft group: the state that all roles share, its persistence, and message dispatch.
+//!
+//! # Invariants
+//! - `base index <= checkpoint_index <= applied_index <= commit_index <= last index`.
+//! - An entry is applied only when it is durable here, so a checkpoint is never ahead of the log.
+//! - A message that promises anything about the disk leaves only after all earlier records of the group are durable.
+//! - `state` becomes `Recovered` only through an entry that was appended and committed during this incarnation.
+
+mod election;
+mod entry_log;
+mod follower;
+mod leader;
+mod lifecycle;
+mod membership;
+mod progress;
+mod sender;
+mod status;
+
+pub use entry_log::EntryLog;
+pub use sender::CatchUpState;
+
+use crate::host::Host;
+use crate::log::{FrameNumber, Record, StateRecord};
+use crate::{CommittedEntry, ReplicationEvent};
+use election::{Campaign, QuorumOverride};
+use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::replication::{Entry, GroupMessage, Incarnation, LogPosition, MessageBody, ReplicaState};
+use leader::Leadership;
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+pub type Groups = FxHashMap<ShardId, Group>;
+
+enum Role {
+    Follower {
+        /// A hint for routing. Only `contact_time` shows that the node leads.
+        leader: Option<NodeId>,
+        contact_time: Option<Instant>,
+    },
+    Candidate(Campaign),
+    Leader(Leadership),
+}
+
+pub struct Group {
+    pub shard: ShardId,
+    term: u64,
+    /// Whether this replica has voted in `term` or knows its leader. No vote is repeated, even to the same candidate.
+    has_voted: bool,
+    state: ReplicaState,
+    incarnation: Incarnation,
+    /// Set in a tombstone.
+    removal: Option<LogPosition>,
+    role: Role,
+    pub entries: EntryLog,
+    durable_index: u64,
+    commit_index: u64,
+    applied_index: u64,
+    checkpoint_index: u64,
+    /// Every replica holds the entries up to here, as last reported by a leader.
+    replicated_index: u64,
+    /// The entries up to here failed to be read from the disk.
+    unreadable_index: u64,
+    /// The frames of the newest record and of the newest state record. 0 if there is none.
+    last_frame: FrameNumber,
+    state_frame: FrameNumber,
+    campaign_time: Instant,
+    /// The campaigns since this replica last knew a leader.
+    campaign_count: u32,
+    quorum_override: Option<QuorumOverride>,
+    next_checkpoint_request_time: Instant,
+    is_commit_announced: bool,
+    is_send_scheduled: bool,
+}
+
+impl Group {
+    /// Returns a replica without data.
+    pub fn new(host: &mut Host, shard: ShardId) -> Self {
+        Self {
+            shard,
+            term: 0,
+            has_voted: false,
+            state: ReplicaState::Empty,
+            incarnation: Incarnation(host.random.random()),
+            removal: None,
+            role: Role::Follower { leader: None, contact_time: None },
+            entries: EntryLog::default(),
+            durable_index: 0,
+            commit_index: 0,
+            applied_index: 0,
+            checkpoint_index: 0,
+            replicated_index: 0,
+            unreadable_index: 0,
+            last_frame: 0,
+            state_frame: 0,
+            campaign_time: host.now,
+            campaign_count: 0,
+            quorum_override: None,
+            next_checkpoint_request_time: host.now,
+            is_commit_announced: false,
+            is_send_scheduled: false,
+        }
+    }
+
+    pub fn has_data(&self) -> bool {
+        self.state != ReplicaState::Empty
+    }
+
+    /// Returns whether the log holds anything about this group.
+    pub fn is_stored(&self) -> bool {
+        self.state_frame != 0
+    }
+
+    pub fn handle_message(&mut self, host: &mut Host, from: NodeId, term: u64, body: MessageBody) {
+        match body {
+            MessageBody::VoteRequest(request) => self.handle_vote_request(host, from, term, request),
+            MessageBody::VoteReply(reply) => self.handle_vote_reply(host, from, term, reply),
+            MessageBody::MembershipQuery => self.handle_membership_query(host, from),
+            MessageBody::Removal { position } => self.handle_removal(host, position),
+            MessageBody::StaleTerm => self.observe_term(host, term),
+            MessageBody::FollowerReply(reply) if term == self.term => self.handle_follower_reply(host, from, reply),
+            MessageBody::FollowerReply(_) => {}
+            _ if term < self.term => self.send_message(host, from, MessageBody::StaleTerm),
+            MessageBody::Append(append) => {
+                self.follow_leader(host, from, term);
+                self.handle_append(host, from, append);
+            }
+            MessageBody::Heartbeat(heartbeat) => {
+                self.follow_leader(host, from, term);
+                self.handle_heartbeat(host, from, heartbeat);
+            }
+            MessageBody::Resignation { successor, last } => {
+                self.follow_leader(host, from, term);
+                self.handle_resignation(host, from, successor, last);
+            }
+        }
+    }
+
+    pub fn handle_peer_disconnected(&mut self, host: &mut Host, node: NodeId) {
+        match &mut self.role {
+            Role::Leader(leadership) => {
+                if let Some(progress) = leadership.find_follower(node) {
+                    progress.handle_disconnection(self.entries.get_last_index());
+                }
+            }
+            Role::Follower { leader, .. } if *leader == Some(node) => {
+                self.become_follower(host, None);
+                self.schedule_failover(host, Some(node));
+            }
+            _ => {}
+        }
+    }
+
+    /// Called after a frame with records of this group has become durable.
+    pub fn handle_sync(&mut self, host: &mut Host) {
+        let durable_frame = host.log.get_durable_frame();
+        while self.entries.get_frame(self.durable_index + 1).is_some_and(|frame| frame <= durable_frame) {
+            self.durable_index += 1;
+        }
+        self.count_own_vote(host);
+        self.advance_leader_commit(host);
+        self.announce_commit(host);
+    }
+
+    pub fn take_committed_entry(&mut self, host: &mut Host) -> Option<CommittedEntry> {
+        if !self.has_committed_entry() {
+            self.is_commit_announced = false;
+            self.evict_entries(host);
+            return None;
+        }
+        self.applied_index += 1;
+        let entry = self.entries.get_cached_entry(self.applied_index).expect("unapplied entries are cached");
+        if let Role::Leader(leadership) = &self.role
+            && leadership.first_index == self.applied_index
+        {
+            host.events.push_back(ReplicationEvent::LeadershipStarted { shard: self.shard, term: self.term });
+        }
+        Some(CommittedEntry { index: self.applied_index, term: entry.term, data: entry.data.clone() })
+    }
+
+    fn has_committed_entry(&self) -> bool {
+        self.applied_index < self.commit_index.min(self.durable_index)
+    }
+
+    fn announce_commit(&mut self, host: &mut Host) {
+        if !self.is_commit_announced && self.has_committed_entry() {
+            self.is_commit_announced = true;
+            host.events.push_back(ReplicationEvent::EntriesCommitted { shard: self.shard });
+        }
+    }
+
+    fn evict_entries(&mut self, host: &Host) {
+        let followers = self.get_followers().iter().filter(|progress| progress.is_reachable(host));
+        let replicated_index = followers.map(|progress| progress.match_index).min().unwrap_or(u64::MAX);
+        self.entries.evict_entries(self.applied_index, replicated_index, host.config.max_in_flight_bytes / 4);
+    }
+
+    /// Adopts `term` if it is later than the current one.
+    fn observe_term(&mut self, host: &mut Host, term: u64) {
+        if term > self.term {
+            self.become_follower(host, None);
+            (self.term, self.has_voted) = (term, false);
+            self.write_state(host);
+        }
+    }
+
+    fn become_follower(&mut self, host: &mut Host, leader: Option<NodeId>) {
+        if let Role::Leader(leadership) =
+            std::mem::replace(&mut self.role, Role::Follower { leader, contact_time: None })
+        {
+            tracing::info!(shard = %self.shard, term = self.term, "leadership ended");
+            if leadership.first_index <= self.applied_index {
+                host.events.push_back(ReplicationEvent::LeadershipEnded { shard: self.shard });
+            }
+            self.schedule_campaign(host, host.config.election_timeout);
+        }
+    }
+
+    /// `commit_index` is stored with the entry, so that a restarted replica can apply without a leader.
+    fn append_entry(&mut self, host: &mut Host, entry: Entry, commit_index: u64) -> u64 {
+        let index = self.entries.get_last_index() + 1;
+        let record =
+            Record::Entry { shard: self.shard, index, commit_index: commit_index.min(index), entry: entry.clone() };
+        let frame = self.write_record(host, record);
+        self.entries.push_entry(entry, frame);
+        index
+    }
+
+    fn write_state(&mut self, host: &mut Host) {
+        let state = StateRecord {
+            shard: self.shard,
+            term: self.term,
+            has_voted: self.has_voted,
+            has_data: self.has_data(),
+            removal: self.removal,
+            base: self.entries.get_base().clone(),
+            last_index: self.entries.get_last_index(),
+        };
+        self.state_frame = self.write_record(host, Record::State(Box::new(state)));
+    }
+
+    fn write_record(&mut self, host: &mut Host, record: Record) -> FrameNumber {
+        let frame = host.log.append_record(record);
+        if frame != self.last_frame {
+            self.last_frame = frame;
+            host.unsynced_shards.push_back((frame, self.shard));
+        }
+        frame
+    }
+
+    fn send_message(&self, host: &mut Host, to: NodeId, body: MessageBody) {
+        host.outbox.push_message(to, false, GroupMessage { shard: self.shard, term: self.term, body });
+    }
+
+    fn send_after_sync(&self, host: &mut Host, to: NodeId, body: MessageBody) {
+        if self.last_frame <= host.log.get_durable_frame() {
+            self.send_message(host, to, body);
+        } else {
+            host.outbox.defer_message(self.last_frame, to, GroupMessage { shard: self.shard, term: self.term, body });
+        }
+    }
+}

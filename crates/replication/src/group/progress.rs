@@ -1,0 +1,115 @@
+//! What a leader knows about one follower.
+
+use crate::host::Host;
+use hearthdb_base::{Instant, NodeId};
+use hearthdb_protocol::replication::{FollowerReply, Incarnation, ReplicaState};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Mode {
+    /// The end of the follower's log is unknown. One empty append per heartbeat looks for it.
+    Search { is_sent: bool },
+    /// Entries are sent from memory without waiting for acknowledgements.
+    Pipeline,
+    /// Entries are read from the disk and sent one batch at a time.
+    CatchUp,
+    /// The store is sending a snapshot.
+    Snapshot,
+}
+
+pub(super) struct Progress {
+    pub node: NodeId,
+    pub mode: Mode,
+    pub incarnation: Option<Incarnation>,
+    /// The highest state that `incarnation` has reported.
+    pub state: ReplicaState,
+    /// The highest index that `incarnation` has acknowledged.
+    pub match_index: u64,
+    /// The entries after this index and before `next_index` count as in flight.
+    pub window_index: u64,
+    pub next_index: u64,
+    /// An entry that was appended after the leader saw `incarnation` recovering.
+    pub recovery_index: Option<u64>,
+    pub is_recovery_announced: bool,
+    pub contact_time: Option<Instant>,
+    /// The heartbeats since `match_index` last advanced, while entries were in flight.
+    pub stalled_heartbeat_count: u32,
+}
+
+impl Progress {
+    /// Assumes that the follower's log ends at `last_index`.
+    pub fn new(node: NodeId, last_index: u64) -> Self {
+        Self {
+            node,
+            mode: Mode::Pipeline,
+            incarnation: None,
+            state: ReplicaState::Empty,
+            match_index: 0,
+            window_index: last_index,
+            next_index: last_index + 1,
+            recovery_index: None,
+            is_recovery_announced: false,
+            contact_time: None,
+            stalled_heartbeat_count: 0,
+        }
+    }
+
+    pub fn is_reachable(&self, host: &Host) -> bool {
+        self.contact_time.is_some_and(|time| host.now - time < host.config.election_timeout)
+    }
+
+    pub fn get_reachable_state(&self, host: &Host) -> Option<ReplicaState> {
+        self.is_reachable(host).then_some(self.state)
+    }
+
+    pub fn is_caught_up(&self, host: &Host) -> bool {
+        self.mode == Mode::Pipeline && self.get_reachable_state(host) == Some(ReplicaState::Recovered)
+    }
+
+    pub fn has_entries_in_flight(&self) -> bool {
+        self.next_index - 1 > self.match_index
+    }
+
+    /// Returns the incarnation if it has completed its recovery but has not reported that yet.
+    pub fn get_recovered_incarnation(&self, commit_index: u64) -> Option<Incarnation> {
+        let is_complete = self.recovery_index.is_some_and(|index| index <= commit_index.min(self.match_index));
+        self.incarnation.filter(|_| self.state == ReplicaState::Recovering && is_complete)
+    }
+
+    pub fn start_search(&mut self, previous_index: u64, is_sent: bool) {
+        self.mode = Mode::Search { is_sent };
+        self.next_index = previous_index + 1;
+    }
+
+    pub fn handle_disconnection(&mut self, last_index: u64) {
+        self.contact_time = None;
+        if matches!(self.mode, Mode::Pipeline | Mode::CatchUp) {
+            self.start_search(last_index, true);
+        }
+    }
+
+    /// Forgets what an earlier incarnation acknowledged, because the disk may have lost it.
+    pub fn record_contact(&mut self, now: Instant, reply: &FollowerReply, last_index: u64) {
+        if self.incarnation.is_some_and(|incarnation| incarnation != reply.incarnation) {
+            let mode = if self.mode == Mode::Snapshot { Mode::Snapshot } else { Mode::Search { is_sent: false } };
+            *self = Self { mode, ..Self::new(self.node, last_index) };
+        }
+        self.incarnation = Some(reply.incarnation);
+        self.state = self.state.max(reply.state);
+        self.contact_time = Some(now);
+    }
+
+    pub fn record_acknowledgement(&mut self, index: u64) {
+        if index > self.match_index {
+            self.match_index = index;
+            self.window_index = self.window_index.max(index);
+            self.stalled_heartbeat_count = 0;
+        }
+        if self.match_index + 1 >= self.next_index {
+            (self.window_index, self.next_index) = (self.match_index, self.match_index + 1);
+            self.stalled_heartbeat_count = 0;
+            if self.mode != Mode::Snapshot {
+                self.mode = Mode::Pipeline;
+            }
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! What a leader sends: appends under flow control, heartbeats, and checks for lost messages.
+//!
+//! The commit index travels only with the next append or heartbeat. Entries are never resent on a timeout: an empty
+//! append follows them on the same channel, and the follower's rejection shows what is missing.
+
+use super::progress::{Mode, Progress};
+use super::{EntryLog, Group, Role};
+use crate::host::Host;
+use crate::log::FrameNumber;
+use hearthdb_base::{NodeId, ShardId};
+use hearthdb_protocol::replication::{Append, Entry, GroupMessage, Heartbeat, MessageBody};
+use smallvec::SmallVec;
+
+/// The heartbeats without an acknowledgement after which the leader checks for a lost message.
+const LOSS_CHECK_HEARTBEAT_COUNT: u32 = 2;
+/// The heartbeats after which an unacknowledged catch-up batch stops delaying the peer's other groups.
+const CATCH_UP_TIMEOUT_HEARTBEAT_COUNT: u32 = 10;
+
+pub enum CatchUpState {
+    InFlight,
+    /// The next entry to send is in this frame.
+    Waiting(FrameNumber),
+}
+
+/// The part of a leader's state that its messages are built from.
+struct Sender<'a> {
+    shard: ShardId,
+    term: u64,
+    commit_index: u64,
+    replicated_index: u64,
+    min_previous_index: u64,
+    entries: &'a EntryLog,
+}
+
+impl Sender<'_> {
+    fn send_append(&self, host: &mut Host, progress: &mut Progress, entries: SmallVec<[Entry; 1]>) {
+        let previous = self.entries.get_position(progress.next_index - 1);
+        progress.next_index += entries.len() as u64;
+        let body = MessageBody::Append(Append { previous, entries, commit_index: self.commit_index });
+        let message = GroupMessage { shard: self.shard, term: self.term, body };
+        host.outbox.push_message(progress.node, progress.mode == Mode::CatchUp, message);
+    }
+
+    fn send_heartbeat(&self, host: &mut Host, progress: &Progress) {
+        let body = MessageBody::Heartbeat(Heartbeat {
+            commit: self.entries.get_position(self.commit_index),
+            replicated_index: self.replicated_index,
+            recovered_incarnation: progress.get_recovered_incarnation(self.commit_index),
+            is_reply_requested: progress
+                .contact_time
+                .is_none_or(|time| host.now - time > host.config.election_timeout / 2),
+        });
+        host.outbox.push_message(progress.node, false, GroupMessage { shard: self.shard, term: self.term, body });
+    }
+
+    fn restart_search_if_truncated(&self, progress: &mut Progress) {
+        if progress.mode != Mode::Snapshot && progress.next_index <= self.min_previous_index {
+            progress.start_search(self.min_previous_index, false);
+        }
+    }
+
+    fn send_pending(&self, host: &mut Host, progress: &mut Progress) {
+        self.restart_search_if_truncated(progress);
+        match progress.mode {
+            Mode::Search { is_sent: false } => {
+                progress.mode = Mode::Search { is_sent: true };
+                self.send_append(host, progress, SmallVec::new());
+            }
+            Mode::Pipeline if progress.next_index < self.entries.get_first_cached_index() => {
+                progress.mode = Mode::CatchUp;
+                host.is_catch_up_requested = true;
+            }
+            Mode::Pipeline => self.fill_window(host, progress),
+            _ => {}
+        }
+        if !progress.is_recovery_announced && progress.get_recovered_incarnation(self.commit_index).is_some() {
+            progress.is_recovery_announced = true;
+            self.send_heartbeat(host, progress);
+        }
+    }
+
+    fn fill_window(&self, host: &mut Host, progress: &mut Progress) {
+        while progress.next_index <= self.entries.get_last_index()
+            && self.entries.count_bytes(progress.window_index, progress.next_index - 1)
+                < host.config.max_in_flight_bytes
+        {
+            let (mut batch, mut batch_bytes) = (SmallVec::new(), 0);
+            while let Some(entry) = self.entries.get_cached_entry(progress.next_index + batch.len() as u64) {
+                batch_bytes += entry.data.len();
+                if batch_bytes > host.config.max_append_bytes && !batch.is_empty() {
+                    break;
+                }
+                batch.push(entry.clone());
+            }
+            self.send_append(host, progress, batch);
+        }
+    }
+
+    fn check_for_loss(&self, host: &mut Host, progress: &mut Progress) {
+        self.restart_search_if_truncated(progress);
+        match progress.mode {
+            Mode::Search { .. } => progress.mode = Mode::Search { is_sent: false },
+            Mode::Pipeline | Mode::CatchUp if progress.has_entries_in_flight() => {
+                progress.stalled_heartbeat_count += 1;
+                if progress.mode == Mode::CatchUp
+                    && progress.stalled_heartbeat_count >= CATCH_UP_TIMEOUT_HEARTBEAT_COUNT
+                {
+                    progress.start_search(self.entries.get_last_index(), false);
+                } else if progress.stalled_heartbeat_count >= LOSS_CHECK_HEARTBEAT_COUNT {
+                    self.send_append(host, progress, SmallVec::new());
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Group {
+    fn split_sender(&mut self) -> (Sender<'_>, &mut [Progress]) {
+        let sender = Sender {
+            shard: self.shard,
+            term: self.term,
+            commit_index: self.commit_index,
+            replicated_index: self.replicated_index,
+            min_previous_index: self.get_min_previous_index(),
+            entries: &self.entries,
+        };
+        match &mut self.role {
+            Role::Leader(leadership) => (sender, &mut leadership.followers),
+            _ => (sender, &mut []),
+        }
+    }
+
+    pub(super) fn schedule_send(&mut self, host: &mut Host) {
+        if !std::mem::replace(&mut self.is_send_scheduled, true) {
+            host.sending_shards.push(self.shard);
+        }
+    }
+
+    pub fn send_appends(&mut self, host: &mut Host) {
+        self.is_send_scheduled = false;
+        let (sender, followers) = self.split_sender();
+        followers.iter_mut().for_each(|progress| sender.send_pending(host, progress));
+    }
+
+    pub(super) fn send_heartbeats(&mut self, host: &mut Host) {
+        self.replicated_index =
+            self.get_followers().iter().map(|progress| progress.match_index).fold(self.commit_index, u64::min);
+        let (sender, followers) = self.split_sender();
+        for progress in followers {
+            sender.check_for_loss(host, progress);
+            sender.send_pending(host, progress);
+            sender.send_heartbeat(host, progress);
+        }
+    }
+
+    /// Returns the followers that receive entries from the disk.
+    pub fn list_catch_ups(&self) -> impl Iterator<Item = (NodeId, CatchUpState)> + '_ {
+        let followers = self.get_followers().iter().filter(|progress| progress.mode == Mode::CatchUp);
+        followers.filter(|progress| progress.next_index > self.get_min_previous_index()).filter_map(|progress| {
+            if progress.has_entries_in_flight() {
+                return Some((progress.node, CatchUpState::InFlight));
+            }
+            Some((progress.node, CatchUpState::Waiting(self.entries.get_frame(progress.next_index)?)))
+        })
+    }
+
+    /// Sends `node` those of `stored_entries` that continue its log. They are in disk order, each with its index, and
+    /// may include entries that were replaced later.
+    pub fn send_catch_up(&mut self, host: &mut Host, node: NodeId, stored_entries: Vec<(u64, Entry)>) {
+        let (sender, followers) = self.split_sender();
+        let Some(progress) = followers.iter_mut().find(|progress| progress.node == node) else { return };
+        if progress.mode != Mode::CatchUp
+            || progress.has_entries_in_flight()
+            || progress.next_index <= sender.min_previous_index
+        {
+            return;
+        }
+        let mut batch = SmallVec::new();
+        for (index, entry) in stored_entries {
+            if index == progress.next_index + batch.len() as u64 && sender.entries.get_term(index) == Some(entry.term) {
+                batch.push(entry);
+            }
+        }
+        if !batch.is_empty() {
+            sender.send_append(host, progress, batch);
+        }
+    }
+
+    /// Makes followers that need an evicted entry up to `frame` get a snapshot instead.
+    pub fn mark_unreadable(&mut self, frame: FrameNumber) {
+        let last_evicted_index = self.entries.get_first_cached_index() - 1;
+        self.unreadable_index = self.unreadable_index.max(self.entries.find_last_index(frame).min(last_evicted_index));
+    }
+}

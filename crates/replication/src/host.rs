@@ -1,0 +1,68 @@
+//! The state that all groups of a worker share.
+
+use crate::log::{FrameNumber, SharedLog};
+use crate::outbox::Outbox;
+use crate::{ReplicationConfig, ReplicationEvent};
+use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::worker::Context;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub struct Host {
+    pub node: NodeId,
+    pub config: ReplicationConfig,
+    /// The worker's clock minus `stalled_duration`. A worker that was not running could not hear its peers, so that
+    /// time must not count toward their timeouts.
+    pub now: Instant,
+    pub stalled_duration: Duration,
+    /// No later than the next heartbeat and every group's campaign time.
+    pub timer_deadline: Instant,
+    pub random: SmallRng,
+    pub log: SharedLog,
+    pub outbox: Outbox,
+    pub events: VecDeque<ReplicationEvent>,
+    /// The groups whose leader may have something to send at the next flush.
+    pub sending_shards: Vec<ShardId>,
+    /// The groups with records in each frame that is not durable yet.
+    pub unsynced_shards: VecDeque<(FrameNumber, ShardId)>,
+    /// Whether a follower may be waiting for entries from the disk.
+    pub is_catch_up_requested: bool,
+}
+
+impl Host {
+    pub fn new(context: &mut dyn Context, config: ReplicationConfig, log: SharedLog) -> Self {
+        let now = context.get_time();
+        Self {
+            node: context.get_address().node,
+            config,
+            now,
+            stalled_duration: Duration::ZERO,
+            timer_deadline: now,
+            random: SmallRng::seed_from_u64(context.generate_random()),
+            log,
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+            sending_shards: Vec::new(),
+            unsynced_shards: VecDeque::new(),
+            is_catch_up_requested: false,
+        }
+    }
+
+    pub fn convert_time(&self, worker_time: Instant) -> Instant {
+        Instant::default() + (worker_time - (Instant::default() + self.stalled_duration))
+    }
+
+    pub fn update_time(&mut self, worker_time: Instant) {
+        let now = self.convert_time(worker_time);
+        let latest_expected = self.timer_deadline + self.config.heartbeat_interval / 2;
+        self.now = now.min(latest_expected).max(self.now);
+        self.stalled_duration += now - self.now;
+    }
+
+    /// Returns a random duration below `limit`.
+    pub fn generate_jitter(&mut self, limit: Duration) -> Duration {
+        limit.mul_f64(self.random.random())
+    }
+}

@@ -1,0 +1,312 @@
+//! The write-ahead log that all groups of a worker share, so that one sync covers them all.
+//!
+//! # Invariants
+//! - One write is in flight at a time. The records appended meanwhile form the next frame.
+//! - A sync is never repeated alone, because the kernel may have dropped the data: the whole frame is written again.
+//! - A segment is released only when the records that replace its contents are durable.
+
+mod format;
+mod pool;
+mod replay;
+mod segment;
+
+pub use format::{FrameNumber, Record, StateRecord};
+pub use replay::{ReplayedLog, replay_log};
+pub use segment::LogDirectory;
+
+use crate::ReplicationConfig;
+use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_protocol::worker::Context;
+use pool::{SegmentPool, generate_name};
+use segment::SegmentFile;
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Consecutive failures of one write, other than a full disk, after which the node stops.
+const MAX_WRITE_FAILURES: u32 = 5;
+/// The rate of entry bytes at which writes are spaced by `max_sync_interval`. Lower rates get a proportional interval.
+const FULL_PACING_BYTES_PER_SECOND: f64 = 16e6;
+/// The time constant of the moving average of that rate.
+const RATE_WINDOW_SECONDS: f64 = 0.05;
+/// The most that one frame adds to the average, so that a single client's large writes do not count as concurrency.
+const MAX_RATE_SAMPLE_BYTES: u64 = 64 << 10;
+
+struct Segment {
+    file: SegmentFile,
+    first_frame: FrameNumber,
+    /// The end offset of each durable frame.
+    frame_ends: Vec<u64>,
+}
+
+impl Segment {
+    fn get_end_frame(&self) -> FrameNumber {
+        self.first_frame + self.frame_ends.len() as u64
+    }
+
+    fn get_frame_offset(&self, frame: FrameNumber) -> u64 {
+        self.frame_ends[..(frame - self.first_frame) as usize].last().copied().unwrap_or(0)
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.get_frame_offset(self.get_end_frame())
+    }
+}
+
+enum WriteState {
+    Idle,
+    Running(JobId),
+    /// The write failed, and is repeated with the same records at the same offset.
+    Failed(Vec<Record>),
+}
+
+type WriteResult = Result<u64, (io::Error, Vec<Record>)>;
+
+pub struct SharedLog {
+    /// Never empty. The last segment receives the writes.
+    segments: VecDeque<Segment>,
+    /// Truncated segments, each with the frame that must be durable before its release.
+    retired: VecDeque<(FrameNumber, SegmentFile)>,
+    pool: SegmentPool,
+    pending_records: Vec<Record>,
+    pending_bytes: u64,
+    pending_frame: FrameNumber,
+    durable_frame: FrameNumber,
+    /// A read up to this frame has failed, so it should be truncated soon.
+    damaged_frame: FrameNumber,
+    write_state: WriteState,
+    write_start_time: Instant,
+    next_write_time: Instant,
+    bytes_per_second: f64,
+    failure_count: u32,
+    is_disk_full: bool,
+    failure: Option<String>,
+    sync_counter: metrics::Counter,
+    sync_time_counter: metrics::Counter,
+    byte_counter: metrics::Counter,
+}
+
+impl SharedLog {
+    pub fn open(
+        context: &mut dyn Context,
+        config: &ReplicationConfig,
+        directory: LogDirectory,
+        replayed: ReplayedLog,
+    ) -> io::Result<Self> {
+        replayed.remove_tail(&directory)?;
+        let mut segments = replayed.segments;
+        if segments.is_empty() {
+            let file = directory.create_segment(generate_name(context, 1), config.min_segment_bytes)?;
+            segments.push_back(Segment { file, first_frame: 1, frame_ends: Vec::new() });
+        }
+        let active = &segments[segments.len() - 1];
+        Ok(Self {
+            retired: VecDeque::new(),
+            pool: SegmentPool::new(directory, generate_name(context, active.file.name.number + 1)),
+            pending_records: Vec::new(),
+            pending_bytes: 0,
+            pending_frame: active.get_end_frame(),
+            durable_frame: active.get_end_frame() - 1,
+            damaged_frame: 0,
+            write_state: WriteState::Idle,
+            write_start_time: Instant::default(),
+            next_write_time: Instant::default(),
+            bytes_per_second: 0.0,
+            failure_count: 0,
+            is_disk_full: false,
+            failure: None,
+            sync_counter: metrics::counter!("hearthdb_log_syncs_total"),
+            sync_time_counter: metrics::counter!("hearthdb_log_sync_microseconds_total"),
+            byte_counter: metrics::counter!("hearthdb_log_written_bytes_total"),
+            segments,
+        })
+    }
+
+    pub fn append_record(&mut self, record: Record) -> FrameNumber {
+        if let Record::Entry { entry, .. } = &record {
+            self.pending_bytes += entry.data.len() as u64;
+        }
+        self.pending_records.push(record);
+        self.pending_frame
+    }
+
+    pub fn get_durable_frame(&self) -> FrameNumber {
+        self.durable_frame
+    }
+
+    pub fn get_first_frame(&self) -> FrameNumber {
+        self.segments[0].first_frame
+    }
+
+    pub fn get_pending_bytes(&self) -> u64 {
+        self.pending_bytes
+    }
+
+    pub fn get_next_write_time(&self) -> Instant {
+        self.next_write_time
+    }
+
+    pub fn get_failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full || self.pool.is_disk_full
+    }
+
+    pub fn is_write_running(&self) -> bool {
+        matches!(self.write_state, WriteState::Running(_))
+    }
+
+    pub fn is_write_due(&self, now: Instant) -> bool {
+        !self.is_write_running() && now >= self.next_write_time
+    }
+
+    /// Returns how long the oldest frame that is not durable has been in progress.
+    pub fn get_write_age(&self, now: Instant) -> Duration {
+        if matches!(self.write_state, WriteState::Idle) { Duration::ZERO } else { now - self.write_start_time }
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        matches!(self.write_state, WriteState::Running(write_job) if write_job == job) || self.pool.job == Some(job)
+    }
+
+    pub fn start_jobs(&mut self, context: &mut dyn Context, config: &ReplicationConfig, now: Instant) {
+        if self.is_write_due(now) && self.failure.is_none() {
+            match std::mem::replace(&mut self.write_state, WriteState::Idle) {
+                WriteState::Failed(records) => self.start_write(context, records),
+                _ if self.pending_records.is_empty() => {}
+                _ => {
+                    let records = self.close_frame(config, now);
+                    self.start_write(context, records);
+                }
+            }
+        }
+        let active = self.get_active_segment();
+        let is_spare_required =
+            active.get_used_bytes() >= active.file.capacity_bytes / 2 || active.first_frame <= self.damaged_frame;
+        let next_bytes = (active.file.capacity_bytes * 4).clamp(config.min_segment_bytes, config.max_segment_bytes);
+        self.pool.start_job(context, config, now, is_spare_required.then_some(next_bytes));
+    }
+
+    fn get_active_segment(&self) -> &Segment {
+        self.segments.back().expect("the log has a segment")
+    }
+
+    /// Takes the pending records, selects their segment and schedules the following write.
+    fn close_frame(&mut self, config: &ReplicationConfig, now: Instant) -> Vec<Record> {
+        const MAX_RECORD_OVERHEAD_BYTES: u64 = 128;
+        let active = self.get_active_segment();
+        let frame_bytes = self.pending_bytes + self.pending_records.len() as u64 * MAX_RECORD_OVERHEAD_BYTES;
+        let is_full = active.get_used_bytes() + frame_bytes > active.file.capacity_bytes;
+        if (is_full || active.first_frame <= self.damaged_frame)
+            && !active.frame_ends.is_empty()
+            && let Some(file) = self.pool.spares.pop_front()
+        {
+            self.segments.push_back(Segment { file, first_frame: self.pending_frame, frame_ends: Vec::new() });
+        }
+
+        let decay = (-(now - self.write_start_time).as_secs_f64() / RATE_WINDOW_SECONDS).max(-1.0) + 1.0;
+        let sample_bytes = self.pending_bytes.min(MAX_RATE_SAMPLE_BYTES);
+        self.bytes_per_second = self.bytes_per_second * decay + sample_bytes as f64 / RATE_WINDOW_SECONDS;
+        let load = (self.bytes_per_second / FULL_PACING_BYTES_PER_SECOND).min(1.0);
+        self.next_write_time = now + config.max_sync_interval.mul_f64(load);
+        self.write_start_time = now;
+
+        self.pending_frame += 1;
+        self.pending_bytes = 0;
+        let next_records = Vec::with_capacity(self.pending_records.len());
+        std::mem::replace(&mut self.pending_records, next_records)
+    }
+
+    fn start_write(&mut self, context: &mut dyn Context, records: Vec<Record>) {
+        let active = self.get_active_segment();
+        let (file, offset, frame) = (active.file.clone(), active.get_used_bytes(), active.get_end_frame());
+        let write_frame =
+            move || -> WriteResult { file.write_frame(offset, frame, &records).map_err(|error| (error, records)) };
+        self.write_state = WriteState::Running(context.spawn_job(Job::new(JobClass::Log, write_frame)));
+    }
+
+    pub fn handle_job(&mut self, context: &mut dyn Context, now: Instant, job: JobId, output: JobOutput) {
+        if self.pool.job == Some(job) {
+            return self.pool.handle_job(context, now, output);
+        }
+        match *output.downcast::<WriteResult>().expect("the output of a log write") {
+            Ok(frame_bytes) => self.finish_write(now, frame_bytes),
+            Err((error, records)) => {
+                if !self.is_disk_full {
+                    tracing::error!(%error, frame = self.durable_frame + 1, "log write failed");
+                }
+                metrics::counter!("hearthdb_log_write_errors_total").increment(1);
+                self.is_disk_full = error.kind() == io::ErrorKind::StorageFull;
+                self.failure_count += u32::from(!self.is_disk_full);
+                if self.failure_count >= MAX_WRITE_FAILURES {
+                    self.failure = Some(format!("a log write failed {MAX_WRITE_FAILURES} times: {error}"));
+                }
+                self.write_state = WriteState::Failed(records);
+                self.next_write_time = now + WRITE_RETRY_INTERVAL;
+            }
+        }
+    }
+
+    fn finish_write(&mut self, now: Instant, frame_bytes: u64) {
+        let active = self.segments.back_mut().expect("the log has a segment");
+        let end_offset = active.get_used_bytes() + frame_bytes;
+        active.frame_ends.push(end_offset);
+        active.file.capacity_bytes = active.file.capacity_bytes.max(end_offset);
+        self.durable_frame += 1;
+        self.write_state = WriteState::Idle;
+        self.failure_count = 0;
+        self.is_disk_full = false;
+        while let Some((_, file)) = self.retired.pop_front_if(|(frame, _)| *frame <= self.durable_frame) {
+            self.pool.obsolete.push_back(file);
+        }
+        self.sync_counter.increment(1);
+        self.sync_time_counter.increment((now - self.write_start_time).as_micros() as u64);
+        self.byte_counter.increment(frame_bytes);
+    }
+
+    /// Returns a job that reads durable frames from `first_frame` on, and the last of them. It reads at least one
+    /// frame, and otherwise at most `max_bytes`. The job's output is an `io::Result<Vec<Record>>`.
+    pub fn create_read_job(&self, first_frame: FrameNumber, max_bytes: u64) -> (Job, FrameNumber) {
+        let segment = &self.segments[self.segments.partition_point(|segment| segment.get_end_frame() <= first_frame)];
+        let start = segment.get_frame_offset(first_frame);
+        let frame_count = segment.frame_ends.partition_point(|&end| end <= start + max_bytes);
+        let end_frame = (segment.first_frame + frame_count as u64).max(first_frame + 1);
+        let (file, end) = (segment.file.clone(), segment.get_frame_offset(end_frame));
+        (Job::new(JobClass::Read, move || file.read_records(start..end)), end_frame - 1)
+    }
+
+    pub fn mark_damaged(&mut self, frame: FrameNumber) {
+        self.damaged_frame = self.damaged_frame.max(frame);
+    }
+
+    /// Returns the last frame of the newest closed segment that is damaged or followed by at least `bytes`, or 0.
+    pub fn find_expired_frame(&self, bytes: u64) -> FrameNumber {
+        let mut newer_bytes = self.get_active_segment().get_used_bytes();
+        for segment in self.segments.iter().rev().skip(1) {
+            if newer_bytes >= bytes || segment.first_frame <= self.damaged_frame {
+                return segment.get_end_frame() - 1;
+            }
+            newer_bytes += segment.get_used_bytes();
+        }
+        0
+    }
+
+    /// Returns the last frame of the oldest segment, unless that segment receives the writes.
+    pub fn get_truncation_frame(&self) -> Option<FrameNumber> {
+        self.segments.get(1).map(|segment| segment.first_frame - 1)
+    }
+
+    /// Releases the oldest segment as soon as all records appended so far are durable.
+    pub fn retire_oldest_segment(&mut self) {
+        let file = self.segments.pop_front().expect("the log has a closed segment").file;
+        let last_frame = self.pending_frame - u64::from(self.pending_records.is_empty());
+        if last_frame <= self.durable_frame {
+            self.pool.obsolete.push_back(file);
+        } else {
+            self.retired.push_back((last_frame, file));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Blocking operations on segment files, which are named `<number>-<salt>.log` in hexadecimal.
+//!
+//! A segment is filled with zeros before use, because overwriting allocated blocks needs no file system journal commit
+//! at each sync. The salt is in the name, so one atomic rename invalidates all frames of a recycled file.
+
+use super::format::{AlignedBuffer, FrameHeader, FrameNumber, Record, encode_frame};
+use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenOptions};
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Small enough that a log write does not queue long behind one such write.
+const ZERO_FILL_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentName {
+    pub number: u64,
+    pub salt: u64,
+}
+
+#[derive(Clone)]
+pub struct SegmentFile {
+    pub name: SegmentName,
+    /// The pre-written length. A write beyond it extends the file.
+    pub capacity_bytes: u64,
+    pub file: Arc<dyn File>,
+}
+
+impl SegmentFile {
+    /// Writes and syncs one frame, and returns its length.
+    pub fn write_frame(&self, offset: u64, number: FrameNumber, records: &[Record]) -> io::Result<u64> {
+        let frame = encode_frame(self.name.salt, number, records);
+        self.file.write_all_at(&frame, offset)?;
+        if !is_planted(PlantedBug::NoFsync) {
+            self.file.sync_data()?;
+        }
+        Ok(frame.len() as u64)
+    }
+
+    pub fn read_bytes(&self, range: Range<u64>) -> io::Result<AlignedBuffer> {
+        let mut buffer = AlignedBuffer::new((range.end - range.start) as usize);
+        self.file.read_exact_at(&mut buffer, range.start)?;
+        Ok(buffer)
+    }
+
+    /// Returns the records of the frames that occupy `range`.
+    pub fn read_records(&self, range: Range<u64>) -> io::Result<Vec<Record>> {
+        let buffer = self.read_bytes(range.clone())?;
+        let (mut records, mut offset) = (Vec::new(), 0);
+        while offset < buffer.len() {
+            let frame = &buffer[offset..];
+            let header = FrameHeader::decode_header(self.name.salt, frame);
+            let Some((frame_records, frame_bytes)) = header.and_then(|header| header.decode_records(frame)) else {
+                let message =
+                    format!("checksum mismatch: segment={} offset={}", self.name.number, range.start + offset as u64);
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            };
+            records.extend(frame_records);
+            offset += frame_bytes;
+        }
+        Ok(records)
+    }
+}
+
+#[derive(Clone)]
+pub struct LogDirectory {
+    file_system: Arc<dyn FileSystem>,
+    path: String,
+}
+
+impl LogDirectory {
+    /// Creates the directory if needed, and makes it and its entries durable.
+    pub fn open(file_system: Arc<dyn FileSystem>, path: &str) -> io::Result<Self> {
+        file_system.create_directory(path)?;
+        let ancestors = path.rmatch_indices('/').map(|(index, _)| &path[..index]);
+        for directory in [path].into_iter().chain(ancestors).chain([""]) {
+            file_system.sync_directory(directory)?;
+        }
+        Ok(Self { file_system, path: path.to_owned() })
+    }
+
+    pub fn format_path(&self, name: SegmentName) -> String {
+        format!("{}/{:016x}-{:016x}.log", self.path, name.number, name.salt)
+    }
+
+    /// Returns the segments in ascending order.
+    pub fn list_segments(&self) -> io::Result<Vec<SegmentName>> {
+        let parse_name = |file_name: &String| {
+            let (number, salt) = file_name.strip_suffix(".log")?.split_once('-')?;
+            Some(SegmentName {
+                number: u64::from_str_radix(number, 16).ok()?,
+                salt: u64::from_str_radix(salt, 16).ok()?,
+            })
+        };
+        Ok(self.file_system.list_directory(&self.path)?.iter().filter_map(parse_name).collect())
+    }
+
+    pub fn open_segment(&self, name: SegmentName) -> io::Result<SegmentFile> {
+        let file = self
+            .file_system
+            .open_file(&self.format_path(name), OpenOptions { should_create: true, is_direct: true })?;
+        let length = file.get_length()?;
+        Ok(SegmentFile { name, capacity_bytes: length - length % DIRECT_IO_ALIGNMENT as u64, file })
+    }
+
+    pub fn create_segment(&self, name: SegmentName, capacity_bytes: u64) -> io::Result<SegmentFile> {
+        let segment = SegmentFile { capacity_bytes, ..self.open_segment(name)? };
+        let zeros = AlignedBuffer::new(ZERO_FILL_BYTES.min(capacity_bytes) as usize);
+        let result = (0..capacity_bytes)
+            .step_by(zeros.len())
+            .try_for_each(|offset| {
+                segment.file.write_all_at(&zeros[..zeros.len().min((capacity_bytes - offset) as usize)], offset)
+            })
+            .and_then(|()| segment.file.sync_data())
+            .and_then(|()| self.file_system.sync_directory(&self.path));
+        if result.is_err() {
+            self.remove_segment(name)?;
+        }
+        result.map(|()| segment)
+    }
+
+    /// Renames `segment`. Like `remove_segment`, it can be repeated after a failure.
+    pub fn recycle_segment(&self, segment: SegmentFile, name: SegmentName) -> io::Result<SegmentFile> {
+        self.sync_name_change(self.file_system.rename_file(&self.format_path(segment.name), &self.format_path(name)))?;
+        Ok(SegmentFile { name, ..segment })
+    }
+
+    pub fn remove_segment(&self, name: SegmentName) -> io::Result<()> {
+        self.sync_name_change(self.file_system.remove_file(&self.format_path(name)))
+    }
+
+    fn sync_name_change(&self, result: io::Result<()>) -> io::Result<()> {
+        match result {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.file_system.sync_directory(&self.path),
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Collects outgoing messages into one batch per peer and channel, and holds back those that wait for a sync.
+
+use crate::log::FrameNumber;
+use hearthdb_base::{Address, NodeId};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::replication::{GroupMessage, ReplicationMessage};
+use hearthdb_protocol::worker::Context;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct Outbox {
+    batches: Vec<(NodeId, ReplicationMessage)>,
+    /// Empty vectors whose capacity later batches reuse.
+    spare_vectors: Vec<Vec<GroupMessage>>,
+    /// Sorted by the frame that each message waits for.
+    deferred: VecDeque<(FrameNumber, NodeId, GroupMessage)>,
+}
+
+impl Outbox {
+    pub fn push_message(&mut self, to: NodeId, is_bulk: bool, message: GroupMessage) {
+        let index = self.batches.iter().position(|(node, batch)| *node == to && batch.is_bulk == is_bulk);
+        let index = index.unwrap_or_else(|| {
+            let messages = self.spare_vectors.pop().unwrap_or_default();
+            self.batches.push((to, ReplicationMessage { is_bulk, messages }));
+            self.batches.len() - 1
+        });
+        self.batches[index].1.messages.push(message);
+    }
+
+    pub fn defer_message(&mut self, frame: FrameNumber, to: NodeId, message: GroupMessage) {
+        let index = self.deferred.partition_point(|(other_frame, ..)| *other_frame <= frame);
+        self.deferred.insert(index, (frame, to, message));
+    }
+
+    pub fn release_messages(&mut self, durable_frame: FrameNumber) {
+        while let Some((_, to, message)) = self.deferred.pop_front_if(|(frame, ..)| *frame <= durable_frame) {
+            self.push_message(to, false, message);
+        }
+    }
+
+    pub fn send_batches(&mut self, context: &mut dyn Context) {
+        for (node, batch) in self.batches.drain(..) {
+            let message = Message::Replication(batch);
+            context.send_message(Address { node, ..context.get_address() }, &message);
+            if let Message::Replication(mut batch) = message {
+                batch.messages.clear();
+                self.spare_vectors.push(batch.messages);
+            }
+        }
+    }
+}

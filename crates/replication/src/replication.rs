@@ -1,0 +1,251 @@
+//! The entry point: routes the worker's calls to the groups, and runs their timers.
+
+use crate::catch_up::CatchUpReader;
+use crate::group::{Group, Groups};
+use crate::host::Host;
+use crate::restore::restore_groups;
+use crate::truncation::truncate_log;
+use crate::{CommittedEntry, GroupStatus, LeaderError, MembershipChange, ReplicationConfig, ReplicationEvent};
+use bytes::Bytes;
+use hearthdb_base::file_system::FileSystem;
+use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
+use hearthdb_protocol::probe::{ProbeAnswer, TermClaim};
+use hearthdb_protocol::replication::{LogPosition, ReplicationMessage, SnapshotMetadata};
+use hearthdb_protocol::service::WritePressure;
+use hearthdb_protocol::worker::Context;
+use std::io;
+use std::sync::Arc;
+
+/// The Raft groups of one worker thread.
+///
+/// The worker passes in its events, drains `poll_event` and applies committed entries, proposes, calls `flush`, and
+/// drains `poll_event` again. Nothing is sent or written before `flush`.
+pub struct Replication {
+    host: Host,
+    /// Includes replicas without data and tombstones.
+    groups: Groups,
+    catch_up_reader: CatchUpReader,
+    heartbeat_time: Instant,
+}
+
+impl Replication {
+    /// Replays the log, blocking. `applied_indexes` holds the checkpoint of each shard in the storage engine.
+    ///
+    /// A shard whose checkpoint the log does not continue has no replica afterwards. The caller either passes that
+    /// checkpoint to `install_snapshot` or deletes the shard's data.
+    pub fn open(
+        context: &mut dyn Context,
+        config: ReplicationConfig,
+        file_system: Arc<dyn FileSystem>,
+        applied_indexes: &[(ShardId, u64)],
+    ) -> io::Result<Self> {
+        let (host, groups) = restore_groups(context, config, file_system, applied_indexes)?;
+        Ok(Self { heartbeat_time: host.now, host, groups, catch_up_reader: CatchUpReader::default() })
+    }
+
+    pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
+        self.host.update_time(context.get_time());
+        for message in batch.messages {
+            self.update_group(message.shard, |group, host| {
+                group.handle_message(host, from, message.term, message.body)
+            });
+        }
+    }
+
+    pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
+        self.host.update_time(context.get_time());
+        self.groups.values_mut().for_each(|group| group.handle_peer_disconnected(&mut self.host, node));
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        self.host.log.owns_job(job) || self.catch_up_reader.owns_job(job)
+    }
+
+    pub fn handle_job(&mut self, context: &mut dyn Context, job: JobId, output: JobOutput) {
+        let host = &mut self.host;
+        host.update_time(context.get_time());
+        if !host.log.owns_job(job) {
+            return self.catch_up_reader.handle_job(host, &mut self.groups, job, output);
+        }
+        host.log.handle_job(context, host.now, job, output);
+        let durable_frame = host.log.get_durable_frame();
+        host.outbox.release_messages(durable_frame);
+        while let Some((_, shard)) = host.unsynced_shards.pop_front_if(|(frame, _)| *frame <= durable_frame) {
+            self.groups.get_mut(&shard).expect("a stored group is never dropped").handle_sync(host);
+        }
+    }
+
+    /// Handles expired timers, starts disk jobs and sends messages. Returns the time by which it must be called again.
+    pub fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        self.host.update_time(context.get_time());
+        if self.host.now >= self.host.timer_deadline {
+            self.handle_timers();
+        }
+        let host = &mut self.host;
+        host.log.start_jobs(context, &host.config, host.now);
+        while let Some(shard) = host.sending_shards.pop() {
+            self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(host);
+        }
+        if std::mem::take(&mut host.is_catch_up_requested) {
+            self.catch_up_reader.start_reads(context, host, &self.groups);
+        }
+        host.outbox.send_batches(context);
+        let mut deadline = host.timer_deadline;
+        if !host.log.is_write_running() && host.log.get_next_write_time() > host.now {
+            deadline = deadline.min(host.log.get_next_write_time());
+        }
+        deadline + host.stalled_duration
+    }
+
+    fn handle_timers(&mut self) {
+        let host = &mut self.host;
+        if host.now >= self.heartbeat_time {
+            self.heartbeat_time = host.now + host.config.heartbeat_interval;
+            self.groups.values_mut().for_each(|group| group.handle_heartbeat_timer(host));
+            truncate_log(host, &mut self.groups);
+            host.is_catch_up_requested = true;
+        }
+        let campaign_times = self.groups.values_mut().filter_map(|group| group.handle_election_timer(host));
+        host.timer_deadline = campaign_times.fold(self.heartbeat_time, Instant::min);
+    }
+
+    pub fn poll_event(&mut self) -> Option<ReplicationEvent> {
+        self.host.events.pop_front()
+    }
+
+    /// Returns the reason if the log can no longer be written, in which case the process must exit.
+    pub fn get_failure(&self) -> Option<&str> {
+        self.host.log.get_failure()
+    }
+
+    /// Runs `update` on the group, which is a temporary one without data if this node knows nothing about the shard.
+    fn update_group<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Group, &mut Host) -> T) -> T {
+        let group = self.groups.entry(shard).or_insert_with(|| Group::new(&mut self.host, shard));
+        let result = update(group, &mut self.host);
+        if !group.is_stored() {
+            self.groups.remove(&shard);
+        }
+        result
+    }
+
+    fn find_replica(&self, shard: ShardId) -> Option<&Group> {
+        self.groups.get(&shard).filter(|group| group.has_data())
+    }
+
+    pub fn has_replica(&self, shard: ShardId) -> bool {
+        self.find_replica(shard).is_some()
+    }
+
+    /// Returns the shards whose replica has data, in ascending order.
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        let mut shards: Vec<_> =
+            self.groups.values().filter(|group| group.has_data()).map(|group| group.shard).collect();
+        shards.sort_unstable();
+        shards
+    }
+
+    /// Creates this node's replica of a new group, unless the node knows that the group has existed.
+    ///
+    /// Every initial voter needs this call with the same `voters`, and the first becomes the first leader. That
+    /// election needs all of them, so a repeated call on a wiped disk cannot start the group again while any other
+    /// initial voter holds entries or a tombstone.
+    pub fn create_group(&mut self, shard: ShardId, voters: &[NodeId]) -> bool {
+        self.update_group(shard, |group, host| group.create_replica(host, voters))
+    }
+
+    /// Appends `data` if this replica still leads in `term`, and returns the entry's index.
+    pub fn propose(&mut self, shard: ShardId, term: u64, data: Bytes) -> Result<u64, LeaderError> {
+        let group = self.groups.get_mut(&shard).filter(|group| group.get_serving_term() == Some(term));
+        Ok(group.ok_or(LeaderError::NotLeader)?.append_proposal(&mut self.host, data))
+    }
+
+    /// Returns whether a `flush` at `now` would start writing a proposal. Until then the caller can add to the proposal
+    /// without delaying it; a job's completion or the deadline from `flush` ends that period.
+    pub fn is_write_due(&self, now: Instant) -> bool {
+        self.host.log.is_write_due(self.host.convert_time(now))
+    }
+
+    /// Returns the next committed entry, which from then on counts as applied.
+    pub fn take_committed_entry(&mut self, shard: ShardId) -> Option<CommittedEntry> {
+        self.groups.get_mut(&shard)?.take_committed_entry(&mut self.host)
+    }
+
+    /// Records that the applied state up to `index` survives a crash without the log.
+    pub fn record_checkpoint(&mut self, shard: ShardId, index: u64) {
+        self.update_group(shard, |group, host| group.record_checkpoint(host, index));
+    }
+
+    pub fn get_write_pressure(&self, shard: ShardId) -> WritePressure {
+        self.groups.get(&shard).map_or(WritePressure::None, |group| group.get_write_pressure(&self.host))
+    }
+
+    /// Returns the claim for one response, if this replica still leads in `term`.
+    pub fn get_term_claim(&self, shard: ShardId, term: u64) -> Option<TermClaim> {
+        self.groups.get(&shard).filter(|group| group.get_serving_term() == Some(term)).map(Group::get_term_claim)
+    }
+
+    pub fn get_probe_answer(&self, shard: ShardId) -> Option<ProbeAnswer> {
+        self.find_replica(shard).map(|group| group.get_probe_answer(&self.host))
+    }
+
+    /// Returns the node that probably leads the shard or is about to.
+    pub fn get_leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.groups.get(&shard)?.get_leader(&self.host)
+    }
+
+    /// Returns `None` for an unknown shard and for a tombstone.
+    pub fn get_status(&self, shard: ShardId) -> Option<GroupStatus> {
+        self.groups.get(&shard).filter(|group| !group.is_tombstone()).map(|group| group.get_status(&self.host))
+    }
+
+    /// Succeeds once the change is in the leader's log. `GroupStatus::is_membership_committed` shows when it is final.
+    pub fn change_membership(&mut self, shard: ShardId, change: MembershipChange) -> Result<(), LeaderError> {
+        self.update_group(shard, |group, host| group.change_membership(host, change))
+    }
+
+    /// Steps down, and makes `target` campaign as soon as it has received the entries proposed so far.
+    pub fn transfer_leadership(&mut self, shard: ShardId, target: NodeId) -> Result<(), LeaderError> {
+        self.update_group(shard, |group, host| group.transfer_leadership(host, target))
+    }
+
+    /// Removes a replica that missed its removal. `position` is a committed entry whose membership excludes this node.
+    pub fn remove_replica(&mut self, shard: ShardId, position: LogPosition) {
+        self.update_group(shard, |group, host| group.handle_removal(host, position));
+    }
+
+    /// Forgets a damaged replica's entries. It stays a member, and the leader rebuilds it from a snapshot.
+    pub fn discard_replica(&mut self, shard: ShardId) {
+        self.update_group(shard, Group::discard_data);
+    }
+
+    /// For one minute, lets this replica win an election with the votes of all voters except `lost_nodes`, which it
+    /// then removes. Commits that only those nodes held are lost. Returns `false` if the group has a leader, or if this
+    /// replica cannot campaign. It has no effect while a lost node still answers with data.
+    pub fn override_quorum(&mut self, shard: ShardId, lost_nodes: &[NodeId]) -> bool {
+        self.update_group(shard, |group, host| group.override_quorum(host, lost_nodes))
+    }
+
+    /// Describes the state after the last entry that `take_committed_entry` returned. Apart from the index, it changes
+    /// only at entries with empty data.
+    pub fn get_snapshot_metadata(&self, shard: ShardId) -> Option<SnapshotMetadata> {
+        self.find_replica(shard).map(Group::get_snapshot_metadata)
+    }
+
+    pub fn finish_snapshot_transfer(&mut self, shard: ShardId, node: NodeId) {
+        self.update_group(shard, |group, _| group.finish_snapshot_transfer(node));
+    }
+
+    pub fn can_install_snapshot(&self, shard: ShardId, metadata: &SnapshotMetadata) -> bool {
+        let node = self.host.node;
+        match self.groups.get(&shard) {
+            Some(group) => group.get_leader(&self.host) != Some(node) && group.can_install_snapshot(node, metadata),
+            None => metadata.membership.contains_node(node),
+        }
+    }
+
+    /// Records that the shard's durable data is now the snapshot. After `false`, the caller deletes that data and calls
+    /// `discard_replica`.
+    pub fn install_snapshot(&mut self, shard: ShardId, metadata: SnapshotMetadata) -> bool {
+        self.update_group(shard, |group, host| group.install_snapshot(host, metadata))
+    }
+}

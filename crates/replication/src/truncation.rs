@@ -1,0 +1,37 @@
+//! Decides when old segments are released, and requests the checkpoints that allow it.
+//!
+//! # Invariants
+//! - An entry stays in the log until a durable checkpoint covers it.
+//! - Every group, tombstones included, has a state record in a retained segment.
+
+use crate::group::Groups;
+use crate::host::Host;
+
+/// How much more log is retained for a follower whose rebuild is in progress, since truncation would restart it.
+const REBUILD_RETENTION_FACTOR: u64 = 8;
+
+pub fn truncate_log(host: &mut Host, groups: &mut Groups) {
+    // A limit per call spreads the checkpoints over time.
+    let mut remaining_request_count = groups.len().div_ceil(16);
+    let checkpoint_frame = host.log.find_expired_frame(host.config.checkpoint_log_bytes);
+    for group in groups.values_mut() {
+        if remaining_request_count > 0 && group.request_checkpoint(host, checkpoint_frame) {
+            remaining_request_count -= 1;
+        }
+    }
+
+    let retained_bytes = if host.log.is_disk_full() { 0 } else { host.config.max_retained_log_bytes };
+    let lagging_frame = host.log.find_expired_frame(retained_bytes);
+    let rebuilding_frame = host.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
+    while let Some(frame) = host.log.get_truncation_frame() {
+        let is_obsolete = groups.values().all(|group| {
+            let expired_frame = if group.is_rebuilding_follower(host) { rebuilding_frame } else { lagging_frame };
+            group.is_checkpointed(frame) && (frame <= expired_frame || group.is_replicated(frame))
+        });
+        if !is_obsolete {
+            break;
+        }
+        groups.values_mut().for_each(|group| group.release_frames(host, frame));
+        host.log.retire_oldest_segment();
+    }
+}
