@@ -44,7 +44,6 @@ pub struct WorkerReport {
     pub disk: DiskId,
     pub worker_count: u8,
     pub map_version: u64,
-    pub available_bytes: u64,
     pub is_disk_full: bool,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,
@@ -61,8 +60,12 @@ pub struct ShardReport {
 }
 
 impl ShardReport {
-    pub fn list_members(&self) -> NodeList {
-        self.replicas.iter().map(|replica| replica.node).collect()
+    pub fn list_voters(&self) -> NodeList {
+        self.replicas
+            .iter()
+            .filter(|replica| replica.state != ReplicaState::Learner)
+            .map(|replica| replica.node)
+            .collect()
     }
 }
 
@@ -116,7 +119,6 @@ pub struct StoreStatus {
     pub state: StoreState,
     pub replica_count: u32,
     pub leader_count: u32,
-    pub available_bytes: Option<u64>,
     pub waiting_for: Option<String>,
 }
 

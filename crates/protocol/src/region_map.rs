@@ -22,20 +22,29 @@ pub struct StoreRecord {
     pub is_decommissioned: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardRecord {
     /// The voters that the shard's leader works towards. The first one should lead.
     pub target: NodeList,
-    /// The voters and learners that the shard's leader last reported.
-    pub members: NodeList,
+    /// The voters that the shard's leader last reported.
+    pub voters: NodeList,
     /// Until the group has had a leader: the disks on which `target` may create it.
     pub founding_disks: Vec<DiskId>,
 }
 
 impl ShardRecord {
+    pub fn is_founding(&self) -> bool {
+        !self.founding_disks.is_empty()
+    }
+
+    /// Returns whether the shard was given up before it formed. It never holds a database.
+    pub fn is_abandoned(&self) -> bool {
+        self.target.is_empty()
+    }
+
     /// Returns every node that may hold a replica, the preferred leader first.
     pub fn list_nodes(&self) -> NodeList {
-        self.target.iter().chain(self.members.iter().filter(|node| !self.target.contains(node))).copied().collect()
+        self.target.iter().chain(self.voters.iter().filter(|node| !self.target.contains(node))).copied().collect()
     }
 }
 

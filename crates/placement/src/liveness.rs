@@ -1,0 +1,93 @@
+//! What the placement shard's leader has heard from the stores during its term. None of it is stored.
+
+use hearthdb_base::{Address, Instant, NodeId, ShardId};
+use hearthdb_protocol::placement::{ShardReport, WorkerReport};
+use hearthdb_protocol::region_map::DiskId;
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// The interval between the reports of one store worker.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+
+pub(crate) struct StoreHealth {
+    report_time: Instant,
+    is_stopping: bool,
+    pub worker_count: u8,
+    pub is_disk_full: bool,
+}
+
+pub(crate) struct LeaderReport {
+    report_time: Instant,
+    pub leader: NodeId,
+    pub report: ShardReport,
+}
+
+pub(crate) struct Liveness {
+    start_time: Instant,
+    now: Instant,
+    dead_store_timeout: Duration,
+    stores: FxHashMap<NodeId, StoreHealth>,
+    disks: FxHashMap<Address, DiskId>,
+    shards: FxHashMap<ShardId, LeaderReport>,
+}
+
+impl Liveness {
+    pub fn new(now: Instant, dead_store_timeout_ms: u64) -> Self {
+        Self {
+            start_time: now,
+            now,
+            dead_store_timeout: Duration::from_millis(dead_store_timeout_ms).max(REPORT_LIFETIME),
+            stores: FxHashMap::default(),
+            disks: FxHashMap::default(),
+            shards: FxHashMap::default(),
+        }
+    }
+
+    pub fn advance_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    pub fn get_uptime(&self) -> Duration {
+        self.now - self.start_time
+    }
+
+    pub fn record_report(&mut self, address: Address, report: WorkerReport) {
+        let WorkerReport { disk, worker_count, is_disk_full, is_stopping, led_shards, .. } = report;
+        let report_time = self.now;
+        self.stores.insert(address.node, StoreHealth { report_time, is_stopping, worker_count, is_disk_full });
+        self.disks.insert(address, disk);
+        for report in led_shards {
+            if self.get_leader_report(report.shard).is_none_or(|known| known.report.term <= report.term) {
+                self.shards.insert(report.shard, LeaderReport { report_time, leader: address.node, report });
+            }
+        }
+    }
+
+    /// Returns `None` for a store that is silent or shutting down.
+    pub fn get_live_store(&self, node: NodeId) -> Option<&StoreHealth> {
+        self.stores.get(&node).filter(|store| !store.is_stopping && self.now - store.report_time < REPORT_LIFETIME)
+    }
+
+    pub fn is_dead(&self, node: NodeId) -> bool {
+        self.now - self.stores.get(&node).map_or(self.start_time, |store| store.report_time) >= self.dead_store_timeout
+    }
+
+    pub fn get_disk(&self, node: NodeId, worker: u8) -> Option<DiskId> {
+        self.disks.get(&Address { node, worker }).copied()
+    }
+
+    /// Returns `None` if no leader has reported recently.
+    pub fn get_leader_report(&self, shard: ShardId) -> Option<&LeaderReport> {
+        self.shards.get(&shard).filter(|known| self.now - known.report_time < REPORT_LIFETIME)
+    }
+
+    /// Returns whether a leader would have reported by now.
+    pub fn is_leaderless(&self, shard: ShardId) -> bool {
+        self.get_uptime() >= REPORT_LIFETIME && self.get_leader_report(shard).is_none()
+    }
+
+    pub fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, |known| known.report.size_bytes)
+    }
+}

@@ -1,0 +1,193 @@
+//! Decides, once per round, which records of the region change. Performs no I/O.
+
+use crate::balancer::{Balancer, Eligibility, ShardClass};
+use crate::liveness::Liveness;
+use crate::settings::{MAX_SHARD_COUNT, PlacementSettings};
+use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
+use hearthdb_base::{NodeId, RegionId, ShardId};
+use hearthdb_protocol::placement::{ReplicaState, ShardReport};
+use hearthdb_protocol::region_map::{NodeList, ShardRecord};
+use std::collections::BTreeSet;
+
+/// Bound the time of one round, during which the thread serves nothing else.
+const MAX_BALANCED_SHARDS_PER_ROUND: usize = 64;
+const MAX_REPAIRED_SHARDS_PER_ROUND: usize = 512;
+/// The generation of the placement and directory shards.
+const SYSTEM_GENERATION: u32 = 0;
+/// A shard takes new databases while it exceeds the smallest one by at most this fraction of `max_shard_bytes`.
+const OPEN_SHARD_SLACK_DIVISOR: u64 = 16;
+
+pub(crate) struct Planner<'a> {
+    pub region: RegionId,
+    pub settings: &'a PlacementSettings,
+    pub state: &'a RegionState,
+    pub liveness: &'a Liveness,
+}
+
+impl Planner<'_> {
+    /// Returns the region's first records, once each of `configured_stores` has registered or is dead.
+    pub fn plan_founding(&self, configured_stores: &[NodeId]) -> Option<Vec<Record>> {
+        let is_accounted_for = |node: &NodeId| self.state.stores.contains_key(node) || self.liveness.is_dead(*node);
+        let shard = ShardId::for_placement(self.region);
+        let known = self.liveness.get_leader_report(shard)?;
+        let voters = known.report.list_voters();
+        if !configured_stores.iter().all(is_accounted_for)
+            || !voters.iter().all(|node| self.state.stores.contains_key(node))
+        {
+            return None;
+        }
+        let live_stores = self.state.stores.keys().filter_map(|node| self.liveness.get_live_store(*node));
+        let config = RegionConfig {
+            replica_count: self.settings.get_initial_replica_count(configured_stores.len()),
+            worker_count: live_stores.map(|store| store.worker_count).min()?,
+            min_shard_count: 1,
+        };
+        let mut target = voters.clone();
+        target.sort_by_key(|node| *node != known.leader);
+        let record = ShardRecord { target, voters, founding_disks: Vec::new() };
+        Some(vec![Record::Config(config), Record::Shard(shard, ShardEntry { generation: SYSTEM_GENERATION, record })])
+    }
+
+    /// `round_index` selects the shards that this round examines.
+    pub fn plan_round(&self, config: RegionConfig, round_index: usize) -> Vec<Record> {
+        let stores = self.state.stores.iter().map(|(node, store)| (&store.node, self.get_eligibility(*node, config)));
+        let mut balancer = Balancer::new(stores, config.replica_count, self.settings.max_copies_per_store);
+        let mut shards: Vec<_> = self.state.iterate_shards().collect();
+        for (shard, entry) in &shards {
+            balancer.add_shard(get_class(*shard, entry.generation), &entry.record);
+        }
+        let first_index = (round_index * MAX_BALANCED_SHARDS_PER_ROUND) % shards.len().max(1);
+        shards.rotate_left(first_index);
+
+        let mut records = self.plan_new_shards(config, &mut balancer).unwrap_or_default();
+        let mut repaired_count = 0;
+        for (index, (shard, entry)) in shards.into_iter().enumerate() {
+            let mut record = entry.record.clone();
+            let class = get_class(shard, entry.generation);
+            if let Some(known) = self.liveness.get_leader_report(shard) {
+                record.voters = known.report.list_voters();
+                record.founding_disks.clear();
+                if balancer.needs_repair(&record.target) {
+                    repaired_count += 1;
+                    if repaired_count <= MAX_REPAIRED_SHARDS_PER_ROUND {
+                        record.target = balancer.repair_target(class, &record.target);
+                    }
+                } else if index < MAX_BALANCED_SHARDS_PER_ROUND && is_settled(&record, &known.report) {
+                    record.target = balancer.balance_target(class, &record.target);
+                }
+            } else if self.has_lost_founder(shard, &record) {
+                record = ShardRecord::default();
+            }
+            if record != entry.record {
+                records.push(Record::Shard(shard, ShardEntry { generation: entry.generation, record }));
+            }
+        }
+        records
+    }
+
+    /// Returns the data shards that should take new databases. `is_formed` says whether a shard durably exists.
+    pub fn list_open_shards(&self, is_formed: impl Fn(ShardId) -> bool) -> Vec<ShardId> {
+        let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
+        // The first shard of a generation to form would otherwise take all databases until the catalog asks again.
+        let incomplete_generations: BTreeSet<_> =
+            data_shards.clone().filter(|(shard, _)| !is_formed(*shard)).map(|(_, entry)| entry.generation).collect();
+        let mut shards: Vec<_> = data_shards
+            .filter(|(_, entry)| !incomplete_generations.contains(&entry.generation))
+            .map(|(shard, _)| shard)
+            .collect();
+        if !shards.iter().all(|shard| self.liveness.is_leaderless(*shard)) {
+            shards.retain(|shard| !self.liveness.is_leaderless(*shard));
+        }
+        let min_size_bytes = shards.iter().map(|shard| self.liveness.get_shard_size_bytes(*shard)).min().unwrap_or(0);
+        let max_size_bytes = min_size_bytes + self.settings.max_shard_bytes / OPEN_SHARD_SLACK_DIVISOR;
+        shards.retain(|shard| self.liveness.get_shard_size_bytes(*shard) <= max_size_bytes);
+        shards
+    }
+
+    pub fn is_losing_replicas(&self, node: NodeId) -> bool {
+        self.state.stores[&node].is_decommissioned || self.liveness.is_dead(node)
+    }
+
+    fn get_eligibility(&self, node: NodeId, config: RegionConfig) -> Eligibility {
+        if self.is_losing_replicas(node) {
+            Eligibility::LosesReplicas
+        } else if self.liveness.get_live_store(node).is_some_and(|store| !store.is_disk_full)
+            && (0..config.worker_count).all(|worker| self.liveness.get_disk(node, worker).is_some())
+        {
+            Eligibility::AcceptsReplicas
+        } else {
+            Eligibility::KeepsReplicas
+        }
+    }
+
+    /// A group's first election needs all its founders. A data shard that cannot have one is abandoned, which is safe
+    /// because no database is assigned to it before it has formed.
+    fn has_lost_founder(&self, shard: ShardId, record: &ShardRecord) -> bool {
+        shard.is_data()
+            && record.target.iter().zip(&record.founding_disks).any(|(node, disk)| {
+                self.liveness.is_dead(*node)
+                    || self.liveness.get_disk(*node, shard.worker).is_some_and(|current| current != *disk)
+            })
+    }
+
+    /// Returns `None` while a store is briefly down: it would miss its part of the new shards.
+    fn plan_new_shards(&self, config: RegionConfig, balancer: &mut Balancer) -> Option<Vec<Record>> {
+        let mut store_count = 0;
+        for node in self.state.stores.keys() {
+            match self.get_eligibility(*node, config) {
+                Eligibility::AcceptsReplicas => store_count += 1,
+                Eligibility::KeepsReplicas if !self.liveness.get_live_store(*node)?.is_disk_full => return None,
+                Eligibility::KeepsReplicas | Eligibility::LosesReplicas => {}
+            }
+        }
+        if store_count < self.state.stores.len().min(config.replica_count as usize) {
+            return None;
+        }
+        let first_index = (self.state.shards.keys().next_back()?.index + 1).max(ShardId::FIRST_DATA_INDEX);
+        let generation = self.state.shards.values().map(|entry| entry.generation).max()? + 1;
+        let data_shards = (first_index..first_index + self.count_missing_shards(config, store_count)).map(|index| {
+            let worker = ((index - ShardId::FIRST_DATA_INDEX) % u32::from(config.worker_count)) as u8;
+            (ShardId { region: self.region, index, worker }, generation)
+        });
+        let directory = ShardId::for_directory(self.region);
+        let missing_directory = (!self.state.shards.contains_key(&directory)).then_some((directory, SYSTEM_GENERATION));
+        data_shards
+            .chain(missing_directory)
+            .map(|(shard, generation)| {
+                let target = balancer.assign_new_shard(get_class(shard, generation));
+                let founding_disks =
+                    target.iter().map(|node| self.liveness.get_disk(*node, shard.worker)).collect::<Option<_>>()?;
+                let record = ShardRecord { target, voters: NodeList::new(), founding_disks };
+                Some(Record::Shard(shard, ShardEntry { generation, record }))
+            })
+            .collect()
+    }
+
+    fn count_missing_shards(&self, config: RegionConfig, store_count: usize) -> u32 {
+        let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
+        let total_bytes: u64 = data_shards.clone().map(|(shard, _)| self.liveness.get_shard_size_bytes(shard)).sum();
+        let thread_count = store_count as u64 * u64::from(config.worker_count);
+        // Growth adds one shard per thread, so that new databases keep spreading over all threads.
+        let count_for_size = (2 * total_bytes / self.settings.max_shard_bytes).next_multiple_of(thread_count);
+        let required_count = count_for_size
+            .max(thread_count * u64::from(self.settings.shards_per_store_thread))
+            .max(config.min_shard_count.max(self.settings.min_shard_count).into())
+            .min(MAX_SHARD_COUNT.into());
+        (required_count as u32).saturating_sub(data_shards.count() as u32)
+    }
+}
+
+fn get_class(shard: ShardId, generation: u32) -> ShardClass {
+    ShardClass { worker: shard.worker, generation }
+}
+
+fn is_settled(record: &ShardRecord, report: &ShardReport) -> bool {
+    report.replicas.len() == record.target.len()
+        && report
+            .replicas
+            .iter()
+            .all(|replica| replica.state == ReplicaState::Healthy && record.target.contains(&replica.node))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,222 @@
+//! Runs the planner against a model in which every shard reaches its target within one round.
+
+use super::*;
+use crate::balancer::select_founders;
+use hearthdb_base::{Address, Instant};
+use hearthdb_protocol::placement::{ReplicaReport, WorkerReport};
+use hearthdb_protocol::region_map::{DiskId, StoreRecord};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use std::time::Duration;
+
+const REGION: RegionId = RegionId(1);
+
+struct Model {
+    settings: PlacementSettings,
+    config: RegionConfig,
+    state: RegionState,
+    liveness: Liveness,
+    silent_stores: Vec<NodeId>,
+    first_generation_size_bytes: u64,
+    round_index: usize,
+}
+
+fn create_descriptor(index: usize) -> NodeDescriptor {
+    let (name, zone) = (format!("store-{index}"), format!("zone-{}", index % 3));
+    NodeDescriptor { name, role: NodeRole::Store, region: "region".to_owned(), zone, peer_address: String::new() }
+}
+
+fn get_node(index: usize) -> NodeId {
+    create_descriptor(index).get_id()
+}
+
+impl Model {
+    fn new(store_count: usize, replica_count: u32, min_shard_count: u32) -> Self {
+        let mut model = Self {
+            settings: PlacementSettings::default(),
+            config: RegionConfig { replica_count, worker_count: 2, min_shard_count },
+            state: RegionState::default(),
+            liveness: Liveness::new(Instant::default(), 5000),
+            silent_stores: Vec::new(),
+            first_generation_size_bytes: 0,
+            round_index: 0,
+        };
+        (0..store_count).for_each(|index| model.set_store(index, false));
+        let target = (0..replica_count as usize).map(get_node).collect();
+        let entry = ShardEntry { generation: 0, record: ShardRecord { target, ..ShardRecord::default() } };
+        model.state.insert_record(Record::Shard(ShardId::for_placement(REGION), entry));
+        model.run_until_stable();
+        model
+    }
+
+    fn set_store(&mut self, index: usize, is_decommissioned: bool) {
+        self.state.insert_record(Record::Store(StoreRecord { node: create_descriptor(index), is_decommissioned }));
+    }
+
+    fn get_planner(&self) -> Planner<'_> {
+        Planner { region: REGION, settings: &self.settings, state: &self.state, liveness: &self.liveness }
+    }
+
+    fn create_report(&self, shard: ShardId, entry: &ShardEntry) -> Option<ShardReport> {
+        let is_silent = |node: &NodeId| self.silent_stores.contains(node);
+        if entry.record.is_founding() && entry.record.target.iter().any(is_silent) {
+            return None;
+        }
+        let get_state = |node| if is_silent(node) { ReplicaState::Down } else { ReplicaState::Healthy };
+        let replicas = entry.record.target.iter().map(|node| ReplicaReport {
+            node: *node,
+            state: get_state(node),
+            lag_entries: 0,
+        });
+        let size_bytes = if entry.generation == 1 { self.first_generation_size_bytes } else { 0 };
+        Some(ShardReport { shard, term: 1, size_bytes, requests_per_second: 0, replicas: replicas.collect() })
+    }
+
+    /// Returns the number of changed records.
+    fn run_round(&mut self) -> usize {
+        self.round_index += 1;
+        self.liveness.advance_time(Instant::default() + Duration::from_secs(self.round_index as u64));
+        let mut reports =
+            self.state.iterate_shards().filter_map(|(shard, entry)| self.create_report(shard, entry)).collect();
+        for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.silent_stores.contains(node)) {
+            for worker in 0..self.config.worker_count {
+                let report = WorkerReport {
+                    node: store.node.clone(),
+                    disk: DiskId(1),
+                    worker_count: self.config.worker_count,
+                    map_version: 0,
+                    is_disk_full: false,
+                    is_stopping: false,
+                    led_shards: std::mem::take(&mut reports),
+                };
+                self.liveness.record_report(Address { node: *node, worker }, report);
+            }
+        }
+        let records = self.get_planner().plan_round(self.config, self.round_index);
+        let record_count = records.len();
+        records.into_iter().for_each(|record| self.state.insert_record(record));
+        record_count
+    }
+
+    fn run_until_stable(&mut self) {
+        let mut stable_round_count = 0;
+        for _ in 0..1000 {
+            stable_round_count = if self.run_round() == 0 { stable_round_count + 1 } else { 0 };
+            if stable_round_count > 6 + self.state.shards.len() / MAX_BALANCED_SHARDS_PER_ROUND {
+                return;
+            }
+        }
+        panic!("the planner did not converge in 1000 rounds");
+    }
+
+    /// Returns the replica and leader counts of a store among the first data shards.
+    fn count_first_generation(&self, store_index: usize) -> (usize, usize) {
+        let node = get_node(store_index);
+        let targets =
+            self.state.shards.values().filter(|entry| entry.generation == 1).map(|entry| &entry.record.target);
+        (
+            targets.clone().filter(|target| target.contains(&node)).count(),
+            targets.filter(|target| target[0] == node).count(),
+        )
+    }
+
+    fn assert_spread(&self, max_replicas_per_zone: usize) {
+        for (shard, entry) in self.state.iterate_shards() {
+            let zones: Vec<_> = entry.record.target.iter().map(|node| &self.state.stores[node].node.zone).collect();
+            assert_eq!(zones.len(), self.config.replica_count as usize, "shard {shard}");
+            for zone in &zones {
+                assert!(zones.iter().filter(|other| *other == zone).count() <= max_replicas_per_zone, "shard {shard}");
+            }
+        }
+    }
+}
+
+#[test]
+fn select_founders_across_zones_in_any_order() {
+    let mut stores = [0, 3, 1, 2].map(create_descriptor);
+    let founders = select_founders(&stores, &PlacementSettings::default());
+    assert_eq!(founders[..], [0, 1, 2].map(get_node));
+    stores.reverse();
+    assert_eq!(select_founders(&stores, &PlacementSettings::default()), founders);
+}
+
+#[test]
+fn give_joining_stores_their_part_of_the_existing_shards() {
+    let mut model = Model::new(3, 3, 1);
+    (0..3).for_each(|index| assert_eq!(model.count_first_generation(index), (12, 4)));
+    (3..6).for_each(|index| model.set_store(index, false));
+    model.run_until_stable();
+    (0..6).for_each(|index| assert_eq!(model.count_first_generation(index), (6, 2)));
+    assert_eq!(model.get_planner().list_open_shards(|_| true).len(), 24);
+    model.assert_spread(1);
+}
+
+#[test]
+fn keep_the_replicas_of_a_dead_store_until_a_replacement_joins() {
+    let mut model = Model::new(3, 3, 1);
+    model.silent_stores.push(get_node(0));
+    model.run_until_stable();
+    assert_eq!(model.count_first_generation(0), (12, 0));
+    model.set_store(3, false);
+    model.run_round();
+    let copy_count = model.state.shards.values().filter(|entry| entry.record.target.contains(&get_node(3))).count();
+    assert_eq!(copy_count, model.settings.max_copies_per_store as usize);
+    model.run_until_stable();
+    assert_eq!([model.count_first_generation(0), model.count_first_generation(3)], [(0, 0), (12, 4)]);
+}
+
+#[test]
+fn move_all_replicas_off_a_decommissioned_store() {
+    let mut model = Model::new(4, 3, 1);
+    model.set_store(1, true);
+    model.run_until_stable();
+    assert!(model.state.shards.values().all(|entry| !entry.record.list_nodes().contains(&get_node(1))));
+    model.assert_spread(2);
+}
+
+#[test]
+fn change_the_replica_count_in_both_directions() {
+    let mut model = Model::new(6, 3, 1);
+    for (replica_count, max_replicas_per_zone) in [(5, 2), (3, 1)] {
+        model.config.replica_count = replica_count;
+        model.run_until_stable();
+        model.assert_spread(max_replicas_per_zone);
+    }
+}
+
+#[test]
+fn add_and_open_new_shards_as_data_grows() {
+    let mut model = Model::new(3, 3, 1);
+    model.first_generation_size_bytes = 9 << 30;
+    model.run_until_stable();
+    let open_shards = model.get_planner().list_open_shards(|_| true);
+    assert_eq!(open_shards.len(), 6);
+    assert!(open_shards.iter().all(|shard| model.state.shards[shard].generation == 2));
+    assert_eq!(model.get_planner().list_open_shards(|shard| shard != open_shards[0]).len(), 12);
+}
+
+#[test]
+fn replace_shards_whose_founder_died() {
+    let mut model = Model::new(4, 3, 1);
+    model.config.min_shard_count = 30;
+    model.run_round();
+    model.silent_stores.push(get_node(1));
+    model.run_until_stable();
+    assert!(model.state.shards.values().any(|entry| entry.record.is_abandoned()));
+    assert!(model.state.shards.values().all(|entry| !entry.record.is_founding()));
+    assert_eq!(model.get_planner().list_open_shards(|_| true).len(), 30);
+}
+
+#[test]
+fn repair_100_stores_after_the_loss_of_a_zone() {
+    let mut model = Model::new(100, 5, 2500);
+    model.assert_spread(2);
+    model.silent_stores = (0..100).step_by(3).map(get_node).collect();
+    model.run_until_stable();
+    model.assert_spread(3);
+    for index in 0..100 {
+        let (replica_count, leader_count) = model.count_first_generation(index);
+        let (expected_replicas, expected_leaders) = if index % 3 == 0 { (0..=0, 0..=0) } else { (188..=191, 36..=40) };
+        assert!(expected_replicas.contains(&replica_count), "store {index} has {replica_count} replicas");
+        assert!(expected_leaders.contains(&leader_count), "store {index} has {leader_count} leaders");
+    }
+}

@@ -1,0 +1,264 @@
+//! Answers placement requests, and replicates and publishes the planner's decisions.
+//!
+//! # Invariants
+//! - `published_map` holds only applied records, so no store acts on a decision that a later leader does not know.
+//! - Map versions start at `term << 32`. They increase across leaders without being stored, and each new leader's map
+//!   replaces every record of every cached copy.
+
+use crate::liveness::{HEARTBEAT_INTERVAL, Liveness};
+use crate::planner::Planner;
+use crate::settings::{PlacementSettings, check_replica_count, check_shard_count};
+use crate::state::{KEYSPACE, Record, RegionConfig, RegionState, read_records};
+use crate::status::describe_region;
+use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, WorkerReport};
+use hearthdb_protocol::region_map::{RegionMap, StoreRecord, Versioned};
+use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
+use hearthdb_protocol::topology::NodeDescriptor;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// Further requests are dropped, and resent by their callers.
+const MAX_DEFERRED_REQUEST_COUNT: usize = 4096;
+
+/// What happens once a proposal is applied.
+enum AppliedAction {
+    Publish(Record),
+    Acknowledge(Caller),
+}
+
+pub struct PlacementService {
+    region: RegionId,
+    settings: PlacementSettings,
+    is_loaded: bool,
+    state: RegionState,
+    liveness: Liveness,
+    published_map: RegionMap,
+    applied_actions: VecDeque<(ProposalId, AppliedAction)>,
+    /// Requests that wait for the stored state or for the stores' first reports.
+    deferred_requests: BTreeMap<Caller, PlacementRequest>,
+    round_index: usize,
+}
+
+impl PlacementService {
+    pub fn new(region: RegionId, settings: PlacementSettings, now: Instant) -> Self {
+        Self {
+            region,
+            liveness: Liveness::new(now, settings.dead_store_timeout_ms),
+            settings,
+            is_loaded: false,
+            state: RegionState::default(),
+            published_map: RegionMap::default(),
+            applied_actions: VecDeque::new(),
+            deferred_requests: BTreeMap::new(),
+            round_index: 0,
+        }
+    }
+
+    fn get_planner(&self) -> Planner<'_> {
+        Planner { region: self.region, settings: &self.settings, state: &self.state, liveness: &self.liveness }
+    }
+
+    fn propose_record(&mut self, context: &mut dyn LeaderContext, record: Record) -> ProposalId {
+        tracing::debug!(?record, "placement decision");
+        let (proposal, batch) = context.extend_proposal();
+        record.write_to(batch);
+        self.state.insert_record(record.clone());
+        self.applied_actions.push_back((proposal, AppliedAction::Publish(record)));
+        proposal
+    }
+
+    fn publish_record(&mut self, record: Record) {
+        let map = &mut self.published_map;
+        map.version += 1;
+        let version = map.version;
+        match record {
+            Record::Config(_) => {}
+            Record::Store(record) => drop(map.stores.insert(record.node.get_id(), Versioned { version, record })),
+            Record::Shard(shard, entry) => drop(map.shards.insert(shard, Versioned { version, record: entry.record })),
+        }
+    }
+
+    fn run_round(&mut self, context: &mut dyn LeaderContext) {
+        self.liveness.advance_time(context.get_time());
+        for (caller, request) in std::mem::take(&mut self.deferred_requests) {
+            self.dispatch_request(context, caller, request);
+        }
+        if self.state.config.is_none() {
+            let stores = context.get_topology().get_region(self.region).map_or(&[][..], |region| &region.stores);
+            let configured_stores: Vec<_> = stores.iter().map(NodeDescriptor::get_id).collect();
+            for record in self.get_planner().plan_founding(&configured_stores).unwrap_or_default() {
+                self.propose_record(context, record);
+            }
+        }
+        if let Some(config) = self.state.config {
+            for record in self.get_planner().plan_round(config, self.round_index) {
+                self.propose_record(context, record);
+            }
+        }
+        self.round_index += 1;
+        context.set_timer(context.get_time() + ROUND_INTERVAL);
+    }
+
+    fn dispatch_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: PlacementRequest) {
+        let has_reports = self.liveness.get_uptime() > HEARTBEAT_INTERVAL;
+        let result = match (request, self.state.config.filter(|_| has_reports)) {
+            (PlacementRequest::Heartbeat(report), _) if self.is_loaded => {
+                self.handle_heartbeat(context, caller, *report)
+            }
+            (PlacementRequest::ListOpenShards, _) if self.state.config.is_some() => Ok(self.list_open_shards()),
+            (PlacementRequest::Describe, _) if self.is_loaded && has_reports => {
+                Ok(PlacementResponse::Described(Box::new(describe_region(&self.state, &self.liveness))))
+            }
+            (PlacementRequest::SetDecommissioned { store, is_decommissioned }, Some(config)) => {
+                return self.commit_change(context, caller, self.plan_decommission(config, &store, is_decommissioned));
+            }
+            (PlacementRequest::SetReplicaCount { replica_count }, Some(config)) => {
+                let result =
+                    check_replica_count(replica_count).and_then(|()| self.check_store_count(replica_count, None));
+                let record = result.map(|()| Record::Config(RegionConfig { replica_count, ..config }));
+                return self.commit_change(context, caller, record);
+            }
+            (PlacementRequest::SetMinShardCount { shard_count }, Some(config)) => {
+                let record = Record::Config(RegionConfig { min_shard_count: shard_count, ..config });
+                return self.commit_change(context, caller, check_shard_count(shard_count).map(|()| record));
+            }
+            (request, _) => {
+                if self.deferred_requests.len() < MAX_DEFERRED_REQUEST_COUNT {
+                    self.deferred_requests.insert(caller, request);
+                }
+                return;
+            }
+        };
+        send_result(context, caller, result);
+    }
+
+    fn commit_change(&mut self, context: &mut dyn LeaderContext, caller: Caller, change: Result<Record, String>) {
+        match change {
+            Ok(record) => {
+                let proposal = self.propose_record(context, record);
+                self.applied_actions.push_back((proposal, AppliedAction::Acknowledge(caller)));
+            }
+            Err(reason) => send_result(context, caller, Err(reason)),
+        }
+    }
+
+    fn handle_heartbeat(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        report: WorkerReport,
+    ) -> Result<PlacementResponse, String> {
+        if let Some(config) = self.state.config.filter(|config| report.worker_count < config.worker_count) {
+            return Err(format!(
+                "store {} runs {} threads, but the shards of region {} are spread over {}: start it with at least that many",
+                report.node.name, report.worker_count, report.node.region, config.worker_count
+            ));
+        }
+        let known = self.state.stores.get(&report.node.get_id());
+        if known.is_none_or(|store| store.node != report.node) {
+            let is_decommissioned = known.is_some_and(|store| store.is_decommissioned);
+            self.propose_record(context, Record::Store(StoreRecord { node: report.node.clone(), is_decommissioned }));
+        }
+        let delta = self.published_map.compute_delta(report.map_version);
+        self.liveness.record_report(caller.address, report);
+        Ok(PlacementResponse::Map(Box::new(delta)))
+    }
+
+    fn list_open_shards(&self) -> PlacementResponse {
+        let is_formed = |shard| self.published_map.get_shard(shard).is_some_and(|record| !record.is_founding());
+        let mut stores: Vec<_> = self
+            .state
+            .stores
+            .values()
+            .filter(|store| !store.is_decommissioned)
+            .map(|store| store.node.clone())
+            .collect();
+        stores.sort_by(|left, right| left.name.cmp(&right.name));
+        PlacementResponse::OpenShards { shards: self.get_planner().list_open_shards(is_formed), stores }
+    }
+
+    fn plan_decommission(&self, config: RegionConfig, name: &str, is_decommissioned: bool) -> Result<Record, String> {
+        let node = NodeId::from_name(name);
+        let store = self.state.stores.get(&node).ok_or_else(|| format!("the region has no store named {name:?}"))?;
+        if is_decommissioned {
+            self.check_store_count(config.replica_count, Some(node))?;
+        }
+        Ok(Record::Store(StoreRecord { node: store.node.clone(), is_decommissioned }))
+    }
+
+    fn check_store_count(&self, replica_count: u32, excluded_node: Option<NodeId>) -> Result<(), String> {
+        let is_usable =
+            |node: &&NodeId| Some(**node) != excluded_node && !self.get_planner().is_losing_replicas(**node);
+        let store_count = self.state.stores.keys().filter(is_usable).count();
+        if store_count < replica_count as usize {
+            return Err(format!(
+                "{store_count} stores cannot hold {replica_count} replicas per shard: add a store first"
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn send_result(context: &mut dyn LeaderContext, caller: Caller, result: Result<PlacementResponse, String>) {
+    let response = result.unwrap_or_else(|reason| PlacementResponse::Refused { reason });
+    context.send_response(caller, Response::Placement(response));
+}
+
+impl ShardService for PlacementService {
+    fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
+        if let Request::Placement(request) = request {
+            self.liveness.advance_time(context.get_time());
+            self.dispatch_request(context, caller, request);
+        }
+    }
+
+    fn handle_applied(&mut self, context: &mut dyn LeaderContext, applied: ProposalId) {
+        while let Some((_, action)) = self.applied_actions.pop_front_if(|(proposal, _)| *proposal <= applied) {
+            match action {
+                AppliedAction::Publish(record) => self.publish_record(record),
+                AppliedAction::Acknowledge(caller) => send_result(context, caller, Ok(PlacementResponse::Done)),
+            }
+        }
+    }
+
+    /// The service starts no calls.
+    fn handle_response(&mut self, _: &mut dyn LeaderContext, _: CallId, _: Result<Response, CallError>) {}
+
+    fn handle_job(&mut self, context: &mut dyn LeaderContext, _: JobId, output: JobOutput) {
+        match *output.downcast::<Result<Vec<Record>, String>>().expect("the only job reads the records") {
+            Ok(records) => {
+                self.published_map.version = context.get_term() << 32;
+                for record in records {
+                    self.state.insert_record(record.clone());
+                    self.publish_record(record);
+                }
+                self.is_loaded = true;
+                self.run_round(context);
+            }
+            Err(reason) => {
+                tracing::error!(reason, "cannot read the placement shard");
+                context.set_timer(context.get_time() + HEARTBEAT_INTERVAL);
+            }
+        }
+    }
+
+    fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
+        if self.is_loaded {
+            self.run_round(context);
+        } else {
+            let snapshot = context.get_snapshot(KEYSPACE);
+            context.spawn_job(Job::new(JobClass::Read, move || read_records(snapshot.as_ref())));
+        }
+    }
+
+    fn stop(self: Box<Self>) -> Vec<Caller> {
+        let unacknowledged_callers = self.applied_actions.into_iter().filter_map(|(_, action)| match action {
+            AppliedAction::Acknowledge(caller) => Some(caller),
+            AppliedAction::Publish(_) => None,
+        });
+        unacknowledged_callers.chain(self.deferred_requests.into_keys()).collect()
+    }
+}

@@ -1,0 +1,64 @@
+//! The configuration of region self-management. The values of the store that leads the placement shard apply.
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) const MAX_SHARD_COUNT: u32 = 10_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlacementSettings {
+    /// The replicas per shard of a new region. The default is 3, or 5 if the region starts with five or more stores.
+    pub replica_count: Option<u32>,
+    /// Fewer shards batch better; more let stores that join later take over a larger part of the existing data.
+    pub shards_per_store_thread: u32,
+    pub min_shard_count: u32,
+    /// Shards are added once the mean shard is half this size.
+    pub max_shard_bytes: u64,
+    /// Other stores take over the replicas of a store that has been silent for this long.
+    pub dead_store_timeout_ms: u64,
+    /// The new replicas that one store receives at a time.
+    pub max_copies_per_store: u32,
+}
+
+impl Default for PlacementSettings {
+    fn default() -> Self {
+        Self {
+            replica_count: None,
+            shards_per_store_thread: 2,
+            min_shard_count: 1,
+            max_shard_bytes: 16 << 30,
+            dead_store_timeout_ms: 60_000,
+            max_copies_per_store: 4,
+        }
+    }
+}
+
+impl PlacementSettings {
+    /// Returns a message that names the first invalid key.
+    pub fn validate(&self) -> Result<(), String> {
+        self.replica_count.map_or(Ok(()), check_replica_count)?;
+        check_shard_count(self.min_shard_count)?;
+        if self.max_shard_bytes == 0 || self.max_copies_per_store == 0 {
+            return Err("max_shard_bytes and max_copies_per_store must be positive".to_owned());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_initial_replica_count(&self, store_count: usize) -> u32 {
+        self.replica_count.unwrap_or(if store_count >= 5 { 5 } else { 3 })
+    }
+}
+
+pub(crate) fn check_replica_count(replica_count: u32) -> Result<(), String> {
+    match replica_count {
+        3 | 5 => Ok(()),
+        _ => Err(format!("replica_count must be 3 or 5, not {replica_count}")),
+    }
+}
+
+pub(crate) fn check_shard_count(shard_count: u32) -> Result<(), String> {
+    match shard_count {
+        1..=MAX_SHARD_COUNT => Ok(()),
+        _ => Err(format!("min_shard_count must be between 1 and {MAX_SHARD_COUNT}, not {shard_count}")),
+    }
+}

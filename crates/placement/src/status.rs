@@ -1,0 +1,108 @@
+//! Describes a region to operators.
+
+use crate::liveness::{LeaderReport, Liveness};
+use crate::state::RegionState;
+use hearthdb_base::{NodeId, ShardId};
+use hearthdb_protocol::placement::{RegionStatus, ReplicaState, ReplicaStatus, ShardStatus, StoreState, StoreStatus};
+use hearthdb_protocol::region_map::{ShardRecord, StoreRecord};
+use rustc_hash::FxHashMap;
+
+#[derive(Clone, Copy, Default)]
+struct StoreCounts {
+    replica_count: u32,
+    leader_count: u32,
+}
+
+pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness) -> RegionStatus {
+    let mut counts: FxHashMap<NodeId, StoreCounts> = FxHashMap::default();
+    for (shard, entry) in state.iterate_shards() {
+        entry.record.list_nodes().iter().for_each(|node| counts.entry(*node).or_default().replica_count += 1);
+        if let Some(known) = liveness.get_leader_report(shard) {
+            counts.entry(known.leader).or_default().leader_count += 1;
+        }
+    }
+    let get_counts = |node| counts.get(node).copied().unwrap_or_default();
+    RegionStatus {
+        replica_count: state.config.map_or(0, |config| config.replica_count),
+        stores: state.stores.iter().map(|(node, store)| describe_store(store, get_counts(node), liveness)).collect(),
+        shards: state.iterate_shards().map(|(id, entry)| describe_shard(id, &entry.record, state, liveness)).collect(),
+    }
+}
+
+fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness) -> StoreStatus {
+    let StoreCounts { replica_count, leader_count } = counts;
+    let health = liveness.get_live_store(store.node.get_id());
+    let state = match health {
+        _ if store.is_decommissioned && replica_count == 0 => StoreState::Decommissioned,
+        _ if store.is_decommissioned => StoreState::Decommissioning,
+        Some(_) => StoreState::Up,
+        None if liveness.is_dead(store.node.get_id()) => StoreState::Dead,
+        None => StoreState::Down,
+    };
+    let waiting_for = if matches!(state, StoreState::Dead | StoreState::Decommissioning) && replica_count > 0 {
+        Some(format!("other stores to take over {replica_count} replicas"))
+    } else {
+        health.filter(|health| health.is_disk_full).map(|_| "free disk space".to_owned())
+    };
+    let (node, zone) = (store.node.name.clone(), store.node.zone.clone());
+    StoreStatus { node, zone, state, replica_count, leader_count, waiting_for }
+}
+
+fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, liveness: &Liveness) -> ShardStatus {
+    let size_bytes = liveness.get_shard_size_bytes(id);
+    let Some(known) = liveness.get_leader_report(id) else {
+        let nodes = if record.is_founding() { &record.target } else { &record.voters };
+        let replicas = nodes.iter().map(|node| (get_name(state, *node), liveness.get_live_store(*node).is_some()));
+        return ShardStatus { size_bytes, ..describe_leaderless_shard(id, replicas) };
+    };
+    let replicas = known.report.replicas.iter().map(|replica| ReplicaStatus {
+        node: get_name(state, replica.node),
+        state: replica.state,
+        lag_entries: replica.lag_entries,
+    });
+    ShardStatus {
+        id,
+        leader: Some(get_name(state, known.leader)),
+        replicas: replicas.collect(),
+        size_bytes,
+        requests_per_second: known.report.requests_per_second,
+        waiting_for: explain_wait(record, known, state),
+    }
+}
+
+/// Describes a shard from the name of each voter and whether its store is reachable.
+pub fn describe_leaderless_shard(id: ShardId, voters: impl Iterator<Item = (String, bool)>) -> ShardStatus {
+    let get_state = |is_reachable| if is_reachable { ReplicaState::Recovering } else { ReplicaState::Down };
+    let replicas: Vec<_> = voters
+        .map(|(node, is_reachable)| ReplicaStatus { node, state: get_state(is_reachable), lag_entries: 0 })
+        .collect();
+    let down_names: Vec<_> =
+        replicas.iter().filter(|replica| replica.state == ReplicaState::Down).map(|replica| &*replica.node).collect();
+    let waiting_for = Some(format!(
+        "an election, which needs all replicas or a majority that has recovered since its restart: down=[{}]",
+        down_names.join(", ")
+    ));
+    ShardStatus { id, leader: None, replicas, size_bytes: 0, requests_per_second: 0, waiting_for }
+}
+
+fn explain_wait(record: &ShardRecord, known: &LeaderReport, state: &RegionState) -> Option<String> {
+    let replicas = &known.report.replicas;
+    let unhealthy_target = record.target.iter().find_map(|node| {
+        let action = match replicas.iter().find(|replica| replica.node == *node).map(|replica| replica.state) {
+            Some(ReplicaState::Healthy) => return None,
+            Some(ReplicaState::Recovering) => "catch up",
+            Some(ReplicaState::Down) => "return or be replaced",
+            Some(ReplicaState::Learner) | None => "receive a copy",
+        };
+        Some((*node, action))
+    });
+    let surplus_replica = replicas.iter().find(|replica| !record.target.contains(&replica.node));
+    let (node, action) = unhealthy_target
+        .or(surplus_replica.map(|replica| (replica.node, "give up its replica")))
+        .or((known.leader != record.target[0]).then_some((record.target[0], "take over leadership")))?;
+    Some(format!("{} to {action}", get_name(state, node)))
+}
+
+fn get_name(state: &RegionState, node: NodeId) -> String {
+    state.stores.get(&node).map_or_else(|| format!("{:016x}", node.0), |store| store.node.name.clone())
+}
