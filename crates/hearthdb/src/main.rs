@@ -3,6 +3,7 @@
 mod cluster;
 mod config;
 mod credentials;
+mod demo;
 mod node;
 mod workers;
 
@@ -22,6 +23,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a temporary three-region cluster and run the Pulsewell workload on it
+    Demo(demo::DemoArgs),
+    /// Load and run the Pulsewell workload, checking every answer
+    Bench(Box<hearthdb_bench::BenchArguments>),
     /// Run and control a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -37,6 +42,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
+        Command::Demo(args) => run_async(demo::run_demo(args)),
+        Command::Bench(args) => hearthdb_bench::run_bench(&args),
         Command::Cluster(command) => run_async(cluster::run_command(command)),
         Command::Front(args) => node::run_node(NodeRole::Front, args),
         Command::Store(args) => node::run_node(NodeRole::Store, args),
