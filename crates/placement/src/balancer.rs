@@ -24,11 +24,11 @@ pub fn select_founders(stores: &[NodeDescriptor], settings: &PlacementSettings) 
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Eligibility {
-    AcceptsReplicas,
+    Accepting,
     /// Down for a short time, or out of disk space.
-    KeepsReplicas,
+    Retaining,
     /// Dead or decommissioned.
-    LosesReplicas,
+    Leaving,
 }
 
 /// The shards among which counts are balanced.
@@ -174,7 +174,7 @@ impl Balancer {
     }
 
     fn is_losing_replicas(&self, node: NodeId) -> bool {
-        self.get_store(node).eligibility == Eligibility::LosesReplicas
+        self.get_store(node).eligibility == Eligibility::Leaving
     }
 
     fn is_at_copy_limit(&self, store: &StoreLoad) -> bool {
@@ -203,7 +203,7 @@ impl Balancer {
         let zones = self.list_zones(others);
         self.stores
             .iter()
-            .filter(|store| store.eligibility == Eligibility::AcceptsReplicas && !others.contains(&store.node))
+            .filter(|store| store.eligibility == Eligibility::Accepting && !others.contains(&store.node))
             .min_by_key(|store| {
                 let (zone_cost, count_cost) = self.get_cost(class, store, &zones);
                 (zone_cost, count_cost, self.is_at_copy_limit(store))

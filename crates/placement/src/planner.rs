@@ -6,7 +6,7 @@ use crate::settings::{MAX_SHARD_COUNT, PlacementSettings};
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::placement::{ReplicaState, ShardReport};
-use hearthdb_protocol::region_map::{NodeList, ShardRecord};
+use hearthdb_protocol::region_map::ShardRecord;
 use std::collections::BTreeSet;
 
 /// Bound the time of one round, during which the thread serves nothing else.
@@ -44,7 +44,7 @@ impl Planner<'_> {
         };
         let mut target = voters.clone();
         target.sort_by_key(|node| *node != known.leader);
-        let record = ShardRecord { target, voters, founding_disks: Vec::new() };
+        let record = ShardRecord { target, voters, ..ShardRecord::default() };
         Some(vec![Record::Config(config), Record::Shard(shard, ShardEntry { generation: SYSTEM_GENERATION, record })])
     }
 
@@ -65,7 +65,9 @@ impl Planner<'_> {
             let mut record = entry.record.clone();
             let class = get_class(shard, entry.generation);
             if let Some(known) = self.liveness.get_leader_report(shard) {
-                record.voters = known.report.list_voters();
+                if let Some(position) = known.report.membership_position {
+                    (record.voters, record.membership_position) = (known.report.list_voters(), position);
+                }
                 record.founding_disks.clear();
                 if balancer.needs_repair(&record.target) {
                     repaired_count += 1;
@@ -77,6 +79,11 @@ impl Planner<'_> {
                 }
             } else if self.has_lost_founder(shard, &record) {
                 record = ShardRecord::default();
+            } else {
+                // A founder that was wiped before the first election may create its replica again.
+                for (node, disk) in record.target.iter().zip(&mut record.founding_disks) {
+                    *disk = self.liveness.get_disk(*node, shard.worker).unwrap_or(*disk);
+                }
             }
             if record != entry.record {
                 records.push(Record::Shard(shard, ShardEntry { generation: entry.generation, record }));
@@ -110,24 +117,20 @@ impl Planner<'_> {
 
     fn get_eligibility(&self, node: NodeId, config: RegionConfig) -> Eligibility {
         if self.is_losing_replicas(node) {
-            Eligibility::LosesReplicas
+            Eligibility::Leaving
         } else if self.liveness.get_live_store(node).is_some_and(|store| !store.is_disk_full)
             && (0..config.worker_count).all(|worker| self.liveness.get_disk(node, worker).is_some())
         {
-            Eligibility::AcceptsReplicas
+            Eligibility::Accepting
         } else {
-            Eligibility::KeepsReplicas
+            Eligibility::Retaining
         }
     }
 
     /// A group's first election needs all its founders. A data shard that cannot have one is abandoned, which is safe
     /// because no database is assigned to it before it has formed.
     fn has_lost_founder(&self, shard: ShardId, record: &ShardRecord) -> bool {
-        shard.is_data()
-            && record.target.iter().zip(&record.founding_disks).any(|(node, disk)| {
-                self.liveness.is_dead(*node)
-                    || self.liveness.get_disk(*node, shard.worker).is_some_and(|current| current != *disk)
-            })
+        shard.is_data() && record.is_founding() && record.target.iter().any(|node| self.liveness.is_dead(*node))
     }
 
     /// Returns `None` while a store is briefly down: it would miss its part of the new shards.
@@ -135,9 +138,9 @@ impl Planner<'_> {
         let mut store_count = 0;
         for node in self.state.stores.keys() {
             match self.get_eligibility(*node, config) {
-                Eligibility::AcceptsReplicas => store_count += 1,
-                Eligibility::KeepsReplicas if !self.liveness.get_live_store(*node)?.is_disk_full => return None,
-                Eligibility::KeepsReplicas | Eligibility::LosesReplicas => {}
+                Eligibility::Accepting => store_count += 1,
+                Eligibility::Retaining if !self.liveness.get_live_store(*node)?.is_disk_full => return None,
+                Eligibility::Retaining | Eligibility::Leaving => {}
             }
         }
         if store_count < self.state.stores.len().min(config.replica_count as usize) {
@@ -157,7 +160,7 @@ impl Planner<'_> {
                 let target = balancer.assign_new_shard(get_class(shard, generation));
                 let founding_disks =
                     target.iter().map(|node| self.liveness.get_disk(*node, shard.worker)).collect::<Option<_>>()?;
-                let record = ShardRecord { target, voters: NodeList::new(), founding_disks };
+                let record = ShardRecord { target, founding_disks, ..ShardRecord::default() };
                 Some(Record::Shard(shard, ShardEntry { generation, record }))
             })
             .collect()

@@ -9,6 +9,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
 use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
+use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,7 @@ pub enum Message {
         reply: ProbeReply,
     },
     Replication(ReplicationMessage),
+    Store(StoreMessage),
     /// Asks any store of `region` for the changes to its copy of the region's map.
     MapQuery {
         region: RegionId,
@@ -92,6 +94,7 @@ impl Message {
         match self {
             Self::Request { request: Request::Transfer(request), .. } if request.is_bulk() => Channel::Bulk,
             Self::Replication(message) if message.is_bulk => Channel::Bulk,
+            Self::Store(StoreMessage::SnapshotChunk(_)) => Channel::Bulk,
             _ => Channel::Interactive,
         }
     }

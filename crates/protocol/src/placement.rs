@@ -1,6 +1,7 @@
 //! Requests to a region's placement shard.
 
 use crate::region_map::{DiskId, NodeList, RegionMapDelta};
+use crate::replication::LogPosition;
 use crate::topology::NodeDescriptor;
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,7 @@ pub struct WorkerReport {
     pub disk: DiskId,
     pub worker_count: u8,
     pub map_version: u64,
+    pub topology_version: u64,
     pub is_disk_full: bool,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,
@@ -54,6 +56,8 @@ pub struct WorkerReport {
 pub struct ShardReport {
     pub shard: ShardId,
     pub term: u64,
+    /// The position of the membership in `replicas`, if it is committed and has no learners.
+    pub membership_position: Option<LogPosition>,
     pub size_bytes: u64,
     pub requests_per_second: u64,
     pub replicas: Vec<ReplicaReport>,

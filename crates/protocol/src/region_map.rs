@@ -3,6 +3,7 @@
 //! The region's placement shard writes the map. Every store keeps a copy and hands it to routers, so that shards can
 //! be found while the placement shard has no leader. A stale map costs time and never correctness.
 
+use crate::replication::LogPosition;
 use crate::topology::NodeDescriptor;
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -26,8 +27,9 @@ pub struct StoreRecord {
 pub struct ShardRecord {
     /// The voters that the shard's leader works towards. The first one should lead.
     pub target: NodeList,
-    /// The voters that the shard's leader last reported.
+    /// The last committed membership without learners that the shard's leader reported.
     pub voters: NodeList,
+    pub membership_position: LogPosition,
     /// Until the group has had a leader: the disks on which `target` may create it.
     pub founding_disks: Vec<DiskId>,
 }

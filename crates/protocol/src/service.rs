@@ -36,7 +36,7 @@ pub enum CallError {
 }
 
 /// Whether the replica can accept more writes. Writes that free space or finish an operation are always accepted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WritePressure {
     None,
     /// Replication or checkpoints lag: background copies must wait.

@@ -3,7 +3,7 @@
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Address, NodeId, ShardId};
 use hearthdb_protocol::message::CallId;
-use hearthdb_protocol::probe::{ProbeAnswer, TermClaim, is_quorum};
+use hearthdb_protocol::probe::{ClaimVerdict, ProbeAnswer, TermClaim};
 use hearthdb_protocol::region_map::NodeList;
 use smallvec::SmallVec;
 
@@ -119,15 +119,10 @@ impl Route {
     /// Returns whether a quorum of `claim.voters` had no higher term at some time after `call` began. Calls and probes
     /// take their ids from one counter, so a probe with a higher id was sent later.
     pub fn is_confirmed(&self, call: CallId, responder: NodeId, claim: &TermClaim) -> bool {
-        let is_responder_voter = claim.voters.contains(&responder);
-        let mut agreeing_count = usize::from(is_responder_voter);
-        let mut recovered_count = usize::from(is_responder_voter && claim.is_leader_recovered);
-        for Observation { node, probe_id, answer } in &self.observations {
-            if *probe_id > call.0 && answer.term <= claim.term && *node != responder && claim.voters.contains(node) {
-                agreeing_count += 1;
-                recovered_count += usize::from(answer.is_recovered);
-            }
-        }
-        is_quorum(claim.voters.len(), agreeing_count, recovered_count) || is_planted(PlantedBug::NoTermProbe)
+        let verdict = claim.check_answers(responder, |node| {
+            let observation = self.observations.iter().find(|observation| observation.node == node)?;
+            (observation.probe_id > call.0).then_some(observation.answer)
+        });
+        verdict == ClaimVerdict::Confirmed || is_planted(PlantedBug::NoTermProbe)
     }
 }

@@ -117,6 +117,11 @@ impl<T> Router<T> {
         self.calls.remove(&call).map(|call| call.token)
     }
 
+    /// Forgets every call in flight whose token satisfies `is_cancelled`.
+    pub fn cancel_matching_calls(&mut self, is_cancelled: impl Fn(&T) -> bool) {
+        self.calls.retain(|_, call| !is_cancelled(&call.token));
+    }
+
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         self.completions.pop_front()
     }

@@ -68,7 +68,14 @@ impl Model {
             lag_entries: 0,
         });
         let size_bytes = if entry.generation == 1 { self.first_generation_size_bytes } else { 0 };
-        Some(ShardReport { shard, term: 1, size_bytes, requests_per_second: 0, replicas: replicas.collect() })
+        Some(ShardReport {
+            shard,
+            term: 1,
+            membership_position: Some(Default::default()),
+            size_bytes,
+            requests_per_second: 0,
+            replicas: replicas.collect(),
+        })
     }
 
     /// Returns the number of changed records.
@@ -84,6 +91,7 @@ impl Model {
                     disk: DiskId(1),
                     worker_count: self.config.worker_count,
                     map_version: 0,
+                    topology_version: 0,
                     is_disk_full: false,
                     is_stopping: false,
                     led_shards: std::mem::take(&mut reports),

@@ -1,0 +1,56 @@
+//! Messages between store workers that belong neither to Raft nor to a shard's service.
+
+use crate::replication::SnapshotMetadata;
+use crate::topology::Topology;
+use bytes::Bytes;
+use hearthdb_base::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StoreMessage {
+    SnapshotChunk(Box<SnapshotChunk>),
+    SnapshotReply {
+        transfer_id: u64,
+        progress: SnapshotProgress,
+    },
+    /// The sender's replica is damaged. It asks the leader for permission to discard it.
+    RebuildRequest {
+        shard: ShardId,
+    },
+    RebuildGrant {
+        shard: ShardId,
+    },
+    /// The sender should not be handed leadership in the next seconds.
+    LeadershipRefusal {
+        is_stopping: bool,
+    },
+    /// An operator has declared `lost_nodes` permanently lost.
+    QuorumOverride {
+        shard: ShardId,
+        lost_nodes: Vec<NodeId>,
+    },
+    /// A receiver that knows a newer topology answers with it.
+    Topology(Box<Topology>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotChunk {
+    pub shard: ShardId,
+    /// Random.
+    pub transfer_id: u64,
+    pub metadata: SnapshotMetadata,
+    pub index: u64,
+    /// Checksummed by the storage engine.
+    pub data: Bytes,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SnapshotProgress {
+    /// Acknowledges the chunks before `next_index`. Only `Installed` acknowledges the last chunk.
+    Receiving {
+        next_index: u64,
+    },
+    Installed,
+    Rejected,
+}
