@@ -231,7 +231,7 @@ pub struct MoveDescription {
     pub reason: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CatalogStatus {
     pub database_count: u64,
     pub user_count: u64,
@@ -313,6 +313,12 @@ impl Feed {
 pub struct PerFeed<T> {
     pub control: T,
     pub names: T,
+}
+
+impl<T> PerFeed<T> {
+    pub fn from_fn(mut build_value: impl FnMut(Feed) -> T) -> Self {
+        Self { control: build_value(Feed::Control), names: build_value(Feed::Names) }
+    }
 }
 
 impl<T> Index<Feed> for PerFeed<T> {
@@ -413,11 +419,17 @@ pub enum ControlUpdate {
     Reset(Option<Arc<Topology>>),
 }
 
-/// Stored rows in key order. Each has the value that it had at some point in `min_sequence..=max_sequence`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotPage {
+    /// Stored entries, in key order.
     pub rows: Vec<(Bytes, Bytes)>,
     pub next_key: Option<Bytes>,
+    pub position: SnapshotPosition,
+}
+
+/// Each entry of a snapshot has the value that it had at some point in `min_sequence..=max_sequence`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SnapshotPosition {
     pub min_sequence: u64,
     pub max_sequence: u64,
     /// The highest `Change::names_sequence` in the source's control feed.

@@ -6,6 +6,7 @@
 //! - A user whose `Arc` the front holds is never evicted, so its revocation is always reported.
 
 use super::DirectoryEvent;
+use crate::quorum::should_adopt_topology;
 use hearthdb_protocol::catalog::{Change, Entry, EntryKey, Route, Schema, User};
 use hearthdb_protocol::topology::Topology;
 use lru::LruCache;
@@ -73,7 +74,7 @@ impl Caches {
     }
 
     pub fn merge_topology(&mut self, topology: Arc<Topology>) {
-        if topology.version > self.topology.version {
+        if should_adopt_topology(&self.topology, &topology) {
             self.topology = topology.clone();
             self.events.push_back(DirectoryEvent::TopologyChanged(topology));
         }
@@ -116,11 +117,11 @@ impl Caches {
             (EntryKey::User(name), Some(Entry::User(user))) if self.users.contains(&name) => {
                 self.merge_user(&name, Some(user), self.control_sequence);
             }
-            (EntryKey::User(name), None) => {
-                // A user that was read at this sequence number has been created again since the drop.
-                if self.users.peek(&name).is_some_and(|cached| cached.control_sequence < self.control_sequence) {
-                    self.merge_user(&name, None, self.control_sequence);
-                }
+            // A user that was read at or after this sequence number has been created again since the drop.
+            (EntryKey::User(name), None)
+                if self.users.peek(&name).is_some_and(|cached| cached.control_sequence < self.control_sequence) =>
+            {
+                self.merge_user(&name, None, self.control_sequence);
             }
             (EntryKey::Schema(name), Some(Entry::Schema(schema))) => self.merge_schema(&name, schema),
             (_, Some(Entry::Topology(topology))) => self.merge_topology(topology),

@@ -8,13 +8,13 @@ mod commands;
 mod lookups;
 mod proof;
 
-pub use proof::MAX_PROOF_AGE;
+pub use proof::{MAX_PROOF_AGE, POLL_INTERVAL};
 
 use caches::Caches;
 use commands::Commands;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_document::CommandError;
-use hearthdb_protocol::catalog::{Command, EntryKey, Query, Reply, Route, Schema, User, UserId};
+use hearthdb_protocol::catalog::{CatalogRequest, Command, EntryKey, Query, Reply, Route, Schema, User, UserId};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
@@ -26,6 +26,11 @@ use std::time::Duration;
 
 /// Sends a request to a shard's leader, with a timeout. Exactly one confirmed response or error must follow.
 pub type StartCall<'a> = dyn FnMut(ShardId, Request, Duration) -> CallId + 'a;
+
+/// Returns whether the response to a request of the client needs term probes, which can then be sent with it.
+pub fn expects_claim(request: &Request) -> bool {
+    !matches!(request, Request::Catalog(CatalogRequest::Command { .. } | CatalogRequest::AwaitMove { .. }))
+}
 
 /// Matches an event to the call that caused it. Every ticket gets exactly one event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,0 +1,188 @@
+//! Creates and drops databases, and advances tasks as data shards answer their steps.
+//!
+//! # Invariants
+//! - A route is published with the intent to create, so the shard and the directories learn of it in parallel.
+//! - A name is free only after its home shard has logged the drop.
+//! - The source of a move deletes its copy only after the target and the catalog both hold the decision.
+
+use super::Catalog;
+use super::commands::{CommandResult, Failure, build_refusal, defer_command, get_region_name, refuse_command};
+use super::state::Blocked;
+use super::tasks::{Step, Task, TaskId};
+use super::waiters::{Condition, Outcome};
+use hearthdb_base::{DatabaseId, RegionId};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Refusal, Reply, Route};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::LifecycleResponse;
+use hearthdb_protocol::message::CallId;
+use hearthdb_protocol::service::LeaderContext;
+use hearthdb_protocol::topology::Topology;
+
+pub fn describe_database(
+    topology: &Topology,
+    name: &str,
+    route: Route,
+    moving_to: Option<RegionId>,
+) -> DatabaseDescription {
+    DatabaseDescription {
+        name: name.to_owned(),
+        region: get_region_name(topology, route.home.shard.region).to_owned(),
+        route,
+        moving_to: moving_to.map(|region| get_region_name(topology, region).to_owned()),
+        status: None,
+    }
+}
+
+pub fn build_not_found_refusal(name: &str) -> Refusal {
+    build_refusal(ErrorCode::NamespaceNotFound, format!("database {name:?} does not exist"))
+}
+
+impl Catalog {
+    /// Returns the route of `name`, once no create or drop of it is in progress.
+    pub(super) fn read_route(&self, context: &mut dyn LeaderContext, name: &str) -> Result<Option<Route>, Failure> {
+        let route = self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route);
+        if let Some(task) = route.as_ref().and_then(|route| self.tasks.find_task(route.database))
+            && (task.is_dropping || matches!(task.step, Step::Create))
+        {
+            self.check_reachable(context, task.home.shard.region)?;
+            return defer_command(format!("another command is creating or dropping database {name:?}"));
+        }
+        Ok(route)
+    }
+
+    pub(super) fn create_database(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        region: RegionId,
+        schema: Option<&str>,
+    ) -> CommandResult {
+        if let Some(route) = self.read_route(context, name)? {
+            return self.repeat_create(context, name, route, region, schema);
+        }
+        if let Some(schema) = schema
+            && self.last_used_schema.as_deref() != Some(schema)
+        {
+            if self.state.read_entry(context, &EntryKey::Schema(schema.to_owned()))?.is_none() {
+                let message = format!("unknown schema {schema:?}: define it with applySchema first");
+                return refuse_command(ErrorCode::BadValue, message);
+            }
+            self.last_used_schema = Some(schema.into());
+        }
+        self.check_reachable(context, region)?;
+        let Some(shard) = self.regions.choose_shard(region) else {
+            return defer_command(format!("region {:?} has no data shard yet", self.get_region_name(region)));
+        };
+        self.state.metadata.database_count += 1;
+        self.state.metadata.last_database_id += 1;
+        let database = DatabaseId(self.state.metadata.last_database_id);
+        let route =
+            Route { database, home: Home { shard, epoch: 1 }, schema: schema.and(self.last_used_schema.clone()) };
+        let sequence = self.state.publish_entry(EntryKey::Route(name.to_owned()), Some(Entry::Route(route.clone())));
+        let task = self.tasks.start_task(&mut self.state, name, database, route.home, Step::Create);
+        let reply = Reply::Database(Box::new(describe_database(&self.state.metadata.topology, name, route, None)));
+        Ok(Outcome::new(reply, [Condition::TaskFinished(task), Condition::InDirectory(region, sequence)]))
+    }
+
+    fn repeat_create(
+        &self,
+        context: &dyn LeaderContext,
+        name: &str,
+        route: Route,
+        region: RegionId,
+        schema: Option<&str>,
+    ) -> CommandResult {
+        let description = describe_database(&self.state.metadata.topology, name, route, None);
+        let message = format!("database {name:?} already exists in region {:?}", description.region);
+        if description.route.home.shard.region != region {
+            return refuse_command(ErrorCode::NamespaceExists, message);
+        }
+        let current_schema = description.route.schema.as_deref();
+        if schema.is_some() && schema != current_schema {
+            let suffix = current_schema.map_or("without a schema".to_owned(), |name| format!("with schema {name:?}"));
+            return refuse_command(ErrorCode::NamespaceExists, format!("{message} {suffix}"));
+        }
+        let condition = Condition::InDirectory(region, self.state.get_last_sequence(Feed::Names));
+        let is_reachable = self.regions.is_reachable(region, context.get_time());
+        Ok(Outcome::new(Reply::Database(Box::new(description)), is_reachable.then_some(condition)))
+    }
+
+    pub(super) fn drop_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
+        let mut database = self.read_existing_database(context, name)?;
+        let Route { database: id, home, .. } = database.route;
+        self.check_reachable(context, home.shard.region)?;
+        let cause = build_refusal(ErrorCode::NamespaceNotFound, format!("database {name:?} was dropped"));
+        self.cancel_moves(context, &mut database, None, &cause);
+        let task_id = match self.tasks.find_task(id).cloned() {
+            Some(task @ Task { id: task_id, .. }) => {
+                self.tasks.put_task(&mut self.state, Task { is_dropping: true, ..task });
+                task_id
+            }
+            None => self.tasks.start_task(&mut self.state, name, id, home, Step::Drop),
+        };
+        Ok(Outcome::new(Reply::Done, [Condition::TaskFinished(task_id)]))
+    }
+
+    pub(super) fn handle_step_response(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        call: CallId,
+        response: &LifecycleResponse,
+    ) -> Result<(), Blocked> {
+        use LifecycleResponse::{Done, Moved, Moving, NotHere};
+        let Some(task) = self.tasks.find_caller(call).cloned() else { return Ok(()) };
+        match (task.step.clone(), response) {
+            (Step::Create, Done) | (Step::Release { .. } | Step::Discard { .. }, Done | NotHere) => {
+                self.finish_task(context, task.id, None);
+            }
+            (Step::Drop, Done | NotHere) => {
+                self.state.metadata.database_count -= 1;
+                self.state.publish_entry(EntryKey::Route(task.name), None);
+                self.finish_task(context, task.id, Some(Condition::CommitApplied(self.state.get_last_commit_number())));
+            }
+            (Step::Move { .. } | Step::CancelMove { .. }, Moved(home)) if home.epoch > task.home.epoch => {
+                let mut database = self.read_task_database(context, &task)?;
+                database.route.home = *home;
+                self.state
+                    .publish_entry(EntryKey::Route(task.name.clone()), Some(Entry::Route(database.route.clone())));
+                let step = Step::Activate { source: task.home };
+                self.tasks.put_task(&mut self.state, Task { home: *home, step, ..task });
+                self.end_running_move(context, &mut database, None);
+            }
+            (Step::CancelMove { move_id, target, cause }, Done | NotHere) => {
+                let mut database = self.read_task_database(context, &task)?;
+                self.finish_move_task(context, task, Step::Discard { move_id, target });
+                self.end_running_move(context, &mut database, Some(&cause));
+            }
+            (Step::Activate { source }, Done) => {
+                let mut database = self.read_task_database(context, &task)?;
+                self.finish_move_task(context, task, Step::Release { source });
+                self.schedule_next_move(context, &mut database);
+            }
+            (_, Moving { reason }) => self.tasks.repeat_step(call, reason.clone()),
+            (step, response) => {
+                tracing::warn!(database = ?task.name, ?step, ?response, "unexpected response from a data shard");
+                self.tasks.repeat_step(call, format!("a shard answered {step:?} with {response:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_move_task(&mut self, context: &mut dyn LeaderContext, task: Task, cleanup_step: Step) {
+        self.tasks.start_task(&mut self.state, &task.name, task.database, task.home, cleanup_step);
+        if task.is_dropping {
+            self.tasks.put_task(&mut self.state, Task { step: Step::Drop, ..task });
+        } else {
+            self.finish_task(context, task.id, None);
+        }
+    }
+
+    fn finish_task(&mut self, context: &mut dyn LeaderContext, id: TaskId, further_condition: Option<Condition>) {
+        self.tasks.delete_task(&mut self.state, id);
+        for mut waiter in self.waiters.take_waiters(Condition::TaskFinished(id)..=Condition::TaskFinished(id)) {
+            waiter.outcome.conditions.extend(further_condition);
+            self.advance_waiter(context, waiter);
+        }
+    }
+}

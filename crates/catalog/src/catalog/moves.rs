@@ -1,0 +1,331 @@
+//! The queue of moves.
+//!
+//! A database has a list of unfinished moves, which run in order. Each pair of regions has a stored FIFO queue and
+//! a bound on its running moves, so an unreachable region delays only its own moves, and queued moves use no memory.
+//!
+//! # Invariants
+//! - A database with unfinished moves has a task, or a queue row for its first move.
+//! - A queue row whose move is no longer the database's first, or is already running, is skipped.
+
+use super::Catalog;
+use super::commands::{CommandResult, Failure, build_refusal, refuse_command};
+use super::databases::{build_not_found_refusal, describe_database};
+use super::state::{Blocked, RegionPair};
+use super::tasks::{Step, Task, TaskId};
+use super::waiters::{Condition, Outcome, Waiter};
+use crate::rows::Table;
+use hearthdb_base::RegionId;
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Refusal, Reply, Route};
+use hearthdb_protocol::lifecycle::MoveId;
+use hearthdb_protocol::service::LeaderContext;
+use serde::{Deserialize, Serialize};
+
+const MAX_MOVES_PER_DATABASE: usize = 32;
+/// Bounds the time that skipping cancelled moves takes from other requests.
+const MAX_QUEUE_ROWS_PER_CALL: usize = 1024;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Move {
+    pub id: MoveId,
+    pub to_region: RegionId,
+    /// Such a move is cancelled when a region that it needs becomes unreachable.
+    should_wait: bool,
+}
+
+/// A database's route and unfinished moves, read before any of them is written.
+pub struct Database {
+    name: String,
+    pub route: Route,
+    moves: Vec<Move>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct MoveOutcome {
+    description: Box<DatabaseDescription>,
+    failure: Option<Refusal>,
+    /// The task that tells the new home to serve.
+    activation: Option<TaskId>,
+}
+
+impl MoveOutcome {
+    fn build_outcome(&self, is_cancelling: bool) -> Outcome {
+        match &self.failure {
+            Some(refusal) if !is_cancelling => Outcome::from_refusal(refusal.clone()),
+            _ => Outcome::new(Reply::Database(self.description.clone()), self.activation.map(Condition::TaskFinished)),
+        }
+    }
+}
+
+fn encode_queue_key((source, target): RegionPair, position: u64) -> Vec<u8> {
+    [&source.0.to_be_bytes()[..], &target.0.to_be_bytes(), &position.to_be_bytes()].concat()
+}
+
+impl Catalog {
+    fn read_moves(&self, context: &mut dyn LeaderContext, name: &str, route: Route) -> Result<Database, Blocked> {
+        let moves = self.state.read_row(context, Table::Moves, name.as_bytes())?.unwrap_or_default();
+        Ok(Database { name: name.to_owned(), route, moves })
+    }
+
+    fn read_database(&self, context: &mut dyn LeaderContext, name: &str) -> Result<Option<Database>, Blocked> {
+        let route = self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route);
+        route.map(|route| self.read_moves(context, name, route)).transpose()
+    }
+
+    pub(super) fn read_task_database(&self, context: &mut dyn LeaderContext, task: &Task) -> Result<Database, Blocked> {
+        Ok(self.read_database(context, &task.name)?.expect("a route is deleted together with its database's task"))
+    }
+
+    pub(super) fn read_existing_database(
+        &self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+    ) -> Result<Database, Failure> {
+        let route = self.read_route(context, name)?.ok_or_else(|| Failure::Refused(build_not_found_refusal(name)))?;
+        Ok(self.read_moves(context, name, route)?)
+    }
+
+    fn describe_moves(&self, database: &Database) -> Box<DatabaseDescription> {
+        let moving_to = database.moves.last().map(|last_move| last_move.to_region);
+        Box::new(describe_database(&self.state.metadata.topology, &database.name, database.route.clone(), moving_to))
+    }
+
+    /// Replies with the last unfinished move, or with the home if there is none.
+    fn reply_with_last_move(&self, database: &Database) -> Outcome {
+        let description = self.describe_moves(database);
+        match database.moves.last() {
+            Some(last_move) => Outcome::new(Reply::MovePending { move_id: last_move.id, database: description }, []),
+            None => Outcome::new(Reply::Database(description), []),
+        }
+    }
+
+    pub(super) fn queue_move(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        to_region: RegionId,
+        should_wait: bool,
+    ) -> CommandResult {
+        let mut database = self.read_existing_database(context, name)?;
+        let home_region = database.route.home.shard.region;
+        let step = self.tasks.find_task(database.route.database).map(|task| &task.step);
+        let is_repetition = match database.moves.last() {
+            Some(last_move) if matches!(step, Some(Step::CancelMove { move_id, .. }) if *move_id == last_move.id) => {
+                false
+            }
+            Some(last_move) => (last_move.to_region, last_move.should_wait) == (to_region, should_wait),
+            None => home_region == to_region,
+        };
+        if is_repetition {
+            return Ok(self.reply_with_last_move(&database));
+        }
+        if database.moves.len() >= MAX_MOVES_PER_DATABASE {
+            let message = format!("database {name:?} already has {MAX_MOVES_PER_DATABASE} queued moves");
+            return refuse_command(ErrorCode::ConflictingOperationInProgress, message);
+        }
+        if should_wait {
+            self.check_reachable(context, home_region)?;
+            self.check_reachable(context, to_region)?;
+        }
+        self.state.metadata.move_count += 1;
+        self.state.metadata.last_move_id += 1;
+        database.moves.push(Move { id: MoveId(self.state.metadata.last_move_id), to_region, should_wait });
+        self.write_moves(&database);
+        if database.moves.len() == 1 {
+            self.schedule_next_move(context, &mut database);
+        }
+        Ok(self.reply_with_last_move(&database))
+    }
+
+    pub(super) fn cancel_database_moves(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
+        let mut database = self.read_existing_database(context, name)?;
+        let cause = build_refusal(ErrorCode::Interrupted, format!("the move of database {name:?} was cancelled"));
+        self.cancel_moves(context, &mut database, None, &cause);
+        Ok(self.reply_with_last_move(&database))
+    }
+
+    /// Cancels `only_move`, or all moves. A running move stays in the list until its source has decided.
+    pub(super) fn cancel_moves(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        database: &mut Database,
+        only_move: Option<MoveId>,
+        cause: &Refusal,
+    ) {
+        for index in (0..database.moves.len()).rev() {
+            let move_id = database.moves[index].id;
+            if only_move.is_some_and(|only_id| only_id != move_id) {
+                continue;
+            }
+            match self.tasks.find_task(database.route.database).filter(|_| index == 0).cloned() {
+                Some(task @ Task { step: Step::Move { target, .. }, .. }) => {
+                    let step = Step::CancelMove { move_id, target, cause: cause.clone() };
+                    self.tasks.put_task(&mut self.state, Task { step, ..task });
+                }
+                Some(Task { step: Step::CancelMove { .. }, .. }) => {}
+                _ => self.end_move(context, database, index, Some(cause)),
+            }
+        }
+        self.schedule_next_move(context, database);
+    }
+
+    pub(super) fn end_running_move(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        database: &mut Database,
+        failure: Option<&Refusal>,
+    ) {
+        let result = if failure.is_some() { "cancelled" } else { "moved" };
+        metrics::counter!("hearthdb_catalog_moves_total", "result" => result).increment(1);
+        self.end_move(context, database, 0, failure);
+        self.schedule_next_move(context, database);
+    }
+
+    fn end_move(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        database: &mut Database,
+        index: usize,
+        failure: Option<&Refusal>,
+    ) {
+        let move_id = database.moves.remove(index).id;
+        self.state.metadata.move_count -= 1;
+        self.write_moves(database);
+        let task = self.tasks.find_task(database.route.database);
+        let outcome = MoveOutcome {
+            description: self.describe_moves(database),
+            failure: failure.cloned(),
+            activation: task.filter(|_| failure.is_none()).map(|task| task.id),
+        };
+        let table = Table::Outcomes { generation: self.state.metadata.generation };
+        self.state.put_row(table, &move_id.0.to_be_bytes(), &outcome);
+        for is_cancelling in [false, true] {
+            let condition = Condition::MoveEnded { move_id, is_cancelling };
+            for waiter in self.waiters.take_waiters(condition..=condition) {
+                self.reply_when_applied(context, Waiter { outcome: outcome.build_outcome(is_cancelling), ..waiter });
+            }
+        }
+    }
+
+    fn write_moves(&mut self, database: &Database) {
+        if database.moves.is_empty() {
+            self.state.delete_row(Table::Moves, database.name.as_bytes());
+        } else {
+            self.state.put_row(Table::Moves, database.name.as_bytes(), &database.moves);
+        }
+    }
+
+    /// Adds the database's first move to its queue, unless the database has a task.
+    pub(super) fn schedule_next_move(&mut self, context: &mut dyn LeaderContext, database: &mut Database) {
+        if self.tasks.find_task(database.route.database).is_some() {
+            return;
+        }
+        let home_region = database.route.home.shard.region;
+        while database.moves.first().is_some_and(|first_move| first_move.to_region == home_region) {
+            self.end_move(context, database, 0, None);
+        }
+        if let Some(first_move) = database.moves.first() {
+            let regions = (home_region, first_move.to_region);
+            let positions = self.state.metadata.move_queues.entry(regions).or_default();
+            let key = encode_queue_key(regions, positions.end);
+            positions.end += 1;
+            self.state.put_row(Table::MoveQueue, &key, &(&database.name, first_move.id));
+        }
+    }
+
+    /// Starts moves from the queue of `regions` while both regions are reachable and the pair has capacity.
+    pub(super) fn start_queued_moves(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        regions: RegionPair,
+    ) -> Result<(), Blocked> {
+        if [regions.0, regions.1].iter().any(|region| !self.regions.is_reachable(*region, context.get_time())) {
+            return Ok(());
+        }
+        let positions = self.state.metadata.move_queues.get(&regions).cloned().unwrap_or_default();
+        for position in positions.clone().take(MAX_QUEUE_ROWS_PER_CALL) {
+            if self.tasks.get_move_count(regions) >= self.max_running_moves_per_region_pair {
+                break;
+            }
+            let key = encode_queue_key(regions, position);
+            let row: Option<(String, MoveId)> = self.state.read_row(context, Table::MoveQueue, &key)?;
+            let (name, move_id) = row.expect("every position of a move queue has a row");
+            if let Some(Database { route, moves, .. }) = self.read_database(context, &name)?
+                && moves.first().is_some_and(|first_move| first_move.id == move_id)
+                && self.tasks.find_task(route.database).is_none()
+            {
+                let Some(target) = self.regions.choose_shard(regions.1) else { break };
+                self.tasks.start_task(
+                    &mut self.state,
+                    &name,
+                    route.database,
+                    route.home,
+                    Step::Move { move_id, target },
+                );
+            }
+            self.state.delete_row(Table::MoveQueue, &key);
+            self.state.metadata.move_queues.insert(regions, position + 1..positions.end);
+        }
+        Ok(())
+    }
+
+    /// Returns the outcome of a move, or one that waits for it. Gives up on a move that needs an unreachable region.
+    pub(super) fn await_move(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        move_id: MoveId,
+        is_cancelling: bool,
+    ) -> Result<Outcome, Blocked> {
+        let database = self.read_database(context, name)?;
+        let index = database.as_ref().and_then(|database| database.moves.iter().position(|other| other.id == move_id));
+        let Some((mut database, index)) = database.zip(index) else {
+            return self.read_move_outcome(context, name, move_id, is_cancelling);
+        };
+        let pending_outcome = Outcome::new(Reply::Done, [Condition::MoveEnded { move_id, is_cancelling }]);
+        let home_region = database.route.home.shard.region;
+        let mut regions = [home_region].into_iter().chain(database.moves[..=index].iter().map(|other| other.to_region));
+        let Some(region) = regions.find(|region| !self.regions.is_reachable(*region, context.get_time())) else {
+            return Ok(pending_outcome);
+        };
+
+        let reason = format!("region {:?} is unreachable", self.get_region_name(region));
+        let message = format!("{reason}: the move of database {name:?} was rolled back");
+        let cause = build_refusal(ErrorCode::FailedToSatisfyReadPreference, message);
+        self.cancel_moves(context, &mut database, Some(move_id), &cause);
+        Ok(if database.moves.iter().all(|other| other.id != move_id) {
+            Outcome::from_refusal(cause)
+        } else if region == home_region {
+            let message = format!("{reason}: the move of database {name:?} finishes or rolls back when it returns");
+            Outcome::from_refusal(build_refusal(ErrorCode::HostUnreachable, message))
+        } else {
+            pending_outcome
+        })
+    }
+
+    fn read_move_outcome(
+        &self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        move_id: MoveId,
+        is_cancelling: bool,
+    ) -> Result<Outcome, Blocked> {
+        let mut outcome: Option<MoveOutcome> = None;
+        for generation in self.get_retained_generations() {
+            outcome =
+                outcome.or(self.state.read_row(context, Table::Outcomes { generation }, &move_id.0.to_be_bytes())?);
+        }
+        let Some(outcome) = outcome else {
+            let message = format!("the move of database {name:?} has ended, and its outcome has expired");
+            return Ok(Outcome::from_refusal(build_refusal(ErrorCode::ExceededTimeLimit, message)));
+        };
+        if let Some(task) = outcome.activation.and_then(|id| self.tasks.get_task(id))
+            && !self.regions.is_reachable(task.home.shard.region, context.get_time())
+        {
+            let region = &outcome.description.region;
+            let message = format!("database {name:?} has moved to region {region:?}, which is unreachable");
+            return Ok(Outcome::from_refusal(build_refusal(ErrorCode::HostUnreachable, message)));
+        }
+        Ok(outcome.build_outcome(is_cancelling))
+    }
+}

@@ -1,0 +1,194 @@
+//! Reads of the catalog's applied state: lookups, listings, the status, and the feeds.
+
+use super::Catalog;
+use super::commands::get_region_name;
+use super::databases::{build_not_found_refusal, describe_database};
+use super::moves::Move;
+use super::state::get_entries_table;
+use super::tasks::Step;
+use crate::rows::{Table, decode_value, encode_entry_key, get_entry_feed, read_entry, read_value, scan_rows};
+use hearthdb_base::Instant;
+use hearthdb_protocol::catalog::{
+    CatalogResponse, CatalogStatus, DirectoryRequest, DirectoryResponse, Entry, EntryKey, MAX_PAGE_ITEMS,
+    MoveDescription, MoveState, Page, PageRequest, PerFeed, Query, RegionStatus, Reply, SnapshotPosition,
+};
+use hearthdb_protocol::message::Response;
+use hearthdb_protocol::service::{Caller, LeaderContext};
+use hearthdb_storage::{ReadError, ReadMode, Snapshot};
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+
+/// Keeps the BSON form of a page below the size limit of a reply.
+const MAX_PAGE_BYTES: usize = 2 << 20;
+
+fn build_response(reply: Reply) -> Response {
+    Response::Catalog(CatalogResponse::Completed(Ok(reply)))
+}
+
+fn get_entry_snapshots(context: &mut dyn LeaderContext) -> PerFeed<Arc<dyn Snapshot>> {
+    PerFeed::from_fn(|feed| context.get_snapshot(get_entries_table(feed).get_keyspace()))
+}
+
+/// Reads a page of the rows whose keys are `tag` followed by a name. Blocks.
+fn read_page<T: DeserializeOwned>(
+    snapshot: &dyn Snapshot,
+    tag: &[u8],
+    request: &PageRequest,
+) -> Result<Page<(String, T)>, ReadError> {
+    let prefix = [tag, request.prefix.as_bytes()].concat();
+    let start_key = request.after.as_ref().map_or(Vec::new(), |after| [tag, after.as_bytes(), &[0]].concat());
+    let max_rows = request.limit.clamp(1, MAX_PAGE_ITEMS) as usize;
+    let page = scan_rows(snapshot, &prefix, &start_key, max_rows, MAX_PAGE_BYTES)?;
+    let mut items = Vec::with_capacity(page.rows.len());
+    for (key, value) in &page.rows {
+        items.push((String::from_utf8_lossy(&key[tag.len()..]).into_owned(), decode_value(value)?));
+    }
+    let next = page.next_key.and(items.last()).map(|(name, _)| name.clone());
+    Ok(Page { items, next })
+}
+
+fn list_entries<T>(
+    snapshots: &PerFeed<Arc<dyn Snapshot>>,
+    build_key: fn(String) -> EntryKey,
+    request: &PageRequest,
+    build_item: impl Fn(String, Entry) -> Option<T>,
+) -> Result<Page<T>, ReadError> {
+    let empty_key = build_key(String::new());
+    let page = read_page(&*snapshots[get_entry_feed(&empty_key)], &encode_entry_key(&empty_key), request)?;
+    let items = page.items.into_iter().filter_map(|(name, entry)| build_item(name, entry)).collect();
+    Ok(Page { items, next: page.next })
+}
+
+impl Catalog {
+    pub(super) fn answer_directory_request(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        request: DirectoryRequest,
+    ) {
+        let sequences = self.state.applied_metadata.get_sequences();
+        let snapshots = get_entry_snapshots(context);
+        match request {
+            DirectoryRequest::Lookup(keys) => self.reader.answer_point_reads(context, caller, move |mode| {
+                let entries = keys.iter().map(|key| read_entry(&*snapshots[get_entry_feed(key)], key, mode));
+                let entries = entries.collect::<Result<_, _>>()?;
+                Ok(Response::Directory(DirectoryResponse::Entries { entries, control_sequence: sequences.control }))
+            }),
+            DirectoryRequest::ReadFeed { feed, after_sequence } => {
+                self.reader.answer_feed_read(context, caller, feed, after_sequence, sequences[feed]);
+            }
+            DirectoryRequest::ReadSnapshot { feed, start_key } => {
+                let position = SnapshotPosition {
+                    min_sequence: sequences[feed],
+                    max_sequence: sequences[feed],
+                    last_user_change_sequence: self.state.applied_metadata.last_user_change_sequence,
+                };
+                self.reader.answer_snapshot_read(context, caller, snapshots[feed].clone(), start_key, position);
+            }
+            DirectoryRequest::GetProof { .. } | DirectoryRequest::GetSequences | DirectoryRequest::Push(_) => {}
+        }
+    }
+
+    pub(super) fn answer_query(&mut self, context: &mut dyn LeaderContext, caller: Caller, query: Query) {
+        let topology = self.state.applied_metadata.topology.clone();
+        let snapshots = get_entry_snapshots(context);
+        match query {
+            Query::DescribeDatabase { name } => {
+                let moves = context.get_snapshot(Table::Moves.get_keyspace());
+                self.reader.answer_point_reads(context, caller, move |mode| {
+                    let entry = read_entry(&*snapshots.names, &EntryKey::Route(name.clone()), mode)?;
+                    let Some(Entry::Route(route)) = entry else {
+                        return Ok(Response::Catalog(CatalogResponse::Completed(Err(build_not_found_refusal(&name)))));
+                    };
+                    let moves: Vec<Move> = read_value(&*moves, name.as_bytes(), mode)?.unwrap_or_default();
+                    let moving_to = moves.last().map(|last_move| last_move.to_region);
+                    Ok(build_response(Reply::Database(Box::new(describe_database(&topology, &name, route, moving_to)))))
+                });
+            }
+            Query::ListDatabases(request) => self.reader.answer_scan(context, caller, move || {
+                let page = list_entries(&snapshots, EntryKey::Route, &request, |name, entry| {
+                    Some(describe_database(&topology, &name, entry.into_route()?, None))
+                })?;
+                Ok(build_response(Reply::Databases(page)))
+            }),
+            Query::ListUsers(request) => self.reader.answer_scan(context, caller, move || {
+                let page = list_entries(&snapshots, EntryKey::User, &request, |_, entry| entry.into_user())?;
+                Ok(build_response(Reply::Users(page)))
+            }),
+            Query::ListSchemas(request) => self.reader.answer_scan(context, caller, move || {
+                let build_item = |name, entry: Entry| Some((name, entry.into_schema()?));
+                Ok(build_response(Reply::Schemas(list_entries(&snapshots, EntryKey::Schema, &request, build_item)?)))
+            }),
+            Query::ListMoves(request) => self.list_moves(context, caller, snapshots.names, request),
+            Query::GetStatus => {
+                let status = self.get_status(context.get_time());
+                context.send_unconfirmed_response(caller, build_response(Reply::Status(status)));
+            }
+        }
+    }
+
+    fn list_moves(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        routes: Arc<dyn Snapshot>,
+        request: PageRequest,
+    ) {
+        let topology = self.state.applied_metadata.topology.clone();
+        let moves = context.get_snapshot(Table::Moves.get_keyspace());
+        let regions = self.get_status(context.get_time()).regions;
+        let mut running_moves = FxHashMap::default();
+        for task in self.tasks.list_tasks() {
+            if let Some((move_id, _)) = task.get_move() {
+                let state = if let Step::Move { .. } = task.step { MoveState::Running } else { MoveState::Cancelling };
+                running_moves.insert(move_id, (state, self.tasks.describe_wait(task.id)));
+            }
+        }
+        let describe_queueing = move |names: [&str; 2]| match regions
+            .iter()
+            .find(|region| !region.is_reachable && names.contains(&region.name.as_str()))
+        {
+            Some(region) => (MoveState::Queued, format!("region {:?} is unreachable", region.name)),
+            None => (MoveState::Queued, "waiting for earlier moves".to_owned()),
+        };
+        self.reader.answer_scan(context, caller, move || {
+            let page = read_page::<Vec<Move>>(&*moves, &[], &request)?;
+            let mut items = Vec::new();
+            for (name, moves) in page.items {
+                let entry = read_entry(&*routes, &EntryKey::Route(name.clone()), ReadMode::Blocking)?;
+                let Some(Entry::Route(route)) = entry else { continue };
+                let mut from_region = route.home.shard.region;
+                for Move { id: move_id, to_region, .. } in moves {
+                    let names = [from_region, to_region].map(|region| get_region_name(&topology, region));
+                    from_region = to_region;
+                    let (state, reason) = running_moves.remove(&move_id).unwrap_or_else(|| describe_queueing(names));
+                    let [from_region, to_region] = names.map(str::to_owned);
+                    items.push(MoveDescription { move_id, name: name.clone(), from_region, to_region, state, reason });
+                }
+            }
+            Ok(build_response(Reply::Moves(Page { items, next: page.next })))
+        });
+    }
+
+    pub(super) fn get_status(&self, now: Instant) -> CatalogStatus {
+        let metadata = &self.state.applied_metadata;
+        let running_move_count = metadata.move_count.min(self.tasks.get_total_move_count() as u64);
+        let regions = metadata.topology.regions.iter().map(|region| {
+            let sequences = self.regions.get_sequences(region.id);
+            RegionStatus {
+                name: region.name.clone(),
+                is_reachable: self.regions.is_reachable(region.id, now),
+                lag: PerFeed::from_fn(|feed| metadata.feeds[feed].sequence.saturating_sub(sequences[feed])),
+            }
+        });
+        CatalogStatus {
+            database_count: metadata.database_count,
+            user_count: metadata.user_count,
+            queued_move_count: metadata.move_count - running_move_count,
+            running_move_count,
+            pending_cleanup_count: self.tasks.get_cleanup_count() as u64,
+            regions: regions.collect(),
+        }
+    }
+}

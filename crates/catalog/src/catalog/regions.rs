@@ -1,0 +1,163 @@
+//! The catalog's link to each region: pushes to its directory, and the shards that its placement offers.
+//!
+//! # Acknowledging the control feed
+//! A change is acknowledged once a majority of the directories holds it, because every revocation proof reads such a
+//! majority. After a region is added, a majority of the previous regions must hold the addition first: a directory
+//! that still counts only those regions then learns of the addition before it can complete a proof.
+
+use super::state::Metadata;
+use crate::client::POLL_INTERVAL;
+use crate::quorum::find_majority_value;
+use hearthdb_base::{Instant, RegionId, ShardId};
+use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, FeedBatch, FeedPush, FeedSequences, PerFeed};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
+use hearthdb_protocol::service::LeaderContext;
+use hearthdb_protocol::topology::NodeDescriptor;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the election of a directory's leader.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A directory that has been silent for this long does not delay acknowledgements of the control feed.
+const SLOW_DIRECTORY_TIMEOUT: Duration = Duration::from_millis(750);
+const SHARD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// A directory that is further behind loads a snapshot. This covers such a load at the highest rate of creates.
+const MAX_RETAINED_CHANGES: u64 = 20_000_000;
+
+#[derive(Default)]
+struct RegionLink {
+    sequences: FeedSequences,
+    /// When the oldest push since the last answer was sent.
+    silence_start_time: Option<Instant>,
+    open_shards: Vec<ShardId>,
+    assigned_database_count: usize,
+    shard_call: Option<CallId>,
+    shard_refresh_time: Instant,
+}
+
+impl RegionLink {
+    fn get_silence(&self, now: Instant) -> Duration {
+        now - self.silence_start_time.unwrap_or(now)
+    }
+}
+
+#[derive(Default)]
+pub struct Regions {
+    links: BTreeMap<RegionId, RegionLink>,
+    calls: FxHashMap<CallId, RegionId>,
+    acknowledged_control_sequence: u64,
+    /// Sequence numbers that the directories hold, and the times by which their fronts have polled them.
+    replicated_control_sequences: VecDeque<(Instant, u64)>,
+}
+
+impl Regions {
+    pub fn is_reachable(&self, region: RegionId, now: Instant) -> bool {
+        self.links.get(&region).is_none_or(|link| link.get_silence(now) < UNREACHABLE_TIMEOUT)
+    }
+
+    /// Returns what the directory of `region` is known to hold.
+    pub fn get_sequences(&self, region: RegionId) -> FeedSequences {
+        self.links.get(&region).map(|link| link.sequences).unwrap_or_default()
+    }
+
+    pub fn get_highest_names_sequence(&self) -> u64 {
+        self.links.values().map(|link| link.sequences.names).max().unwrap_or(0)
+    }
+
+    pub fn get_acknowledged_control_sequence(&self) -> u64 {
+        self.acknowledged_control_sequence
+    }
+
+    pub fn get_trim_sequences(&self, metadata: &Metadata) -> FeedSequences {
+        PerFeed::from_fn(|feed| {
+            let sequences = metadata.topology.regions.iter().map(|region| self.get_sequences(region.id)[feed]);
+            sequences.min().unwrap_or(0).max(metadata.feeds[feed].sequence.saturating_sub(MAX_RETAINED_CHANGES))
+        })
+    }
+
+    /// Returns the shard for the next database in `region`, or `None` until its placement has answered.
+    pub fn choose_shard(&mut self, region: RegionId) -> Option<ShardId> {
+        let link = self.links.get_mut(&region).filter(|link| !link.open_shards.is_empty())?;
+        link.assigned_database_count += 1;
+        Some(link.open_shards[link.assigned_database_count % link.open_shards.len()])
+    }
+
+    /// Sends applied `batches`, or a heartbeat if there are none, to every directory.
+    pub fn send_pushes(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        applied: &Metadata,
+        batches: PerFeed<Vec<FeedBatch>>,
+    ) {
+        let trim_sequences = self.get_trim_sequences(applied);
+        let push =
+            FeedPush { batches, sequences: applied.get_sequences(), trim_sequences, generation: applied.generation };
+        for region in &applied.topology.regions {
+            self.links.entry(region.id).or_default().silence_start_time.get_or_insert(context.get_time());
+            let request = Request::Directory(DirectoryRequest::Push(Box::new(push.clone())));
+            self.calls.insert(context.start_call(ShardId::for_directory(region.id), request, CALL_TIMEOUT), region.id);
+        }
+    }
+
+    pub fn refresh_shards(&mut self, context: &mut dyn LeaderContext) {
+        let now = context.get_time();
+        for (region, link) in &mut self.links {
+            if link.shard_call.is_none() && (link.open_shards.is_empty() || now >= link.shard_refresh_time) {
+                let request = Request::Placement(PlacementRequest::ListOpenShards);
+                let call = context.start_call(ShardId::for_placement(*region), request, CALL_TIMEOUT);
+                link.shard_call = Some(call);
+                link.shard_refresh_time = now + SHARD_REFRESH_INTERVAL;
+                self.calls.insert(call, *region);
+            }
+        }
+    }
+
+    /// Returns the region that answered, and its stores if its placement reported them.
+    pub fn handle_response(
+        &mut self,
+        call: CallId,
+        response: Option<Response>,
+    ) -> Option<(RegionId, Vec<NodeDescriptor>)> {
+        let region = self.calls.remove(&call)?;
+        let link = self.links.get_mut(&region)?;
+        link.shard_call.take_if(|shard_call| *shard_call == call);
+        match response? {
+            Response::Directory(DirectoryResponse::Sequences(sequences)) => {
+                link.sequences = PerFeed::from_fn(|feed| link.sequences[feed].max(sequences[feed]));
+                link.silence_start_time = None;
+                Some((region, Vec::new()))
+            }
+            Response::Placement(PlacementResponse::OpenShards { shards, stores }) if !shards.is_empty() => {
+                link.open_shards = shards;
+                Some((region, stores))
+            }
+            _ => None,
+        }
+    }
+
+    /// Advances `get_acknowledged_control_sequence`, and returns when to call again.
+    ///
+    /// Safety needs only the majority. Waiting also for the other responsive directories, and for their fronts to poll,
+    /// means that without faults a new password or schema is in effect everywhere when its command returns.
+    pub fn acknowledge_control_changes(&mut self, applied: &Metadata, now: Instant) -> Option<Instant> {
+        let regions = &applied.topology.regions;
+        let find_sequence = |regions| find_majority_value(regions, |region| self.get_sequences(region).control);
+        let previous_regions = &regions[..regions.len().saturating_sub(1)];
+        if find_sequence(previous_regions).unwrap_or(0) >= applied.region_addition_sequence {
+            let responsive_links = self.links.values().filter(|link| link.get_silence(now) < SLOW_DIRECTORY_TIMEOUT);
+            let majority_sequence = find_sequence(regions).unwrap_or(0);
+            let sequence = responsive_links.map(|link| link.sequences.control).fold(majority_sequence, u64::min);
+            let last_entry = self.replicated_control_sequences.back();
+            if sequence > last_entry.map_or(self.acknowledged_control_sequence, |(_, sequence)| *sequence) {
+                self.replicated_control_sequences.push_back((now + POLL_INTERVAL * 3 / 2, sequence));
+            }
+        }
+        while let Some((_, sequence)) = self.replicated_control_sequences.pop_front_if(|(time, _)| *time <= now) {
+            self.acknowledged_control_sequence = sequence;
+        }
+        self.replicated_control_sequences.front().map(|(time, _)| *time)
+    }
+}

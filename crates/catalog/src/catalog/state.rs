@@ -1,0 +1,236 @@
+//! The catalog's stored state, with the writes that are not applied yet on top.
+//!
+//! Commands run against this state one after another, without waiting for replication across regions. Their writes
+//! are grouped into numbered commits, each of which is one atomic proposal with one batch per feed.
+
+use crate::feed_log::FeedLog;
+use crate::rows::{METADATA_KEY, Table, decode_value, encode_entry_key, encode_value, get_entry_feed, read_value};
+use bytes::Bytes;
+use hearthdb_base::RegionId;
+use hearthdb_protocol::catalog::{Change, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed};
+use hearthdb_protocol::service::{LeaderContext, ProposalId};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode};
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, VecDeque, hash_map};
+use std::ops::Range;
+use std::sync::Arc;
+
+pub type RowKey = (KeyspaceId, SmallVec<[u8; 24]>);
+
+/// The source and the target of a move.
+pub type RegionPair = (RegionId, RegionId);
+
+/// Why a request or a step cannot run now. It has written nothing.
+#[derive(Debug)]
+pub enum Blocked {
+    /// The row must be read from disk first.
+    OnRow(RowKey),
+    /// Try again later, for this reason.
+    Temporarily(String),
+}
+
+/// The counters of the catalog. Every commit rewrites them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Metadata {
+    pub feeds: PerFeed<FeedLog>,
+    pub last_user_change_sequence: u64,
+    /// The change of the control feed that added the last region, or 0.
+    pub region_addition_sequence: u64,
+    pub generation: u64,
+    pub last_database_id: u64,
+    pub last_user_id: u64,
+    pub last_move_id: u64,
+    pub last_task_id: u64,
+    pub database_count: u64,
+    pub user_count: u64,
+    /// Queued and running moves.
+    pub move_count: u64,
+    /// The positions of the rows in each move queue.
+    pub move_queues: BTreeMap<RegionPair, Range<u64>>,
+    /// A copy of the stored entry.
+    #[serde(skip)]
+    pub topology: Arc<Topology>,
+}
+
+impl Metadata {
+    pub fn get_sequences(&self) -> FeedSequences {
+        PerFeed::from_fn(|feed| self.feeds[feed].sequence)
+    }
+}
+
+struct Commit {
+    proposal: ProposalId,
+    metadata: Metadata,
+    keys: Vec<RowKey>,
+    batches: PerFeed<Option<FeedBatch>>,
+}
+
+#[derive(Default)]
+pub struct State {
+    /// Includes every write so far, except that `feeds` excludes the open commit.
+    pub metadata: Metadata,
+    pub applied_metadata: Metadata,
+    applied_commit_number: u64,
+    proposed_commits: VecDeque<Commit>,
+    /// The newest value of each row with an unapplied write, and the number of that write's commit.
+    unapplied_rows: FxHashMap<RowKey, (u64, Option<Bytes>)>,
+    open_keys: Vec<RowKey>,
+    open_size_bytes: usize,
+    open_changes: PerFeed<Vec<Change>>,
+    open_dropped_tables: Vec<Table>,
+}
+
+pub fn get_entries_table(feed: Feed) -> Table {
+    Table::Entries { feed, copy: 0 }
+}
+
+impl State {
+    pub fn new(metadata: Metadata) -> Self {
+        Self { applied_metadata: metadata.clone(), metadata, ..Self::default() }
+    }
+
+    pub fn get_applied_commit_number(&self) -> u64 {
+        self.applied_commit_number
+    }
+
+    /// Returns the number of the commit that the next write joins.
+    fn get_open_commit_number(&self) -> u64 {
+        self.applied_commit_number + self.proposed_commits.len() as u64 + 1
+    }
+
+    /// Returns the number of the commit that holds the last write.
+    pub fn get_last_commit_number(&self) -> u64 {
+        self.get_open_commit_number() - u64::from(!self.has_open_writes())
+    }
+
+    pub fn has_open_writes(&self) -> bool {
+        !self.open_keys.is_empty() || !self.open_dropped_tables.is_empty()
+    }
+
+    pub fn get_open_size_bytes(&self) -> usize {
+        self.open_size_bytes
+    }
+
+    pub fn get_unapplied_row_count(&self) -> usize {
+        self.unapplied_rows.len()
+    }
+
+    /// Returns the sequence number of the last published change.
+    pub fn get_last_sequence(&self, feed: Feed) -> u64 {
+        self.metadata.feeds[feed].sequence + self.open_changes[feed].len() as u64
+    }
+
+    pub fn read_row<T: DeserializeOwned>(
+        &self,
+        context: &mut dyn LeaderContext,
+        table: Table,
+        key: &[u8],
+    ) -> Result<Option<T>, Blocked> {
+        let row_key = (table.get_keyspace(), SmallVec::from_slice(key));
+        let result = match self.unapplied_rows.get(&row_key) {
+            Some((_, value)) => value.as_deref().map(decode_value).transpose(),
+            None => read_value(&*context.get_snapshot(row_key.0), key, ReadMode::NonBlocking),
+        };
+        result.map_err(|error| match error {
+            ReadError::WouldBlock => Blocked::OnRow(row_key),
+            ReadError::Damaged(_) => Blocked::Temporarily(format!("the catalog's {error}")),
+        })
+    }
+
+    pub fn read_entry(&self, context: &mut dyn LeaderContext, key: &EntryKey) -> Result<Option<Entry>, Blocked> {
+        self.read_row(context, get_entries_table(get_entry_feed(key)), &encode_entry_key(key))
+    }
+
+    pub fn put_row(&mut self, table: Table, key: &[u8], value: &impl Serialize) {
+        self.write_row(table, key, Some(encode_value(value)));
+    }
+
+    pub fn delete_row(&mut self, table: Table, key: &[u8]) {
+        self.write_row(table, key, None);
+    }
+
+    /// The table must not be read or written afterwards.
+    pub fn drop_table(&mut self, table: Table) {
+        self.open_dropped_tables.push(table);
+    }
+
+    /// Stores or deletes an entry, adds the change to its feed, and returns its sequence number.
+    pub fn publish_entry(&mut self, key: EntryKey, entry: Option<Entry>) -> u64 {
+        let feed = get_entry_feed(&key);
+        self.write_row(get_entries_table(feed), &encode_entry_key(&key), entry.as_ref().map(encode_value));
+        self.open_changes[feed].push(Change { key, entry, names_sequence: 0 });
+        self.get_last_sequence(feed)
+    }
+
+    /// Publishes a change of an existing user in both feeds, and returns its sequence number in the control feed.
+    pub fn publish_user_change(&mut self, name: &str, entry: Option<Entry>) -> u64 {
+        let key = EntryKey::User(name.to_owned());
+        let names_sequence = self.publish_entry(key.clone(), entry.clone());
+        self.metadata.last_user_change_sequence = names_sequence;
+        self.open_changes.control.push(Change { key, entry, names_sequence });
+        self.get_last_sequence(Feed::Control)
+    }
+
+    /// Publishes `topology` as the next version, and returns its sequence number in the control feed.
+    pub fn publish_topology(&mut self, topology: Topology) -> u64 {
+        self.metadata.topology = Arc::new(Topology { version: topology.version + 1, ..topology });
+        self.publish_entry(EntryKey::Topology, Some(Entry::Topology(self.metadata.topology.clone())))
+    }
+
+    pub fn propose_commit(&mut self, context: &mut dyn LeaderContext, trim_sequences: FeedSequences) {
+        let (proposal, writes) = context.extend_proposal();
+        let mut keys = std::mem::take(&mut self.open_keys);
+        keys.sort_unstable();
+        for row_key @ (keyspace, key) in &keys {
+            match &self.unapplied_rows[row_key] {
+                (_, Some(value)) => writes.put(*keyspace, key, value),
+                (_, None) => writes.delete(*keyspace, key),
+            }
+        }
+        self.open_dropped_tables.drain(..).for_each(|table| writes.drop_keyspace(table.get_keyspace()));
+        let batches = PerFeed::from_fn(|feed| {
+            let changes = Some(std::mem::take(&mut self.open_changes[feed])).filter(|changes| !changes.is_empty())?;
+            let log = &mut self.metadata.feeds[feed];
+            let last_sequence = log.sequence + changes.len() as u64;
+            let batch = FeedBatch { previous_sequence: log.sequence, last_sequence, changes: encode_value(&changes) };
+            log.append_batch(writes, feed, &batch);
+            log.trim_segments(writes, feed, trim_sequences[feed]);
+            Some(batch)
+        });
+        writes.put(Table::Metadata.get_keyspace(), METADATA_KEY, &encode_value(&self.metadata));
+        self.open_size_bytes = 0;
+        self.proposed_commits.push_back(Commit { proposal, metadata: self.metadata.clone(), keys, batches });
+    }
+
+    /// Records that all proposals up to `proposal` are applied, and returns their batches.
+    pub fn finish_commits(&mut self, proposal: ProposalId) -> PerFeed<Vec<FeedBatch>> {
+        let mut batches = PerFeed::<Vec<FeedBatch>>::default();
+        while let Some(mut commit) = self.proposed_commits.pop_front_if(|commit| commit.proposal <= proposal) {
+            self.applied_commit_number += 1;
+            self.applied_metadata = commit.metadata;
+            for key in commit.keys {
+                if let hash_map::Entry::Occupied(row) = self.unapplied_rows.entry(key)
+                    && row.get().0 == self.applied_commit_number
+                {
+                    row.remove();
+                }
+            }
+            Feed::ALL.into_iter().for_each(|feed| batches[feed].extend(commit.batches[feed].take()));
+        }
+        batches
+    }
+
+    fn write_row(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
+        let commit_number = self.get_open_commit_number();
+        let row_key: RowKey = (table.get_keyspace(), SmallVec::from_slice(key));
+        self.open_size_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        let previous_write = self.unapplied_rows.insert(row_key.clone(), (commit_number, value));
+        if previous_write.is_none_or(|(previous_commit_number, _)| previous_commit_number != commit_number) {
+            self.open_keys.push(row_key);
+        }
+    }
+}

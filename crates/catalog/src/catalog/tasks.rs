@@ -1,0 +1,251 @@
+//! The operations that the catalog is running on data shards. Each is stored, and a new leader resumes it.
+//!
+//! # Invariants
+//! - A database has at most one task, apart from those that only delete old copies.
+//! - A step is sent only after it is durable. `Activate` is the exception: the source's log has already decided it.
+
+use super::state::{RegionPair, State};
+use crate::rows::Table;
+use hearthdb_base::{DatabaseId, Instant, ShardId};
+use hearthdb_protocol::catalog::Refusal;
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
+use hearthdb_protocol::message::{CallId, Request};
+use hearthdb_protocol::service::LeaderContext;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    Create,
+    Drop,
+    Move {
+        move_id: MoveId,
+        target: ShardId,
+    },
+    /// `cause` is the error of the move if the cancellation succeeds.
+    CancelMove {
+        move_id: MoveId,
+        target: ShardId,
+        cause: Refusal,
+    },
+    Activate {
+        source: Home,
+    },
+    Release {
+        source: Home,
+    },
+    Discard {
+        move_id: MoveId,
+        target: ShardId,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub id: TaskId,
+    pub name: String,
+    pub database: DatabaseId,
+    pub home: Home,
+    pub step: Step,
+    /// The task drops the database, after it has ended the move in `step`, if any.
+    pub is_dropping: bool,
+}
+
+impl Task {
+    /// Returns the id and the target of the task's undecided move.
+    pub fn get_move(&self) -> Option<(MoveId, ShardId)> {
+        match self.step {
+            Step::Move { move_id, target } | Step::CancelMove { move_id, target, .. } => Some((move_id, target)),
+            _ => None,
+        }
+    }
+
+    fn is_cleanup(&self) -> bool {
+        matches!(self.step, Step::Release { .. } | Step::Discard { .. })
+    }
+
+    fn build_operation(&self) -> (ShardId, LifecycleOperation) {
+        let Home { shard, epoch } = self.home;
+        match self.step {
+            Step::Create => (shard, LifecycleOperation::Create { name: self.name.clone() }),
+            Step::Drop => (shard, LifecycleOperation::Drop),
+            Step::Move { move_id, target } => {
+                (shard, LifecycleOperation::Move { move_id, source_epoch: epoch, target })
+            }
+            Step::CancelMove { move_id, .. } => {
+                (shard, LifecycleOperation::CancelMove { move_id, source_epoch: epoch })
+            }
+            Step::Activate { .. } => (shard, LifecycleOperation::Activate { epoch }),
+            Step::Release { source } => (source.shard, LifecycleOperation::Release { source_epoch: source.epoch }),
+            Step::Discard { move_id, target } => (target, LifecycleOperation::Discard { move_id }),
+        }
+    }
+}
+
+struct RunningTask {
+    task: Task,
+    /// The commit that must be applied before the step is sent.
+    commit_number: u64,
+    call: Option<CallId>,
+    earliest_send_time: Instant,
+    /// Why the last attempt of the step did not finish it.
+    reason: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Tasks {
+    tasks: FxHashMap<TaskId, RunningTask>,
+    ids_by_database: FxHashMap<DatabaseId, TaskId>,
+    ids_by_call: FxHashMap<CallId, TaskId>,
+    /// Steps to send, in the order of their commits.
+    new_steps: VecDeque<(u64, TaskId)>,
+    move_counts: FxHashMap<RegionPair, usize>,
+}
+
+impl Tasks {
+    pub fn new(stored_tasks: Vec<Task>) -> Self {
+        let mut tasks = Self::default();
+        stored_tasks.into_iter().for_each(|task| tasks.insert_task(task, 0));
+        tasks
+    }
+
+    pub fn get_task(&self, id: TaskId) -> Option<&Task> {
+        self.tasks.get(&id).map(|running| &running.task)
+    }
+
+    pub fn find_task(&self, database: DatabaseId) -> Option<&Task> {
+        self.get_task(*self.ids_by_database.get(&database)?)
+    }
+
+    /// Returns the task whose current step `call` carries.
+    pub fn find_caller(&self, call: CallId) -> Option<&Task> {
+        self.get_task(*self.ids_by_call.get(&call)?)
+    }
+
+    pub fn list_tasks(&self) -> impl Iterator<Item = &Task> {
+        self.tasks.values().map(|running| &running.task)
+    }
+
+    pub fn get_task_count(&self) -> usize {
+        self.tasks.len()
+    }
+
+    /// Counts the ended moves whose unused copy is not deleted yet.
+    pub fn get_cleanup_count(&self) -> usize {
+        self.list_tasks().filter(|task| task.is_cleanup() || matches!(task.step, Step::Activate { .. })).count()
+    }
+
+    pub fn get_move_count(&self, regions: RegionPair) -> usize {
+        self.move_counts.get(&regions).copied().unwrap_or(0)
+    }
+
+    pub fn get_total_move_count(&self) -> usize {
+        self.move_counts.values().sum()
+    }
+
+    pub fn describe_wait(&self, id: TaskId) -> String {
+        let Some(running) = self.tasks.get(&id) else { return String::new() };
+        running.reason.clone().unwrap_or_else(|| format!("waiting for shard {}", running.task.build_operation().0))
+    }
+
+    pub fn start_task(
+        &mut self,
+        state: &mut State,
+        name: &str,
+        database: DatabaseId,
+        home: Home,
+        step: Step,
+    ) -> TaskId {
+        state.metadata.last_task_id += 1;
+        let id = TaskId(state.metadata.last_task_id);
+        let is_dropping = matches!(step, Step::Drop);
+        self.put_task(state, Task { id, name: name.to_owned(), database, home, step, is_dropping });
+        id
+    }
+
+    /// Stores `task` and schedules its step. A response to its previous step is ignored.
+    pub fn put_task(&mut self, state: &mut State, task: Task) {
+        state.put_row(Table::Tasks, &task.id.0.to_be_bytes(), &task);
+        self.remove_task(task.id);
+        let commit_number = if matches!(task.step, Step::Activate { .. }) { 0 } else { state.get_last_commit_number() };
+        self.insert_task(task, commit_number);
+    }
+
+    pub fn delete_task(&mut self, state: &mut State, id: TaskId) {
+        state.delete_row(Table::Tasks, &id.0.to_be_bytes());
+        self.remove_task(id);
+    }
+
+    pub fn send_new_steps(&mut self, context: &mut dyn LeaderContext, applied_commit_number: u64) {
+        while let Some((_, id)) = self.new_steps.pop_front_if(|(number, _)| *number <= applied_commit_number) {
+            self.send_step(context, id, applied_commit_number);
+        }
+    }
+
+    /// Ends `call`, which did not finish its step. The step is sent again, at once unless the call was short.
+    pub fn repeat_step(&mut self, call: CallId, reason: String) {
+        if let Some(running) = self.ids_by_call.remove(&call).and_then(|id| self.tasks.get_mut(&id)) {
+            running.call = None;
+            running.reason = Some(reason);
+            self.new_steps.push_front((0, running.task.id));
+        }
+    }
+
+    pub fn resend_steps(&mut self, context: &mut dyn LeaderContext, applied_commit_number: u64) {
+        let idle_tasks = self.tasks.values().filter(|running| running.call.is_none() && running.reason.is_some());
+        for id in idle_tasks.map(|running| running.task.id).collect::<Vec<_>>() {
+            self.send_step(context, id, applied_commit_number);
+        }
+    }
+
+    fn send_step(&mut self, context: &mut dyn LeaderContext, id: TaskId, applied_commit_number: u64) {
+        let Some(running) = self.tasks.get_mut(&id) else { return };
+        let now = context.get_time();
+        if running.call.is_none() && running.commit_number <= applied_commit_number && now >= running.earliest_send_time
+        {
+            let (shard, operation) = running.task.build_operation();
+            let request = Request::Lifecycle(LifecycleRequest { database: running.task.database, operation });
+            let call = context.start_call(shard, request, STEP_TIMEOUT);
+            running.call = Some(call);
+            running.earliest_send_time = now + MIN_RESEND_INTERVAL;
+            self.ids_by_call.insert(call, id);
+        }
+    }
+
+    fn insert_task(&mut self, task: Task, commit_number: u64) {
+        if !task.is_cleanup() {
+            self.ids_by_database.insert(task.database, task.id);
+        }
+        if let Some((_, target)) = task.get_move() {
+            *self.move_counts.entry((task.home.shard.region, target.region)).or_default() += 1;
+        }
+        match commit_number {
+            0 => self.new_steps.push_front((0, task.id)),
+            _ => self.new_steps.push_back((commit_number, task.id)),
+        }
+        let earliest_send_time = Instant::default();
+        self.tasks.insert(task.id, RunningTask { task, commit_number, call: None, earliest_send_time, reason: None });
+    }
+
+    fn remove_task(&mut self, id: TaskId) {
+        let Some(RunningTask { task, call, .. }) = self.tasks.remove(&id) else { return };
+        if let Some(call) = call {
+            self.ids_by_call.remove(&call);
+        }
+        if !task.is_cleanup() {
+            self.ids_by_database.remove(&task.database);
+        }
+        if let Some((_, target)) = task.get_move() {
+            *self.move_counts.entry((task.home.shard.region, target.region)).or_default() -= 1;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Replies that are decided, and wait until their effects are durable and visible.
+
+use super::tasks::TaskId;
+use hearthdb_base::{Instant, RegionId};
+use hearthdb_protocol::catalog::{Refusal, Reply};
+use hearthdb_protocol::lifecycle::MoveId;
+use hearthdb_protocol::service::Caller;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// Once a condition holds, it holds for the rest of the term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Condition {
+    TaskFinished(TaskId),
+    /// The region's directory holds the names feed up to this sequence number.
+    InDirectory(RegionId, u64),
+    InAnyDirectory(u64),
+    /// The control feed is acknowledged up to this sequence number.
+    ControlAcknowledged(u64),
+    /// Never stored, because commits are numbered per term.
+    CommitApplied(u64),
+    /// Never stored, and never holds: the end of the move replaces the waiter's outcome.
+    MoveEnded {
+        move_id: MoveId,
+        is_cancelling: bool,
+    },
+}
+
+/// The result of a command, which is stored so that a duplicate gets the same one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub result: Result<Reply, Refusal>,
+    pub conditions: SmallVec<[Condition; 3]>,
+}
+
+impl Outcome {
+    pub fn new(reply: Reply, conditions: impl IntoIterator<Item = Condition>) -> Self {
+        Self { result: Ok(reply), conditions: conditions.into_iter().collect() }
+    }
+
+    pub fn from_refusal(refusal: Refusal) -> Self {
+        Self { result: Err(refusal), conditions: SmallVec::new() }
+    }
+}
+
+pub struct Waiter {
+    pub caller: Caller,
+    pub arrival_time: Instant,
+    pub outcome: Outcome,
+}
+
+/// Each waiter is stored under its first condition that does not hold.
+#[derive(Default)]
+pub struct Waiters {
+    waiters: BTreeMap<Condition, Vec<Waiter>>,
+}
+
+impl Waiters {
+    pub fn add_waiter(&mut self, condition: Condition, waiter: Waiter) {
+        self.waiters.entry(condition).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
+    }
+
+    pub fn take_waiters(&mut self, conditions: RangeInclusive<Condition>) -> Vec<Waiter> {
+        self.waiters.extract_if(conditions, |_, _| true).flat_map(|(_, waiters)| waiters).collect()
+    }
+
+    /// Removes the waiters for which `should_remove` returns true.
+    pub fn remove_waiters(&mut self, mut should_remove: impl FnMut(Condition, &Waiter) -> bool) {
+        self.waiters.retain(|condition, waiters| {
+            waiters.retain(|waiter| !should_remove(*condition, waiter));
+            !waiters.is_empty()
+        });
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.waiters.into_values().flatten().map(|waiter| waiter.caller)
+    }
+}

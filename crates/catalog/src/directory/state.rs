@@ -1,0 +1,156 @@
+//! A directory's durable position in the feeds, and the writes that advance it. None of them needs a read.
+//!
+//! # Snapshots
+//! Pages are read at different times, possibly from different sources, into a new copy of the table. The copy replaces
+//! the old one at the sequence number of its first page. Replaying the feed from there makes it exact.
+//!
+//! # Users
+//! The names feed maintains the stored users, and may lag behind the control feed, which repeats every update and drop.
+//! Such early changes override the stored users. If they are too many or were skipped, the directory reports every
+//! other user as absent until the names feed has caught up, and fronts ask the catalog.
+
+use crate::feed_log::FeedLog;
+use crate::rows::{Table, decode_value, encode_entry_key, encode_value, get_entry_feed, read_entry};
+use bytes::Bytes;
+use hearthdb_protocol::catalog::{
+    Change, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed, SnapshotPage, SnapshotPosition,
+};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot, WriteBatch};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+const MAX_EARLY_USER_CHANGES: usize = 256;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SnapshotLoad {
+    pub position: SnapshotPosition,
+    pub next_key: Bytes,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct FeedState {
+    pub log: FeedLog,
+    pub snapshot_load: Option<SnapshotLoad>,
+    /// Below this, some entries are from a snapshot and newer than `log.sequence`.
+    exact_sequence: u64,
+    copy: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DirectoryState {
+    pub feeds: PerFeed<FeedState>,
+    early_user_changes: VecDeque<Change>,
+    /// Until the names feed reaches this, a stored user may be revoked without being in `early_user_changes`.
+    min_user_sequence: u64,
+    last_user_change_sequence: u64,
+    /// Stored in a row of its own, because it is large and rarely changes.
+    #[serde(skip)]
+    pub topology: Option<Arc<Topology>>,
+}
+
+impl DirectoryState {
+    pub fn get_sequences(&self) -> FeedSequences {
+        PerFeed::from_fn(|feed| self.feeds[feed].log.sequence)
+    }
+
+    pub fn get_entries_keyspace(&self, feed: Feed) -> KeyspaceId {
+        Table::Entries { feed, copy: self.feeds[feed].copy }.get_keyspace()
+    }
+
+    pub fn get_snapshot_position(&self, feed: Feed) -> SnapshotPosition {
+        let FeedState { log, exact_sequence, .. } = self.feeds[feed];
+        SnapshotPosition {
+            min_sequence: log.sequence,
+            max_sequence: log.sequence.max(exact_sequence),
+            last_user_change_sequence: self.last_user_change_sequence,
+        }
+    }
+
+    /// Returns whether the entries are those that the catalog had at the feed's sequence number.
+    pub fn is_exact(&self, feed: Feed) -> bool {
+        self.feeds[feed].log.sequence >= self.feeds[feed].exact_sequence
+    }
+
+    pub fn find_entry(
+        &self,
+        snapshots: &PerFeed<Arc<dyn Snapshot>>,
+        key: &EntryKey,
+        mode: ReadMode,
+    ) -> Result<Option<Entry>, ReadError> {
+        if let EntryKey::User(_) = key {
+            if let Some(change) = self.early_user_changes.iter().rfind(|change| change.key == *key) {
+                return Ok(change.entry.clone());
+            }
+            if self.feeds.names.log.sequence < self.min_user_sequence || !self.is_exact(Feed::Names) {
+                return Ok(None);
+            }
+        }
+        read_entry(&*snapshots[get_entry_feed(key)], key, mode)
+    }
+
+    /// `batch` must be the next one of `feed`. Writes nothing if it fails.
+    pub fn apply_batch(&mut self, writes: &mut WriteBatch, feed: Feed, batch: &FeedBatch) -> Result<(), ReadError> {
+        let keyspace = self.get_entries_keyspace(feed);
+        for change in decode_value::<Vec<Change>>(&batch.changes)? {
+            if get_entry_feed(&change.key) != feed {
+                self.last_user_change_sequence = self.last_user_change_sequence.max(change.names_sequence);
+                self.early_user_changes.push_back(change);
+            } else if let Some(entry) = change.entry {
+                writes.put(keyspace, &encode_entry_key(&change.key), &encode_value(&entry));
+                self.topology = entry.into_topology().or(self.topology.take());
+            } else {
+                writes.delete(keyspace, &encode_entry_key(&change.key));
+            }
+        }
+        self.feeds[feed].log.append_batch(writes, feed, batch);
+        self.prune_early_user_changes();
+        Ok(())
+    }
+
+    /// Returns the lowest `min_sequence` that the next page of a snapshot may have.
+    pub fn get_min_snapshot_sequence(&self, feed: Feed) -> u64 {
+        let state = &self.feeds[feed];
+        state.snapshot_load.as_ref().map_or(state.log.sequence + 1, |load| load.position.min_sequence)
+    }
+
+    /// `page` must be the next one, and satisfy `get_min_snapshot_sequence`. Writes nothing if it fails.
+    pub fn apply_page(&mut self, writes: &mut WriteBatch, feed: Feed, page: SnapshotPage) -> Result<(), ReadError> {
+        let last_entry = page.rows.last().map(|(_, value)| decode_value::<Entry>(value)).transpose()?;
+        let old_keyspace = self.get_entries_keyspace(feed);
+        let state = &mut self.feeds[feed];
+        let keyspace = Table::Entries { feed, copy: state.copy + 1 }.get_keyspace();
+        for (key, value) in &page.rows {
+            writes.put(keyspace, key, value);
+        }
+        let mut position = state.snapshot_load.take().map_or(page.position, |load| load.position);
+        position.max_sequence = position.max_sequence.max(page.position.max_sequence);
+        if let Some(next_key) = page.next_key {
+            state.snapshot_load = Some(SnapshotLoad { position, next_key });
+            return Ok(());
+        }
+
+        writes.drop_keyspace(old_keyspace);
+        state.copy += 1;
+        state.exact_sequence = position.max_sequence;
+        state.log.skip_changes(writes, feed, position.min_sequence);
+        if feed == Feed::Control {
+            self.topology = last_entry.and_then(Entry::into_topology);
+            self.early_user_changes.clear();
+            self.min_user_sequence = position.last_user_change_sequence;
+            self.last_user_change_sequence = position.last_user_change_sequence;
+        }
+        self.prune_early_user_changes();
+        tracing::info!(?feed, sequence = position.min_sequence, "loaded a snapshot of the directory");
+        Ok(())
+    }
+
+    fn prune_early_user_changes(&mut self) {
+        self.early_user_changes.retain(|change| change.names_sequence > self.feeds.names.log.sequence);
+        let excess_count = self.early_user_changes.len().saturating_sub(MAX_EARLY_USER_CHANGES);
+        for change in self.early_user_changes.drain(..excess_count) {
+            self.min_user_sequence = change.names_sequence;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The stored format of the catalog and of the directories.
+//!
+//! A value is a version byte followed by its `postcard` encoding; the storage engine adds checksums. Entries have the
+//! same rows in the catalog and in a directory, so a snapshot copies them without decoding.
+
+use bytes::Bytes;
+use hearthdb_protocol::catalog::{Entry, EntryKey, Feed};
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const FORMAT_VERSION: u8 = 1;
+const SCAN_STEP_ROWS: usize = 256;
+pub const METADATA_KEY: &[u8] = b"metadata";
+
+/// Selects a keyspace.
+#[derive(Clone, Copy, Debug)]
+pub enum Table {
+    Metadata,
+    /// The entries that `feed` maintains. A directory loads each snapshot into a new `copy`.
+    Entries {
+        feed: Feed,
+        copy: u64,
+    },
+    FeedSegment {
+        feed: Feed,
+        segment: u64,
+    },
+    /// The outcomes of commands and moves.
+    Outcomes {
+        generation: u64,
+    },
+    Tasks,
+    /// The unfinished moves of each database, by name.
+    Moves,
+    MoveQueue,
+}
+
+impl Table {
+    pub fn get_keyspace(self) -> KeyspaceId {
+        let (kind, number) = match self {
+            Self::Metadata => (0, 0),
+            Self::Entries { feed, copy } => (1 + feed as u64, copy),
+            Self::FeedSegment { feed, segment } => (3 + feed as u64, segment),
+            Self::Outcomes { generation } => (5, generation),
+            Self::Tasks => (6, 0),
+            Self::Moves => (7, 0),
+            Self::MoveQueue => (8, 0),
+        };
+        KeyspaceId(number << 4 | kind)
+    }
+}
+
+/// Returns the feed whose table stores the entry.
+pub fn get_entry_feed(key: &EntryKey) -> Feed {
+    match key {
+        EntryKey::Route(_) | EntryKey::User(_) => Feed::Names,
+        EntryKey::Schema(_) | EntryKey::Topology => Feed::Control,
+    }
+}
+
+/// The topology sorts last, so it is in the last page of a snapshot.
+pub fn encode_entry_key(key: &EntryKey) -> Vec<u8> {
+    let (tag, name) = match key {
+        EntryKey::Route(name) => (b"d", name.as_str()),
+        EntryKey::User(name) => (b"u", name.as_str()),
+        EntryKey::Schema(name) => (b"s", name.as_str()),
+        EntryKey::Topology => (b"t", ""),
+    };
+    [tag, name.as_bytes()].concat()
+}
+
+pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut encoded = Vec::with_capacity(64);
+    encoded.push(FORMAT_VERSION);
+    postcard::to_extend(value, encoded).expect("encoding into a vector cannot fail").into()
+}
+
+pub fn decode_value<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, ReadError> {
+    match encoded {
+        [FORMAT_VERSION, value @ ..] => postcard::from_bytes(value)
+            .map_err(|error| ReadError::Damaged(format!("invalid {}: {error}", std::any::type_name::<T>()))),
+        _ => Err(ReadError::Damaged(format!("unsupported catalog format version {:?}", encoded.first()))),
+    }
+}
+
+pub fn read_value<T: DeserializeOwned>(
+    snapshot: &dyn Snapshot,
+    key: &[u8],
+    mode: ReadMode,
+) -> Result<Option<T>, ReadError> {
+    snapshot.get(key, mode)?.map(|value| decode_value(&value)).transpose()
+}
+
+pub fn read_entry(snapshot: &dyn Snapshot, key: &EntryKey, mode: ReadMode) -> Result<Option<Entry>, ReadError> {
+    read_value(snapshot, &encode_entry_key(key), mode)
+}
+
+pub struct RowPage {
+    pub rows: Vec<(Bytes, Bytes)>,
+    /// The key of the first row that did not fit.
+    pub next_key: Option<Bytes>,
+}
+
+/// Reads rows from `start_key` on whose keys have `prefix`, until the page has `max_rows` or `max_bytes`. Blocks.
+pub fn scan_rows(
+    snapshot: &dyn Snapshot,
+    prefix: &[u8],
+    start_key: &[u8],
+    max_rows: usize,
+    max_bytes: usize,
+) -> Result<RowPage, ReadError> {
+    // Keys continue with UTF-8 text or a big-endian counter, neither of which starts with 0xff.
+    let end = [prefix, &[0xff]].concat();
+    let mut start = start_key.max(prefix).to_vec();
+    let mut rows: Vec<(Bytes, Bytes)> = Vec::new();
+    let mut size_bytes = 0;
+    while start < end {
+        let first_index = rows.len();
+        let range = ScanRange { start: &start, end: &end, is_reverse: false, limit: SCAN_STEP_ROWS };
+        snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
+        for index in first_index..rows.len() {
+            if index >= max_rows || size_bytes >= max_bytes {
+                let next_key = Some(rows[index].0.clone());
+                rows.truncate(index);
+                return Ok(RowPage { rows, next_key });
+            }
+            size_bytes += rows[index].0.len() + rows[index].1.len();
+        }
+        let Some((last_key, _)) = rows.get(first_index + SCAN_STEP_ROWS - 1) else { break };
+        start = [last_key, &[0][..]].concat();
+    }
+    Ok(RowPage { rows, next_key: None })
+}
