@@ -30,6 +30,8 @@ pub struct FrontOptions {
     pub request_timeout_ms: u64,
     /// New transactions are refused while requests queue for longer than this. 0 disables load shedding.
     pub overload_target_delay_ms: u64,
+    /// The PBKDF2 iterations for new passwords. At least 4096 are used.
+    pub scram_iteration_count: u32,
     /// Accepts `configureFailPoint`, which the drivers' test suites need. Off because it lets a `root` user make the
     /// front fail other users' commands. Turn it on only in test clusters. See `journal/front.md`.
     pub enable_test_commands: bool,
@@ -45,6 +47,7 @@ impl Default for FrontOptions {
             message_timeout_ms: 60_000,
             request_timeout_ms: 30_000,
             overload_target_delay_ms: 5,
+            scram_iteration_count: 15_000,
             enable_test_commands: false,
         }
     }

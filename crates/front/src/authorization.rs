@@ -1,0 +1,59 @@
+//! Database names, and the roles that commands need on them.
+
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{Role, User};
+
+pub const ADMIN_DATABASE: &str = "admin";
+const MAX_DATABASE_NAME_BYTES: usize = 63;
+pub const ROLES: [Role; 4] = [Role::Read, Role::ReadWrite, Role::DbOwner, Role::Root];
+
+pub fn get_role_name(role: Role) -> &'static str {
+    match role {
+        Role::Read => "read",
+        Role::ReadWrite => "readWrite",
+        Role::DbOwner => "dbOwner",
+        Role::Root => "root",
+    }
+}
+
+/// Tools read MongoDB's system databases, so these always exist, and are empty.
+pub fn is_reserved_database(name: &str) -> bool {
+    matches!(name, ADMIN_DATABASE | "config" | "local")
+}
+
+pub fn validate_database_name(name: &str) -> Result<(), CommandError> {
+    let is_forbidden =
+        |byte: u8| byte.is_ascii_control() || matches!(byte, b'/' | b'\\' | b'.' | b' ' | b'"' | b'$' | b'*');
+    if (1..=MAX_DATABASE_NAME_BYTES).contains(&name.len()) && !name.bytes().any(is_forbidden) {
+        return Ok(());
+    }
+    let message = format!(
+        "invalid database name '{name:.100}': expected 1 to {MAX_DATABASE_NAME_BYTES} bytes without spaces, control \
+         characters or any of /\\.\"$*"
+    );
+    Err(CommandError::new(ErrorCode::InvalidNamespace, message))
+}
+
+/// The error does not depend on whether the database exists.
+pub fn require_role(user: &User, role: Role, database_name: &str, command_name: &str) -> Result<(), CommandError> {
+    validate_database_name(database_name)?;
+    if user.get_role(database_name) >= Some(role) {
+        return Ok(());
+    }
+    let message = format!(
+        "not authorized on {database_name} to execute command {command_name}: user '{}' lacks the role {}",
+        user.name,
+        get_role_name(role)
+    );
+    Err(CommandError::new(ErrorCode::Unauthorized, message))
+}
+
+pub fn require_admin_database(database_name: &str, command_name: &str) -> Result<(), CommandError> {
+    if database_name == ADMIN_DATABASE {
+        return Ok(());
+    }
+    Err(CommandError::new(
+        ErrorCode::Unauthorized,
+        format!("{command_name} may only be run against the admin database."),
+    ))
+}

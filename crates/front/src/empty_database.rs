@@ -1,0 +1,51 @@
+//! Answers a command for a database that holds nothing: a reserved one, or a missing one under `autoCreateRegion`.
+
+use bytes::Bytes;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
+
+/// These bound a pipeline that generates its own input, because it runs on the worker's thread.
+const MAX_WORK_UNITS: u64 = 2000;
+const MAX_MEMORY_BYTES: usize = 1 << 20;
+
+struct EmptyKeyspace {
+    remaining_work_units: u64,
+}
+
+impl KeyValueAccess for EmptyKeyspace {
+    fn get(&mut self, _key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        Ok(None)
+    }
+
+    fn scan(&mut self, _: &[u8], _: &[u8], _: bool, _: usize, _: &mut Vec<(Bytes, Bytes)>) -> Result<(), Interrupt> {
+        Ok(())
+    }
+
+    fn put(&mut self, _key: Bytes, _value: Bytes) -> Result<(), Interrupt> {
+        Err(Interrupt)
+    }
+
+    fn delete(&mut self, _key: Bytes) -> Result<(), Interrupt> {
+        Ok(())
+    }
+
+    fn charge_work(&mut self, units: u64) -> Result<(), Interrupt> {
+        self.remaining_work_units = self.remaining_work_units.checked_sub(units).ok_or(Interrupt)?;
+        Ok(())
+    }
+}
+
+pub fn execute_on_empty_database(
+    cache: &mut QueryCache,
+    context: StatementContext<'_>,
+    command: &[u8],
+) -> Result<StatementOutput, CommandError> {
+    let limits = QueryLimits { max_memory_bytes: MAX_MEMORY_BYTES, ..context.limits };
+    let context = StatementContext { cursor_id: 1, limits, ..context };
+    let mut keyspace = EmptyKeyspace { remaining_work_units: MAX_WORK_UNITS };
+    let output = hearthdb_query::execute_statement(&mut keyspace, cache, &context, command);
+    output.ok().filter(|output| output.cursor.is_none()).ok_or_else(|| {
+        let message = format!("the command needs a stored database, and '{}' does not exist", context.database_name);
+        CommandError::new(ErrorCode::NamespaceNotFound, message)
+    })
+}

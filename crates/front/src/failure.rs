@@ -1,0 +1,122 @@
+//! Errors together with the labels that tell a driver what it may retry. `docs/errors.md` lists them.
+
+use hearthdb_document::{CommandError, ErrorCode};
+
+pub const TRANSIENT_TRANSACTION_ERROR: &str = "TransientTransactionError";
+pub const RETRYABLE_WRITE_ERROR: &str = "RetryableWriteError";
+const NO_WRITES_PERFORMED: &str = "NoWritesPerformed";
+const SYSTEM_OVERLOADED_ERROR: &str = "SystemOverloadedError";
+const RETRYABLE_ERROR: &str = "RetryableError";
+
+/// The properties of a request that select its error labels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    Read,
+    Write,
+    RetryableWrite,
+    FirstStatement {
+        is_write: bool,
+    },
+    LaterStatement,
+    /// `commitTransaction` or `abortTransaction`.
+    TransactionEnd,
+}
+
+impl RequestKind {
+    pub fn is_in_transaction(self) -> bool {
+        matches!(self, Self::FirstStatement { .. } | Self::LaterStatement | Self::TransactionEnd)
+    }
+
+    pub fn has_durable_effect(self) -> bool {
+        matches!(self, Self::Write | Self::RetryableWrite | Self::TransactionEnd)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub error: CommandError,
+    pub labels: &'static [&'static str],
+}
+
+impl From<CommandError> for Failure {
+    fn from(error: CommandError) -> Self {
+        Self { error, labels: &[] }
+    }
+}
+
+impl Failure {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        CommandError::new(code, message).into()
+    }
+
+    fn with_labels(self, labels: &'static [&'static str]) -> Self {
+        Self { labels, ..self }
+    }
+
+    /// The transaction has not committed and never will, so the driver may run it again.
+    pub fn for_aborted_transaction(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self::new(code, message).with_labels(&[TRANSIENT_TRANSACTION_ERROR])
+    }
+
+    /// The request cannot be served now, and has had no durable effect.
+    pub fn for_outage(kind: RequestKind, cause: &str) -> Self {
+        let refusal = Self::new(ErrorCode::FailedToSatisfyReadPreference, cause);
+        match kind {
+            RequestKind::Read | RequestKind::FirstStatement { is_write: false } => refusal,
+            RequestKind::Write | RequestKind::RetryableWrite | RequestKind::FirstStatement { is_write: true } => {
+                refusal.with_labels(&[NO_WRITES_PERFORMED])
+            }
+            RequestKind::LaterStatement => Self::for_aborted_transaction(
+                ErrorCode::NoSuchTransaction,
+                format!("the transaction was aborted: {cause}"),
+            ),
+            // An earlier attempt, perhaps through another front, may have committed.
+            RequestKind::TransactionEnd => Self::for_lost_reply(kind, cause),
+        }
+    }
+
+    /// The request was forwarded, and its reply is missing or cannot be delivered.
+    pub fn for_lost_reply(kind: RequestKind, cause: &str) -> Self {
+        let unknown_outcome = Self::new(ErrorCode::HostUnreachable, format!("the outcome is unknown: {cause}"));
+        match kind {
+            RequestKind::Write => unknown_outcome,
+            RequestKind::RetryableWrite | RequestKind::TransactionEnd => {
+                unknown_outcome.with_labels(&[RETRYABLE_WRITE_ERROR])
+            }
+            _ => Self::for_outage(kind, cause),
+        }
+    }
+
+    /// The request was shed before it ran.
+    pub fn for_overload(kind: RequestKind, cause: &str) -> Self {
+        Self::new(ErrorCode::IngressRequestRateLimitExceeded, cause).with_labels(match kind {
+            RequestKind::Write | RequestKind::RetryableWrite => {
+                &[SYSTEM_OVERLOADED_ERROR, RETRYABLE_ERROR, NO_WRITES_PERFORMED]
+            }
+            RequestKind::FirstStatement { .. } => {
+                &[SYSTEM_OVERLOADED_ERROR, RETRYABLE_ERROR, TRANSIENT_TRANSACTION_ERROR]
+            }
+            _ => &[SYSTEM_OVERLOADED_ERROR, RETRYABLE_ERROR],
+        })
+    }
+
+    /// The front is stopping, and did not run the request.
+    pub fn for_shutdown(kind: RequestKind) -> Self {
+        Self::new(ErrorCode::ShutdownInProgress, "the front is shutting down").with_labels(match kind {
+            RequestKind::Read => &[],
+            RequestKind::Write => &[NO_WRITES_PERFORMED],
+            RequestKind::RetryableWrite => &[RETRYABLE_WRITE_ERROR, NO_WRITES_PERFORMED],
+            RequestKind::TransactionEnd => &[RETRYABLE_WRITE_ERROR],
+            RequestKind::FirstStatement { .. } | RequestKind::LaterStatement => &[TRANSIENT_TRANSACTION_ERROR],
+        })
+    }
+
+    /// As in MongoDB, a write or commit that fails this way may still take effect.
+    pub fn for_expired_time_limit(max_time_ms: u64) -> Self {
+        Self::new(ErrorCode::MaxTimeMSExpired, format!("operation exceeded time limit: maxTimeMS is {max_time_ms}"))
+    }
+
+    pub fn build_reply(&self) -> Vec<u8> {
+        self.error.build_reply(self.labels)
+    }
+}

@@ -1,0 +1,55 @@
+//! The metric handles of a front worker.
+
+use hearthdb_document::ErrorCode;
+use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// One reply in this many is recorded in the latency histogram.
+const LATENCY_SAMPLE_INTERVAL: u64 = 17;
+
+pub struct FrontMetrics {
+    pub requests: Counter,
+    pub remote_requests: Counter,
+    pub redirects: Counter,
+    pub commits: Counter,
+    pub connections: Gauge,
+    pub sessions: Gauge,
+    pub cursors: Gauge,
+    pub request_memory_bytes: Gauge,
+    pub has_revocation_proof: Gauge,
+    failures: FxHashMap<ErrorCode, Counter>,
+    latency: Histogram,
+    reply_count: u64,
+}
+
+impl FrontMetrics {
+    pub fn new() -> Self {
+        Self {
+            requests: counter!("hearthdb_front_requests_total"),
+            remote_requests: counter!("hearthdb_front_remote_requests_total"),
+            redirects: counter!("hearthdb_front_redirects_total"),
+            commits: counter!("hearthdb_front_commits_total"),
+            connections: gauge!("hearthdb_front_connections"),
+            sessions: gauge!("hearthdb_front_sessions"),
+            cursors: gauge!("hearthdb_front_cursors"),
+            request_memory_bytes: gauge!("hearthdb_front_request_memory_bytes"),
+            has_revocation_proof: gauge!("hearthdb_front_has_revocation_proof"),
+            failures: FxHashMap::default(),
+            latency: histogram!("hearthdb_front_request_duration_seconds"),
+            reply_count: 0,
+        }
+    }
+
+    pub fn record_failure(&mut self, code: ErrorCode) {
+        let register_counter = || counter!("hearthdb_front_failures_total", "code" => code.get_name());
+        self.failures.entry(code).or_insert_with(register_counter).increment(1);
+    }
+
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.reply_count += 1;
+        if self.reply_count.is_multiple_of(LATENCY_SAMPLE_INTERVAL) {
+            self.latency.record(latency);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Suspends a request until a timer, a directory lookup, a job or the revocation proof is ready.
+//!
+//! Each continuation belongs to a connection's one request in progress, so `max_connections` bounds their number.
+//! A statement whose route is cached needs none.
+
+use super::FrontWorker;
+use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_catalog::{DirectoryEvent, Ticket};
+use hearthdb_document::CommandError;
+use hearthdb_protocol::catalog::{Reply, Route, Schema, User};
+use hearthdb_protocol::worker::Context;
+use rustc_hash::FxHashMap;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A front that has just started or resumed obtains a proof within this time. After it, requests are refused at once.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub type Continuation<T> = Box<dyn FnOnce(&mut FrontWorker, &mut dyn Context, T)>;
+pub type TimerId = (Instant, u64);
+
+#[derive(Default)]
+pub struct Continuations {
+    tickets: FxHashMap<Ticket, Continuation<DirectoryEvent>>,
+    jobs: FxHashMap<JobId, Continuation<JobOutput>>,
+    timers: BTreeMap<TimerId, Continuation<()>>,
+    timer_count: u64,
+    proof_waiters: Vec<Continuation<()>>,
+    /// Set when a request first finds the proof missing, and cleared when the proof returns.
+    proof_deadline: Option<Instant>,
+}
+
+/// The value that the event for a ticket carries.
+pub trait TicketValue: Sized {
+    fn from_event(event: DirectoryEvent) -> Result<Self, CommandError>;
+}
+
+macro_rules! implement_ticket_value {
+    ($($variant:ident => $value:ty),*) => {$(
+        impl TicketValue for $value {
+            fn from_event(event: DirectoryEvent) -> Result<Self, CommandError> {
+                let DirectoryEvent::$variant { result, .. } = event else {
+                    unreachable!("expected {}, received {event:?}", stringify!($variant))
+                };
+                result
+            }
+        }
+    )*};
+}
+
+implement_ticket_value! {
+    RouteResolved => Option<Route>, UserResolved => Option<Arc<User>>, SchemaResolved => Option<Schema>, Completed => Reply
+}
+
+impl Continuations {
+    pub fn await_ticket<T: TicketValue>(
+        &mut self,
+        ticket: Ticket,
+        resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<T, CommandError>) + 'static,
+    ) {
+        self.tickets.insert(ticket, Box::new(|worker, context, event| resume(worker, context, T::from_event(event))));
+    }
+
+    pub fn await_job<T: Send + 'static>(
+        &mut self,
+        context: &mut dyn Context,
+        compute: impl FnOnce() -> T + Send + 'static,
+        resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, T) + 'static,
+    ) {
+        let job = context.spawn_job(Job::new(JobClass::Query, compute));
+        let downcast = |output: JobOutput| *output.downcast().expect("a job's output has the type of its closure");
+        self.jobs.insert(job, Box::new(move |worker, context, output| resume(worker, context, downcast(output))));
+    }
+
+    pub fn await_time(
+        &mut self,
+        time: Instant,
+        resume: impl FnOnce(&mut FrontWorker, &mut dyn Context) + 'static,
+    ) -> TimerId {
+        self.timer_count += 1;
+        self.timers.insert((time, self.timer_count), Box::new(|worker, context, ()| resume(worker, context)));
+        (time, self.timer_count)
+    }
+
+    pub fn cancel_timer(&mut self, timer: TimerId) {
+        self.timers.remove(&timer);
+    }
+
+    /// `resume` runs when `FrontWorker::should_await_proof` has become false.
+    pub fn await_proof(&mut self, resume: impl FnOnce(&mut FrontWorker, &mut dyn Context) + 'static) {
+        self.proof_waiters.push(Box::new(|worker, context, ()| resume(worker, context)));
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let proof_deadline = self.proof_deadline.filter(|_| !self.proof_waiters.is_empty());
+        self.timers.keys().map(|(time, _)| *time).take(1).chain(proof_deadline).min()
+    }
+}
+
+/// Returns `count` continuations, at least one. When all have run, `finish` receives their values in that order.
+pub fn split_continuation<T: 'static>(
+    count: usize,
+    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<T>) + 'static,
+) -> Vec<Continuation<T>> {
+    assert!(count > 0, "split_continuation requires count > 0");
+    let state = Rc::new((RefCell::new(BTreeMap::new()), finish));
+    let create_part = |index| -> Continuation<T> {
+        let state = state.clone();
+        Box::new(move |worker, context, value| {
+            state.0.borrow_mut().insert(index, value);
+            if let Some((values, finish)) = Rc::into_inner(state) {
+                finish(worker, context, values.into_inner().into_values().collect());
+            }
+        })
+    };
+    (0..count).map(create_part).collect()
+}
+
+impl FrontWorker {
+    /// Returns whether the revocation proof is missing, but for so short a time that a request should wait for it.
+    pub(super) fn should_await_proof(&mut self) -> bool {
+        !self.directory.has_revocation_proof(self.now)
+            && self.now < *self.continuations.proof_deadline.get_or_insert(self.now + PROOF_TIMEOUT)
+    }
+
+    pub(super) fn resume_ticket(&mut self, context: &mut dyn Context, ticket: Ticket, event: DirectoryEvent) {
+        if let Some(continuation) = self.continuations.tickets.remove(&ticket) {
+            continuation(self, context, event);
+        }
+    }
+
+    pub(super) fn resume_job(&mut self, context: &mut dyn Context, job: JobId, output: JobOutput) {
+        if let Some(continuation) = self.continuations.jobs.remove(&job) {
+            continuation(self, context, output);
+        }
+    }
+
+    pub(super) fn resume_due_continuations(&mut self, context: &mut dyn Context) {
+        while let Some(entry) = self.continuations.timers.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            entry.remove()(self, context, ());
+        }
+        self.continuations.proof_deadline.take_if(|_| self.directory.has_revocation_proof(self.now));
+        if !self.continuations.proof_waiters.is_empty() && !self.should_await_proof() {
+            for continuation in std::mem::take(&mut self.continuations.proof_waiters) {
+                continuation(self, context, ());
+            }
+        }
+    }
+}

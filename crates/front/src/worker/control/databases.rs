@@ -1,0 +1,128 @@
+//! The commands that create, move, describe and drop databases, and `applySchema`.
+
+use super::{ControlRequest, FrontWorker, Result, split_bulk_responder, validate_name};
+use crate::arguments::Arguments;
+use crate::authorization::{is_reserved_database, require_role};
+use bson::raw::{RawBsonRef, RawDocumentBuf, cstr};
+use bson::rawdoc;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{Command, DatabaseDescription, Query, Role};
+use hearthdb_protocol::worker::Context;
+
+const MAX_SCHEMA_BYTES: usize = 1 << 20;
+
+pub fn create_databases(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let arguments = Arguments::from_command(&request.command.body, &["region", "schema"])?;
+    let region = validate_name("region", arguments.get_required("region")?)?;
+    let schema = arguments.get_optional("schema")?.map(|name| validate_name("schema", name)).transpose()?;
+    run_owner_command(worker, request, |name| Command::CreateDatabase {
+        name,
+        region: region.clone(),
+        schema: schema.clone(),
+    })
+}
+
+pub fn move_databases(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let arguments = Arguments::from_command(&request.command.body, &["toRegion", "wait"])?;
+    let region = validate_name("region", arguments.get_required("toRegion")?)?;
+    let should_wait = arguments.get_optional("wait")?.unwrap_or(true);
+    run_owner_command(worker, request, |name| Command::MoveDatabase { name, to_region: region.clone(), should_wait })
+}
+
+pub fn cancel_move(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    Arguments::from_command(&request.command.body, &[])?;
+    run_owner_command(worker, request, |name| Command::CancelMove { name })
+}
+
+pub fn drop_database(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    Arguments::from_command(&request.command.body, &[])?;
+    require_owner(&request, request.command.database)?;
+    let ControlRequest { user, command, respond } = request;
+    worker.run_catalog_command(
+        Command::DropDatabase { name: command.database.into() },
+        Box::new(move |worker, context, result| match result {
+            Err(error) if error.code == ErrorCode::NamespaceNotFound && user.auto_create_region.is_some() => {
+                respond(worker, context, Ok(rawdoc! {}));
+            }
+            result => respond(worker, context, result),
+        }),
+    );
+    Ok(())
+}
+
+pub fn describe_database(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let command = request.command;
+    let name = Arguments::from_command(&command.body, &[])?.get_required(command.name)?;
+    require_role(&request.user, Role::Read, name, command.name)?;
+    worker.run_catalog_query(Query::DescribeDatabase { name: name.into() }, request.respond);
+    Ok(())
+}
+
+pub fn apply_schema(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let arguments = Arguments::from_command(&request.command.body, &["collections"])?;
+    let name = validate_name("schema", arguments.get_required("applySchema")?)?;
+    let collections = arguments.get_required::<&bson::RawDocument>("collections")?.as_bytes().to_vec();
+    if collections.len() > MAX_SCHEMA_BYTES {
+        let message = format!("the schema has {} bytes, and the limit is {MAX_SCHEMA_BYTES}", collections.len());
+        return Err(CommandError::new(ErrorCode::BSONObjectTooLarge, message));
+    }
+    let respond = request.respond;
+    // Validation compiles regular expressions.
+    let validate = move || hearthdb_query::validate_schema(&collections).map(|()| collections.into());
+    worker.continuations.await_job(context, validate, |worker, context, result| match result {
+        Ok(collections) => worker.run_catalog_command(Command::ApplySchema { name, collections }, respond),
+        Err(error) => respond(worker, context, Err(error)),
+    });
+    Ok(())
+}
+
+pub fn build_description(description: &DatabaseDescription) -> RawDocumentBuf {
+    let route = &description.route;
+    let mut reply = rawdoc! {
+        "region": description.region.as_str(),
+        "epoch": route.home.epoch as i64,
+        "state": if description.moving_to.is_some() { "moving" } else { "active" },
+        "shard": route.home.shard.to_string(),
+    };
+    reply.append(cstr!("schema"), route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));
+    if let Some(region) = &description.moving_to {
+        reply.append(cstr!("toRegion"), region.as_str());
+    }
+    if let Some(status) = &description.status {
+        reply.append(cstr!("schemaVersion"), status.schema_version as i64);
+        if let Some(error) = &status.schema_error {
+            reply.append(cstr!("schemaError"), error.as_str());
+        }
+    }
+    reply
+}
+
+/// Runs a command for the named database, or in its bulk form for each of the named databases.
+fn run_owner_command(
+    worker: &mut FrontWorker,
+    request: ControlRequest<'_>,
+    build_command: impl Fn(String) -> Command,
+) -> Result {
+    let (arguments, command_name) = (Arguments(&request.command.body), request.command.name);
+    let is_bulk = command_name.ends_with("Databases");
+    let names: Vec<&str> =
+        if is_bulk { arguments.get_required(command_name)? } else { vec![arguments.get_required(command_name)?] };
+    names.iter().try_for_each(|name| require_owner(&request, name))?;
+    let responders = if is_bulk { split_bulk_responder(&names, request.respond)? } else { vec![request.respond] };
+    for (name, respond) in names.into_iter().zip(responders) {
+        worker.run_catalog_command(build_command(name.into()), respond);
+    }
+    Ok(())
+}
+
+fn require_owner(request: &ControlRequest<'_>, database_name: &str) -> Result {
+    require_role(&request.user, Role::DbOwner, database_name, request.command.name)?;
+    if is_reserved_database(database_name) {
+        return Err(CommandError::new(
+            ErrorCode::InvalidNamespace,
+            format!("the database '{database_name}' is reserved"),
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,248 @@
+//! Paginated listings of databases, moves, schemas and users.
+//!
+//! The catalog is asked only for the name ranges that the user's roles cover, so neither an item nor the `next` value
+//! reveals another name. Without `limit` a listing is complete or fails; it is never silently truncated.
+
+use super::users::build_user_description;
+use super::{ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error};
+use crate::arguments::{Arguments, FromField, build_unsupported_error};
+use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
+use bson::rawdoc;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User};
+use hearthdb_protocol::worker::Context;
+use std::collections::VecDeque;
+
+/// A page ends at the first name after this many bytes.
+const MAX_PAGE_BYTES: usize = 12 << 20;
+
+/// One name, or all names with a prefix. A prefix sorts before the names that it covers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct NameRange {
+    prefix: String,
+    is_exact: bool,
+}
+
+impl NameRange {
+    fn from_pattern(pattern: &str) -> Self {
+        Self { prefix: pattern.trim_end_matches('*').into(), is_exact: !pattern.ends_with('*') }
+    }
+
+    fn contains_name(&self, name: &str) -> bool {
+        if self.is_exact { name == self.prefix } else { name.starts_with(&self.prefix) }
+    }
+}
+
+struct Listing {
+    build_query: fn(PageRequest) -> Query,
+    field_name: &'static CStr,
+    is_name_only: bool,
+    /// Sorted and disjoint.
+    ranges: VecDeque<NameRange>,
+    /// The last name that was listed or skipped.
+    after: Option<String>,
+    limit: Option<u32>,
+    name_count: u32,
+    items: RawArrayBuf,
+}
+
+/// Items with their names, and the `after` value of the catalog's next page.
+type NamedItems = (Vec<(String, RawDocumentBuf)>, Option<String>);
+
+pub fn list_databases(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let known_fields = ["prefix", "after", "limit", "nameOnly", "authorizedDatabases", "filter"];
+    let arguments = Arguments::from_command(&request.command.body, &known_fields)?;
+    let mut listing =
+        Listing::new(arguments, list_visible_ranges(&request.user), Query::ListDatabases, cstr!("databases"))?;
+    listing.is_name_only = arguments.get_optional("nameOnly")?.unwrap_or(false);
+    if arguments.get_optional::<&RawDocument>("filter")?.is_some_and(|filter| !filter.is_empty()) {
+        return Err(build_unsupported_error("listDatabases.filter"));
+    }
+    listing.fetch_next_page(worker, context, request.respond);
+    Ok(())
+}
+
+pub fn list_moves(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
+    let listing = Listing::new(arguments, list_visible_ranges(&request.user), Query::ListMoves, cstr!("moves"))?;
+    listing.fetch_next_page(worker, context, request.respond);
+    Ok(())
+}
+
+pub fn list_schemas(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
+    let listing = Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
+    listing.fetch_next_page(worker, context, request.respond);
+    Ok(())
+}
+
+/// A user without the `root` role may ask only about itself.
+pub fn list_users(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let known_fields = ["prefix", "after", "limit", "showCredentials", "showPrivileges"];
+    let arguments = Arguments::from_command(&request.command.body, &known_fields)?;
+    for option in ["showCredentials", "showPrivileges"] {
+        if arguments.get_optional(option)? == Some(true) {
+            return Err(build_unsupported_error(option));
+        }
+    }
+    let ranges = match arguments.get_required("usersInfo")? {
+        RawBsonRef::Array(selectors) => {
+            selectors.into_iter().flatten().map(parse_user_selector).collect::<Result<_>>()?
+        }
+        selector => vec![parse_user_selector(selector)?],
+    };
+    if ranges.iter().any(|range| !range.is_exact || range.prefix != request.user.name) {
+        request.require_root()?;
+    }
+    let listing = Listing::new(arguments, ranges, Query::ListUsers, cstr!("users"))?;
+    listing.fetch_next_page(worker, context, request.respond);
+    Ok(())
+}
+
+fn parse_user_selector(selector: RawBsonRef<'_>) -> Result<NameRange> {
+    let name = match selector {
+        RawBsonRef::String(name) => name,
+        RawBsonRef::Document(document) if document.get_bool("forAllDBs").is_ok() => {
+            return Ok(NameRange::from_pattern("*"));
+        }
+        RawBsonRef::Document(document) => Arguments(document).get_required("user")?,
+        _ => return bool::from_field("usersInfo", selector).map(|_| NameRange::from_pattern("*")),
+    };
+    Ok(NameRange { prefix: name.into(), is_exact: true })
+}
+
+fn list_visible_ranges(user: &User) -> Vec<NameRange> {
+    let patterns = user.roles.iter().map(|grant| if grant.role == Role::Root { "*" } else { &grant.database_pattern });
+    patterns.map(NameRange::from_pattern).collect()
+}
+
+/// Returns the parts of `ranges` that start with `prefix`, sorted and disjoint.
+fn restrict_ranges(ranges: Vec<NameRange>, prefix: &str) -> VecDeque<NameRange> {
+    let restrict = |range: NameRange| match range {
+        range if range.prefix.starts_with(prefix) => Some(range),
+        range => range.contains_name(prefix).then(|| NameRange { prefix: prefix.into(), is_exact: false }),
+    };
+    let mut ranges: Vec<_> = ranges.into_iter().filter_map(restrict).collect();
+    ranges.sort();
+    ranges.dedup_by(|later, earlier| earlier.contains_name(&later.prefix));
+    ranges.into()
+}
+
+impl Listing {
+    fn new(
+        arguments: Arguments<'_>,
+        ranges: Vec<NameRange>,
+        build_query: fn(PageRequest) -> Query,
+        field_name: &'static CStr,
+    ) -> Result<Self> {
+        let limit = arguments.get_optional("limit")?;
+        if limit.is_some_and(|limit| !(1..=MAX_PAGE_ITEMS).contains(&limit)) {
+            return Err(CommandError::new(ErrorCode::BadValue, format!("limit must be 1 to {MAX_PAGE_ITEMS}")));
+        }
+        let after: Option<&str> = arguments.get_optional("after")?;
+        let mut ranges = restrict_ranges(ranges, arguments.get_optional("prefix")?.unwrap_or_default());
+        if let Some(after) = after {
+            ranges.retain(|range| *after < *range.prefix || (!range.is_exact && range.contains_name(after)));
+        }
+        let (after, items) = (after.map(String::from), RawArrayBuf::new());
+        Ok(Self { build_query, field_name, is_name_only: false, ranges, after, limit, name_count: 0, items })
+    }
+
+    fn fetch_next_page(mut self, worker: &mut FrontWorker, context: &mut dyn Context, respond: Responder) {
+        let remaining_count = self.limit.unwrap_or(MAX_PAGE_ITEMS).saturating_sub(self.name_count);
+        let Some(range) = self.ranges.front().filter(|_| remaining_count > 0 && !self.is_full()).cloned() else {
+            return respond(worker, context, self.build_reply());
+        };
+        let limit = if range.is_exact { 1 } else { remaining_count };
+        let after = self.after.clone().filter(|after| *after >= range.prefix);
+        let query = (self.build_query)(PageRequest { prefix: range.prefix.clone(), after, limit });
+        let ticket = worker.directory.start_query(worker.now, query);
+        worker.continuations.await_ticket(ticket, move |worker, context, result| {
+            match result.and_then(|reply| build_items(reply, self.is_name_only)) {
+                Ok(page) => {
+                    self.append_page(&range, page);
+                    self.fetch_next_page(worker, context, respond);
+                }
+                Err(error) => respond(worker, context, Err(error)),
+            }
+        });
+    }
+
+    fn append_page(&mut self, range: &NameRange, (items, next): NamedItems) {
+        for (name, item) in items.into_iter().filter(|(name, _)| range.contains_name(name)) {
+            if self.after.as_ref() != Some(&name) {
+                if self.is_full() {
+                    return;
+                }
+                self.name_count += 1;
+                self.after = Some(name);
+            }
+            self.items.push(item);
+        }
+        match next.filter(|_| !range.is_exact) {
+            Some(next) => self.after = Some(next),
+            None => drop(self.ranges.pop_front()),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.items.as_bytes().len() >= MAX_PAGE_BYTES
+    }
+
+    fn build_reply(self) -> ReplyFields {
+        let mut reply = RawDocumentBuf::new();
+        reply.append(self.field_name, self.items);
+        if let Some(next) = self.after.filter(|_| !self.ranges.is_empty()) {
+            if self.limit.is_none() {
+                let message = format!("the listing exceeds one page of {} names; use limit and after", self.name_count);
+                return Err(CommandError::new(ErrorCode::BSONObjectTooLarge, message));
+            }
+            reply.append(cstr!("next"), next);
+        }
+        Ok(reply)
+    }
+}
+
+fn build_items(reply: Reply, is_name_only: bool) -> Result<NamedItems> {
+    fn convert_page<T>(page: Page<T>, convert_item: impl Fn(T) -> (String, RawDocumentBuf)) -> NamedItems {
+        (page.items.into_iter().map(convert_item).collect(), page.next)
+    }
+    Ok(match reply {
+        Reply::Databases(page) if is_name_only => {
+            convert_page(page, |item| (item.name.clone(), rawdoc! { "name": item.name }))
+        }
+        Reply::Databases(page) => convert_page(page, |item| {
+            // Typed drivers require `sizeOnDisk` and `empty`, which the catalog does not track.
+            let mut description = rawdoc! { "name": item.name.as_str(), "sizeOnDisk": 0_i64, "empty": false };
+            description.append(cstr!("region"), item.region);
+            description.append(cstr!("epoch"), item.route.home.epoch as i64);
+            description
+                .append(cstr!("schema"), item.route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));
+            (item.name, description)
+        }),
+        Reply::Users(page) => convert_page(page, |user| (user.name.clone(), build_user_description(&user))),
+        Reply::Schemas(page) => convert_page(page, |(name, schema)| {
+            let mut description = rawdoc! { "name": name.as_str(), "version": schema.version as i64 };
+            let collections = RawDocument::from_bytes(&schema.collections).expect("applySchema validated the document");
+            description.append(cstr!("collections"), collections);
+            (name, description)
+        }),
+        Reply::Moves(page) => convert_page(page, |item| {
+            let description = rawdoc! {
+                "database": item.name.as_str(),
+                "moveId": item.move_id.0 as i64,
+                "fromRegion": item.from_region,
+                "toRegion": item.to_region,
+                "state": match item.state {
+                    MoveState::Queued => "queued",
+                    MoveState::Running => "running",
+                    MoveState::Cancelling => "cancelling",
+                },
+                "reason": item.reason,
+            };
+            (item.name, description)
+        }),
+        _ => return Err(build_unexpected_reply_error()),
+    })
+}

@@ -1,0 +1,151 @@
+//! The control commands, which the catalog or a region's placement shard answers. `docs/commands.md` describes them.
+
+mod databases;
+mod listing;
+mod regions;
+mod users;
+
+pub use users::build_role_array;
+
+use super::FrontWorker;
+use super::continuation::{Continuation, split_continuation};
+use super::dispatch::ReplyFields;
+use super::reply::ClientRequest;
+use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_role};
+use crate::command::Command;
+use crate::failure::RequestKind;
+use bson::raw::RawArrayBuf;
+use bson::rawdoc;
+use hearthdb_catalog::Ticket;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{self, Reply, Role, User};
+use hearthdb_protocol::worker::Context;
+use std::sync::Arc;
+
+const MAX_BULK_ITEMS: usize = 10_000;
+/// Bounds the name of a user, schema, region or node.
+const MAX_NAME_BYTES: usize = 256;
+
+type Result<T = ()> = std::result::Result<T, CommandError>;
+type Responder = Continuation<ReplyFields>;
+
+pub struct ControlRequest<'a> {
+    user: Arc<User>,
+    command: &'a Command<'a>,
+    respond: Responder,
+}
+
+impl ControlRequest<'_> {
+    fn require_root(&self) -> Result {
+        require_role(&self.user, Role::Root, ADMIN_DATABASE, self.command.name)
+    }
+}
+
+/// Authorizes and starts a command. It either returns an error or arranges for `respond` to be called.
+pub type ControlHandler = fn(&mut FrontWorker, &mut dyn Context, ControlRequest<'_>) -> Result;
+
+pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)> {
+    use RequestKind::{Read, Write};
+    Some(match name {
+        "createDatabase" | "createDatabases" => (Write, databases::create_databases),
+        "moveDatabase" | "moveDatabases" => (Write, databases::move_databases),
+        "cancelMove" => (Write, databases::cancel_move),
+        "dropDatabase" => (Write, databases::drop_database),
+        "describeDatabase" => (Read, databases::describe_database),
+        "applySchema" => (Write, databases::apply_schema),
+        "listDatabases" => (Read, listing::list_databases),
+        "listMoves" => (Read, listing::list_moves),
+        "listSchemas" => (Read, listing::list_schemas),
+        "usersInfo" => (Read, listing::list_users),
+        "createUser" => (Write, users::create_user),
+        "createUsers" => (Write, users::create_users),
+        "updateUser" => (Write, users::update_user),
+        "dropUser" => (Write, users::drop_user),
+        "describeRegion" => (Read, regions::describe_region),
+        "describeCatalog" => (Read, regions::describe_catalog),
+        "describeCluster" => (Read, regions::describe_cluster),
+        "listContendedDatabases" => (Read, regions::list_contended_databases),
+        "addRegion" => (Write, regions::add_region),
+        "configureRegion" => (Write, regions::configure_region),
+        "decommissionStore" => (Write, regions::decommission_store),
+        _ => return None,
+    })
+}
+
+impl FrontWorker {
+    pub(super) fn run_control_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: &Command<'_>,
+        start_command: ControlHandler,
+    ) -> Result {
+        if command.name != "dropDatabase" {
+            require_admin_database(command.database, command.name)?;
+        }
+        let respond: Responder = Box::new(move |worker, context, result| {
+            match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
+                Ok(fields) => worker.send_success(context, &request, fields),
+                Err(failure) => worker.send_failure(context, &request, failure),
+            }
+        });
+        start_command(self, context, ControlRequest { user, command, respond })
+    }
+
+    fn run_catalog_command(&mut self, command: catalog::Command, respond: Responder) {
+        let ticket = self.directory.start_command(self.now, command);
+        self.forward_catalog_reply(ticket, respond);
+    }
+
+    fn run_catalog_query(&mut self, query: catalog::Query, respond: Responder) {
+        let ticket = self.directory.start_query(self.now, query);
+        self.forward_catalog_reply(ticket, respond);
+    }
+
+    fn forward_catalog_reply(&mut self, ticket: Ticket, respond: Responder) {
+        self.continuations.await_ticket(ticket, |worker, context, result| {
+            respond(worker, context, result.and_then(build_reply_fields));
+        });
+    }
+}
+
+fn build_reply_fields(reply: Reply) -> ReplyFields {
+    Ok(match reply {
+        Reply::Done => rawdoc! {},
+        Reply::Database(database) | Reply::MovePending { database, .. } => databases::build_description(&database),
+        Reply::SchemaVersion(version) => rawdoc! { "version": version as i64 },
+        Reply::Status(status) => regions::build_catalog_status(&status),
+        _ => return Err(build_unexpected_reply_error()),
+    })
+}
+
+fn build_unexpected_reply_error() -> CommandError {
+    CommandError::new(ErrorCode::InternalError, "a node answered a control request with a reply of another type")
+}
+
+/// Returns one responder per name. Together they answer `{n, errors: [{index, name, code, errmsg}]}`.
+fn split_bulk_responder(names: &[&str], respond: Responder) -> Result<Vec<Responder>> {
+    if !(1..=MAX_BULK_ITEMS).contains(&names.len()) {
+        let message = format!("a bulk command takes 1 to {MAX_BULK_ITEMS} items, received {}", names.len());
+        return Err(CommandError::new(ErrorCode::InvalidLength, message));
+    }
+    let names: Vec<String> = names.iter().map(|&name| name.into()).collect();
+    Ok(split_continuation(names.len(), move |worker, context, results: Vec<ReplyFields>| {
+        let mut errors = RawArrayBuf::new();
+        for (index, (name, result)) in (0_i32..).zip(names.into_iter().zip(&results)) {
+            if let Err(CommandError { code, message, .. }) = result {
+                errors.push(rawdoc! { "index": index, "name": name, "code": code.get_number(), "errmsg": &**message });
+            }
+        }
+        respond(worker, context, Ok(rawdoc! { "n": results.iter().flatten().count() as i32, "errors": errors }));
+    }))
+}
+
+fn validate_name(kind: &str, name: &str) -> Result<String> {
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control) {
+        return Ok(name.into());
+    }
+    let message = format!("a {kind} name must have 1 to {MAX_NAME_BYTES} bytes and no control characters");
+    Err(CommandError::new(ErrorCode::BadValue, message))
+}

@@ -1,0 +1,240 @@
+//! The operator's commands for regions, stores and the catalog. All need the `root` role.
+
+use super::{
+    Continuation, ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error,
+    split_continuation, validate_name,
+};
+use crate::arguments::Arguments;
+use crate::wire::convert_bson_error;
+use crate::worker::CallOwner;
+use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
+use bson::rawdoc;
+use hearthdb_base::{RegionId, ShardId};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{CatalogStatus, Command, Query};
+use hearthdb_protocol::data::DatabaseContention;
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionStatus};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_protocol::worker::Context;
+use hearthdb_routing::CallOptions;
+use std::cmp::Reverse;
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_CONTENTION_LIMIT: u32 = 20;
+
+pub fn describe_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let region =
+        find_region(worker, Arguments::from_command(&request.command.body, &[])?.get_required("describeRegion")?)?;
+    call_placement(worker, context, region, PlacementRequest::Describe, request.respond);
+    Ok(())
+}
+
+pub fn describe_catalog(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    Arguments::from_command(&request.command.body, &[])?;
+    worker.run_catalog_query(Query::GetStatus, request.respond);
+    Ok(())
+}
+
+/// Describes the catalog and every region. A part that does not answer has an `error` field instead.
+pub fn describe_cluster(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    Arguments::from_command(&request.command.body, &[])?;
+    let (ids, names): (Vec<_>, Vec<_>) =
+        worker.router.get_topology().regions.iter().map(|region| (region.id, region.name.clone())).unzip();
+    let respond = request.respond;
+    let mut responders = split_continuation(ids.len() + 1, move |worker, context, results: Vec<ReplyFields>| {
+        let mut parts =
+            results.into_iter().map(|result| result.unwrap_or_else(|error| rawdoc! { "error": error.message }));
+        let catalog = parts.next_back().unwrap_or_default();
+        let mut regions = RawArrayBuf::new();
+        for (mut region, name) in parts.zip(names) {
+            region.append(cstr!("name"), name);
+            regions.push(region);
+        }
+        respond(worker, context, Ok(rawdoc! { "catalog": catalog, "regions": regions }));
+    });
+    worker.run_catalog_query(Query::GetStatus, responders.remove(ids.len()));
+    for (region, respond) in ids.into_iter().zip(responders) {
+        call_placement(worker, context, region, PlacementRequest::Describe, respond);
+    }
+    Ok(())
+}
+
+pub fn list_contended_databases(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    request: ControlRequest<'_>,
+) -> Result {
+    request.require_root()?;
+    let arguments = Arguments::from_command(&request.command.body, &["region", "limit"])?;
+    let region = arguments
+        .get_optional("region")?
+        .map_or(Ok(worker.shared.settings.region), |name| find_region(worker, name))?;
+    let limit = arguments.get_optional("limit")?.unwrap_or(DEFAULT_CONTENTION_LIMIT);
+    let respond = request.respond;
+    let ask_shards: Continuation<Result<Response>> = Box::new(move |worker, context, result| {
+        let shards: Vec<_> = match result {
+            Ok(Response::Placement(PlacementResponse::Described(status))) => {
+                status.shards.iter().map(|shard| shard.id).filter(|shard| shard.is_data()).collect()
+            }
+            result => return respond(worker, context, result.and(Err(build_unexpected_reply_error()))),
+        };
+        if shards.is_empty() {
+            return respond(worker, context, Ok(build_contention_reply(Vec::new(), limit)));
+        }
+        let receivers = split_continuation(shards.len(), move |worker, context, results| {
+            respond(worker, context, Ok(build_contention_reply(results, limit)));
+        });
+        for (shard, receive) in shards.into_iter().zip(receivers) {
+            call_shard(worker, context, shard, Request::ListContention, receive);
+        }
+    });
+    let placement = ShardId::for_placement(region);
+    call_shard(worker, context, placement, Request::Placement(PlacementRequest::Describe), ask_shards);
+    Ok(())
+}
+
+pub fn add_region(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let arguments = Arguments::from_command(&request.command.body, &["stores"])?;
+    let name = validate_name("region", arguments.get_required("addRegion")?)?;
+    let parse_store = |document| {
+        let store = Arguments::from_document("stores", document, &["name", "address", "zone"])?;
+        Ok(NodeDescriptor {
+            name: validate_name("store", store.get_required("name")?)?,
+            role: NodeRole::Store,
+            region: name.clone(),
+            zone: store.get_optional::<&str>("zone")?.unwrap_or_default().into(),
+            peer_address: validate_name("host", store.get_required("address")?)?,
+        })
+    };
+    let documents: Vec<&RawDocument> = arguments.get_required("stores")?;
+    let stores = documents.into_iter().map(parse_store).collect::<Result<_>>()?;
+    worker.run_catalog_command(Command::AddRegion { name, stores }, request.respond);
+    Ok(())
+}
+
+pub fn configure_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let arguments = Arguments::from_command(&request.command.body, &["replicas", "minShards"])?;
+    let region = find_region(worker, arguments.get_required("configureRegion")?)?;
+    let change = match (arguments.get_optional("replicas")?, arguments.get_optional("minShards")?) {
+        (Some(replica_count), None) => PlacementRequest::SetReplicaCount { replica_count },
+        (None, Some(shard_count)) => PlacementRequest::SetMinShardCount { shard_count },
+        _ => return Err(CommandError::new(ErrorCode::BadValue, "configureRegion takes one of replicas and minShards")),
+    };
+    call_placement(worker, context, region, change, request.respond);
+    Ok(())
+}
+
+pub fn decommission_store(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let arguments = Arguments::from_command(&request.command.body, &["region", "cancel"])?;
+    let region = find_region(worker, arguments.get_required("region")?)?;
+    let change = PlacementRequest::SetDecommissioned {
+        store: validate_name("store", arguments.get_required("decommissionStore")?)?,
+        is_decommissioned: arguments.get_optional("cancel")? != Some(true),
+    };
+    call_placement(worker, context, region, change, request.respond);
+    Ok(())
+}
+
+pub fn build_catalog_status(status: &CatalogStatus) -> RawDocumentBuf {
+    let directories = status.regions.iter().map(|region| {
+        let lag = rawdoc! { "control": region.lag.control as i64, "names": region.lag.names as i64 };
+        rawdoc! { "name": region.name.as_str(), "isReachable": region.is_reachable, "lag": lag }
+    });
+    rawdoc! {
+        "databaseCount": status.database_count as i64,
+        "userCount": status.user_count as i64,
+        "queuedMoveCount": status.queued_move_count as i64,
+        "runningMoveCount": status.running_move_count as i64,
+        "pendingCleanupCount": status.pending_cleanup_count as i64,
+        "regions": directories.collect::<RawArrayBuf>(),
+    }
+}
+
+fn build_region_status(status: &RegionStatus) -> bson::error::Result<RawDocumentBuf> {
+    let mut reply = bson::serialize_to_document(status)?;
+    let documents = reply.get_array_mut("shards")?.iter_mut().filter_map(|shard| shard.as_document_mut());
+    for (document, shard) in documents.zip(&status.shards) {
+        document.insert("id", shard.id.to_string());
+    }
+    RawDocumentBuf::try_from(&reply)
+}
+
+fn build_contention_reply(results: Vec<Result<Response>>, limit: u32) -> RawDocumentBuf {
+    let mut databases: Vec<DatabaseContention> = Vec::new();
+    let mut errors = RawArrayBuf::new();
+    for result in results {
+        match result {
+            Ok(Response::Contention(contention)) => databases.extend(contention),
+            result => errors.push(result.err().unwrap_or_else(build_unexpected_reply_error).message),
+        }
+    }
+    databases.sort_by_key(|database| Reverse((database.conflict_count, database.repair_count)));
+    let documents = databases.into_iter().take(limit as usize).map(|database| {
+        rawdoc! {
+            "name": database.name,
+            "conflictCount": database.conflict_count as i64,
+            "repairCount": database.repair_count as i64,
+            "queuedTransactionCount": database.queued_transaction_count as i64,
+        }
+    });
+    rawdoc! { "databases": documents.collect::<RawArrayBuf>(), "errors": errors }
+}
+
+fn find_region(worker: &FrontWorker, name: &str) -> Result<RegionId> {
+    let topology = worker.router.get_topology();
+    topology.find_region(name).map(|region| region.id).ok_or_else(|| {
+        let names: Vec<_> = topology.regions.iter().map(|region| region.name.as_str()).collect();
+        CommandError::new(
+            ErrorCode::BadValue,
+            format!("unknown region '{name:.100}': the regions are {}", names.join(", ")),
+        )
+    })
+}
+
+fn call_placement(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    request: PlacementRequest,
+    respond: Responder,
+) {
+    let convert_response = |response| match response {
+        Response::Placement(PlacementResponse::Described(status)) => {
+            build_region_status(&status).map_err(convert_bson_error)
+        }
+        Response::Placement(PlacementResponse::Done) => Ok(rawdoc! {}),
+        Response::Placement(PlacementResponse::Refused { reason }) => {
+            Err(CommandError::new(ErrorCode::BadValue, reason))
+        }
+        _ => Err(build_unexpected_reply_error()),
+    };
+    let receive: Continuation<Result<Response>> =
+        Box::new(move |worker, context, result| respond(worker, context, result.and_then(convert_response)));
+    call_shard(worker, context, ShardId::for_placement(region), Request::Placement(request), receive);
+}
+
+fn call_shard(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    shard: ShardId,
+    request: Request,
+    receive: Continuation<Result<Response>>,
+) {
+    let owner = CallOwner::Continuation(Box::new(move |worker, context, result| {
+        let result = result.map_err(|error| {
+            let message = format!("shard {shard} in region {}: {error}", worker.get_region_name(shard.region));
+            CommandError::new(ErrorCode::HostUnreachable, message)
+        });
+        receive(worker, context, result);
+    }));
+    let options = CallOptions { timeout: CALL_TIMEOUT, expects_claim: false };
+    worker.router.start_call(context, shard, request, options, owner);
+}

@@ -1,0 +1,139 @@
+//! The commands that describe this front.
+
+use super::FrontWorker;
+use super::connection::Login;
+use super::control::build_role_array;
+use super::dispatch::ReplyFields;
+use super::reply::{ClientRequest, build_revoked_failure};
+use super::session_commands::build_lsid;
+use crate::arguments::{Arguments, build_unsupported_error};
+use crate::authorization::ADMIN_DATABASE;
+use crate::command::Command;
+use crate::fail_point::FailPoint;
+use crate::scram::MECHANISM;
+use crate::sessions::Phase;
+use bson::raw::{RawArrayBuf, RawDocumentBuf};
+use bson::{DateTime, rawdoc};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::User;
+use hearthdb_protocol::worker::Context;
+
+/// The MongoDB release whose behaviour clients may expect.
+const COMPATIBLE_VERSION: &str = "7.0.0";
+const MAX_LISTED_TRANSACTIONS: i64 = 10_000;
+
+impl FrontWorker {
+    pub(super) fn run_build_info(&mut self, _: &mut dyn Context, _: &ClientRequest, _: &Command<'_>) -> ReplyFields {
+        Ok(rawdoc! {
+            "version": COMPATIBLE_VERSION,
+            "versionArray": [7, 0, 0, 0],
+            "hearthdbVersion": env!("CARGO_PKG_VERSION"),
+            "modules": [],
+            "bits": usize::BITS as i32,
+            "debug": cfg!(debug_assertions),
+            "maxBsonObjectSize": self.get_max_document_bytes(),
+        })
+    }
+
+    pub(super) fn run_connection_status(
+        &mut self,
+        _: &mut dyn Context,
+        request: &ClientRequest,
+        _: &Command<'_>,
+    ) -> ReplyFields {
+        let user = match self.find_connection(request).map(|connection| &connection.login) {
+            Some(Login::Active(user)) => Some(user),
+            Some(Login::Revoked) => return Err(build_revoked_failure().error),
+            _ => None,
+        };
+        let users: RawArrayBuf =
+            user.iter().map(|user| rawdoc! { "user": user.name.as_str(), "db": ADMIN_DATABASE }).collect();
+        let roles = user.map(|user| build_role_array(user)).unwrap_or_default();
+        Ok(rawdoc! { "authInfo": { "authenticatedUsers": users, "authenticatedUserRoles": roles } })
+    }
+
+    pub(super) fn run_get_parameter(&mut self, _: &mut dyn Context, _: &User, command: &Command<'_>) -> ReplyFields {
+        let settings = &self.shared.settings;
+        let parameters = rawdoc! {
+            "authenticationMechanisms": [MECHANISM],
+            "cursorTimeoutMillis": settings.limits.cursor_idle_timeout_ms as i64,
+            "enableTestCommands": settings.options.enable_test_commands,
+            "featureCompatibilityVersion": { "version": "7.0" },
+            "transactionLifetimeLimitSeconds": (settings.limits.max_transaction_duration_ms / 1000) as i64,
+        };
+        let selects_all = command.body.get_str("getParameter").is_ok_and(|selector| selector == "*");
+        let is_selected = |name: &str| selects_all || matches!(command.body.get(name), Ok(Some(_)));
+        let reply: RawDocumentBuf =
+            parameters.iter().flatten().filter(|(name, _)| is_selected(name.as_str())).collect();
+        if reply.is_empty() {
+            return Err(CommandError::new(ErrorCode::InvalidOptions, "no option found to get"));
+        }
+        Ok(reply)
+    }
+
+    /// mongosh asks for the startup warnings. The log itself goes to standard error and is not kept in memory.
+    pub(super) fn run_get_log(&mut self, _: &mut dyn Context, _: &User, command: &Command<'_>) -> ReplyFields {
+        match Arguments(&command.body).get_required("getLog")? {
+            "*" => Ok(rawdoc! { "names": ["startupWarnings"] }),
+            "startupWarnings" => Ok(rawdoc! { "totalLinesWritten": 0, "log": [] }),
+            name => Err(build_unsupported_error(&format!("getLog: {name}"))),
+        }
+    }
+
+    pub(super) fn run_server_status(&mut self, context: &mut dyn Context, _: &User, _: &Command<'_>) -> ReplyFields {
+        let settings = &self.shared.settings;
+        let uptime = self.now - self.start_time;
+        let connection_count = self.shared.connection_quota.get_used_amount();
+        let mut transaction_count = 0_i64;
+        self.sessions.visit_transactions_in_progress(|_, _| transaction_count += 1);
+        Ok(rawdoc! {
+            "host": settings.node_name.as_str(),
+            "region": self.get_region_name(settings.region),
+            "version": COMPATIBLE_VERSION,
+            "process": "mongos",
+            "uptime": uptime.as_secs_f64(),
+            "uptimeMillis": uptime.as_millis() as i64,
+            "localTime": DateTime::from_millis(context.get_unix_time_ms()),
+            "connections": {
+                "current": connection_count as i64,
+                "available": (settings.options.max_connections - connection_count) as i64,
+            },
+            "logicalSessionRecordCache": { "activeSessionsCount": self.shared.sessions.get_entry_count() as i64 },
+            "transactions": { "currentOpen": transaction_count },
+            "metrics": { "cursor": { "open": { "total": self.shared.cursors.entries.get_entry_count() as i64 } } },
+        })
+    }
+
+    /// Lists the transactions in progress on this front.
+    pub(super) fn run_current_op(&mut self, _: &mut dyn Context, _: &User, command: &Command<'_>) -> ReplyFields {
+        Arguments::from_command(&command.body, &["$all"])?;
+        let mut operations = RawArrayBuf::new();
+        let mut transaction_count = 0;
+        self.sessions.visit_transactions_in_progress(|number, transaction| {
+            transaction_count += 1;
+            if transaction_count <= MAX_LISTED_TRANSACTIONS {
+                operations.push(rawdoc! {
+                    "type": if transaction.phase == Phase::Idle { "idleSession" } else { "op" },
+                    "active": transaction.phase != Phase::Idle,
+                    "ns": &*transaction.database_name,
+                    "lsid": build_lsid(number.session),
+                    "transaction": {
+                        "parameters": { "txnNumber": number.number as i64, "autocommit": false },
+                        "timeOpenMicros": (self.now - transaction.start_time).as_micros() as i64,
+                    },
+                });
+            }
+        });
+        Ok(rawdoc! { "inprog": operations, "totalCount": transaction_count })
+    }
+
+    pub(super) fn run_configure_fail_point(
+        &mut self,
+        _: &mut dyn Context,
+        _: &User,
+        command: &Command<'_>,
+    ) -> ReplyFields {
+        *self.shared.fail_point.lock() = FailPoint::parse(&command.body)?;
+        Ok(RawDocumentBuf::new())
+    }
+}

@@ -1,0 +1,284 @@
+//! Decodes a request, checks its credential and generic fields, and passes it to its handler.
+
+use super::connection::{ActiveRequest, Login};
+use super::control::{ControlHandler, find_control_handler};
+use super::reply::{ClientRequest, build_revoked_failure};
+use super::{FrontWorker, MISSING_PROOF_CAUSE};
+use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_role};
+use crate::command::{Command, TransactionRole};
+use crate::concerns::{check_read_concern, check_write_concern};
+use crate::fail_point::InjectedFault;
+use crate::failure::{Failure, RequestKind};
+use crate::wire::{ReplyHeader, decode_sections};
+use bson::raw::RawDocumentBuf;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{Role, User};
+use hearthdb_protocol::worker::{ConnectionId, Context};
+use hearthdb_query::{CommandClass, classify_command};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The fields of a successful reply, other than `ok`.
+pub type ReplyFields = Result<RawDocumentBuf, CommandError>;
+type PublicHandler = fn(&mut FrontWorker, &mut dyn Context, &ClientRequest, &Command<'_>) -> ReplyFields;
+type LocalHandler = fn(&mut FrontWorker, &mut dyn Context, &User, &Command<'_>) -> ReplyFields;
+
+#[derive(Clone, Copy)]
+enum Handler {
+    /// Needs no authentication, and is answered at once.
+    Public(PublicHandler),
+    SaslStart,
+    Authenticated(AuthenticatedHandler),
+}
+
+#[derive(Clone, Copy)]
+enum AuthenticatedHandler {
+    Statement(CommandClass),
+    EndTransaction {
+        is_commit: bool,
+    },
+    /// Is answered at once, for any user.
+    Local(LocalHandler),
+    /// Is answered at once, for a `root` user.
+    LocalRoot(LocalHandler),
+    Control(RequestKind, ControlHandler),
+}
+
+fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Handler> {
+    use AuthenticatedHandler::{Control, EndTransaction, Local, LocalRoot, Statement};
+    if let Some(class) = classify_command(command.name, command.body.as_bytes()) {
+        return Some(Handler::Authenticated(Statement(class)));
+    }
+    Some(match command.name {
+        "hello" | "isMaster" | "ismaster" => Handler::Public(FrontWorker::run_hello),
+        "saslStart" => Handler::SaslStart,
+        "saslContinue" => Handler::Public(FrontWorker::run_sasl_continue),
+        "logout" => Handler::Public(FrontWorker::run_logout),
+        "ping" => Handler::Public(|_, _, _, _| Ok(RawDocumentBuf::new())),
+        "buildInfo" | "buildinfo" => Handler::Public(FrontWorker::run_build_info),
+        "connectionStatus" => Handler::Public(FrontWorker::run_connection_status),
+        name => Handler::Authenticated(match name {
+            "commitTransaction" => EndTransaction { is_commit: true },
+            "abortTransaction" => EndTransaction { is_commit: false },
+            "killCursors" => Local(FrontWorker::run_kill_cursors),
+            "startSession" => Local(FrontWorker::run_start_session),
+            "refreshSessions" => Local(FrontWorker::run_refresh_sessions),
+            "endSessions" => Local(FrontWorker::run_end_sessions),
+            "killSessions" => Local(FrontWorker::run_kill_sessions),
+            "getParameter" => Local(FrontWorker::run_get_parameter),
+            "getLog" => Local(FrontWorker::run_get_log),
+            "killAllSessions" => LocalRoot(FrontWorker::run_kill_all_sessions),
+            "serverStatus" => LocalRoot(FrontWorker::run_server_status),
+            "currentOp" => LocalRoot(FrontWorker::run_current_op),
+            "configureFailPoint" if enable_test_commands => LocalRoot(FrontWorker::run_configure_fail_point),
+            _ => find_control_handler(name).map(|(kind, handler)| Control(kind, handler))?,
+        }),
+    })
+}
+
+fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
+    let is_write = match handler {
+        Handler::Authenticated(AuthenticatedHandler::EndTransaction { .. }) => return RequestKind::TransactionEnd,
+        Handler::Authenticated(AuthenticatedHandler::Statement(class)) => class != CommandClass::Read,
+        Handler::Authenticated(AuthenticatedHandler::Control(kind, _)) => kind == RequestKind::Write,
+        _ => false,
+    };
+    match role {
+        TransactionRole::First(_) => RequestKind::FirstStatement { is_write },
+        TransactionRole::Later(_) => RequestKind::LaterStatement,
+        TransactionRole::RetryableWrite(_) => RequestKind::RetryableWrite,
+        TransactionRole::None if is_write => RequestKind::Write,
+        TransactionRole::None => RequestKind::Read,
+    }
+}
+
+/// Checks that the command may have a `txnNumber`. The store checks which statements a transaction may contain.
+fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) -> Result<(), Failure> {
+    let name = command.name;
+    match (command.role, handler) {
+        (TransactionRole::RetryableWrite(_), _) => match name {
+            "insert" | "update" | "delete" | "findAndModify" | "findandmodify" => Ok(()),
+            _ => Err(Failure::new(ErrorCode::from_number(50768), format!("{name} is not a retryable write"))),
+        },
+        (TransactionRole::None, _)
+        | (_, AuthenticatedHandler::Statement(_))
+        | (TransactionRole::Later(_), AuthenticatedHandler::EndTransaction { .. }) => Ok(()),
+        (TransactionRole::Later(_), _) if name == "killCursors" => Ok(()),
+        _ => {
+            let message = format!("Cannot run '{name}' in a multi-document transaction.");
+            Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, message))
+        }
+    }
+}
+
+impl FrontWorker {
+    pub(super) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
+        let (Some(header), Some(connection)) = (ReplyHeader::from_request(message), self.connections.get_mut(&id))
+        else {
+            return self.close_connection(context, id, "unsupported_opcode");
+        };
+        connection.request = Some(ActiveRequest { header, extra_fields: None, max_time_timer: None });
+        connection.request_count += 1;
+        let request = ClientRequest {
+            connection: id,
+            serial: connection.request_count,
+            arrival_time: self.now,
+            kind: RequestKind::Read,
+            transaction: None,
+        };
+        self.metrics.requests.increment(1);
+        self.dispatch_message(context, request, message, self.shared.settings.options.enable_test_commands);
+    }
+
+    fn dispatch_message(
+        &mut self,
+        context: &mut dyn Context,
+        mut request: ClientRequest,
+        message: &[u8],
+        should_check_fail_point: bool,
+    ) {
+        if let Err(failure) = self.try_dispatch_message(context, &mut request, message, should_check_fail_point) {
+            self.send_failure(context, &request, failure);
+        }
+    }
+
+    fn try_dispatch_message(
+        &mut self,
+        context: &mut dyn Context,
+        request: &mut ClientRequest,
+        message: &[u8],
+        should_check_fail_point: bool,
+    ) -> Result<(), Failure> {
+        let sections = decode_sections(message)?;
+        let command = Command::parse(&sections)?;
+        let name = command.name;
+        let is_hello = matches!(name, "hello" | "isMaster" | "ismaster");
+        if sections.is_op_query && !is_hello {
+            let message = format!("OP_QUERY supports only the handshake; send '{name:.100}' as OP_MSG");
+            return Err(Failure::new(ErrorCode::UnsupportedOpQueryCommand, message));
+        }
+        let handler = find_handler(&command, self.shared.settings.options.enable_test_commands)
+            .ok_or_else(|| Failure::new(ErrorCode::CommandNotFound, format!("no such command: '{name:.100}'")))?;
+        request.kind = classify_request(handler, command.role);
+        if should_check_fail_point && self.trigger_fail_point(*request, name, message) {
+            return Ok(());
+        }
+        if !is_hello && self.should_await_proof() {
+            let (request, message) = (*request, message.to_vec());
+            self.continuations
+                .await_proof(move |worker, context| worker.dispatch_message(context, request, &message, false));
+            return Ok(());
+        }
+        match handler {
+            Handler::Public(run_command) => {
+                let fields = run_command(self, context, request, &command)?;
+                self.send_success(context, request, fields);
+                Ok(())
+            }
+            Handler::SaslStart => self.run_sasl_start(context, *request, &command),
+            Handler::Authenticated(handler) => self.run_authenticated_command(context, request, command, handler),
+        }
+    }
+
+    fn run_authenticated_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: &mut ClientRequest,
+        command: Command<'_>,
+        handler: AuthenticatedHandler,
+    ) -> Result<(), Failure> {
+        let user = self.get_authenticated_user(request, command.name)?;
+        if self.defer_until_shutdown(request, &command) {
+            return Ok(());
+        }
+        // The session is advanced before any check, so that a refused first statement leaves an aborted transaction.
+        let id = match command.role {
+            TransactionRole::First(number) => {
+                Some(self.sessions.advance_session(self.now, &user, number, Some(command.database.into()))?)
+            }
+            TransactionRole::RetryableWrite(number) => {
+                Some(self.sessions.advance_session(self.now, &user, number, None)?)
+            }
+            TransactionRole::None | TransactionRole::Later(_) => None,
+        };
+        if request.kind != RequestKind::TransactionEnd {
+            request.transaction = command.role.get_transaction().map(|number| (user.id, number));
+        }
+        if !self.directory.has_revocation_proof(self.now) {
+            return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
+        }
+        check_transaction_role(&command, handler)?;
+        self.apply_generic_fields(*request, &command)?;
+        let fields = match handler {
+            AuthenticatedHandler::Statement(class) => {
+                return self.run_statement(context, *request, user, command, class, id);
+            }
+            AuthenticatedHandler::EndTransaction { is_commit } => {
+                require_admin_database(command.database, command.name)?;
+                return self.end_transaction(context, *request, user, &command, is_commit);
+            }
+            AuthenticatedHandler::Control(_, start_command) => {
+                return Ok(self.run_control_command(context, *request, user, &command, start_command)?);
+            }
+            AuthenticatedHandler::Local(run_command) => run_command(self, context, &user, &command)?,
+            AuthenticatedHandler::LocalRoot(run_command) => {
+                require_role(&user, Role::Root, ADMIN_DATABASE, command.name)?;
+                run_command(self, context, &user, &command)?
+            }
+        };
+        self.send_success(context, request, fields);
+        Ok(())
+    }
+
+    fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
+        match self.find_connection(request).map(|connection| &connection.login) {
+            Some(Login::Active(user)) => Ok(user.clone()),
+            Some(Login::Revoked) => Err(build_revoked_failure()),
+            _ => Err(Failure::new(ErrorCode::Unauthorized, format!("Command {command_name} requires authentication"))),
+        }
+    }
+
+    fn apply_generic_fields(&mut self, request: ClientRequest, command: &Command<'_>) -> Result<(), CommandError> {
+        check_read_concern(command)?;
+        let extra_fields = check_write_concern(command)?;
+        let max_time_ms = command.generic.max_time_ms;
+        let timer = (max_time_ms > 0).then(|| {
+            let deadline = request.arrival_time + Duration::from_millis(max_time_ms);
+            self.continuations.await_time(deadline, move |worker, context| {
+                worker.send_failure(context, &request, Failure::for_expired_time_limit(max_time_ms));
+            })
+        });
+        if (timer.is_some() || extra_fields.is_some())
+            && let Some(active) = self.find_connection(&request).and_then(|connection| connection.request.as_mut())
+        {
+            active.max_time_timer = timer;
+            active.extra_fields = active.extra_fields.take().or(extra_fields);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the fail point has taken over the request.
+    fn trigger_fail_point(&mut self, request: ClientRequest, command_name: &str, message: &[u8]) -> bool {
+        let connection = self.connections.get(&request.connection);
+        let application_name = connection.and_then(|connection| connection.application_name.as_deref());
+        let triggered = self.shared.fail_point.lock().trigger(command_name, application_name, request.kind);
+        let Some((delay, fault)) = triggered else { return false };
+        let message = message.to_vec();
+        self.continuations.await_time(self.now + delay, move |worker, context| match fault {
+            InjectedFault::CloseConnection => {
+                worker.finish_request(request.connection);
+                worker.close_connection(context, request.connection, "fail_point");
+            }
+            InjectedFault::SendReply(reply) => worker.send_reply(context, &request, &reply, |_| {}),
+            InjectedFault::RunCommand(extra_fields) => {
+                if let Some(active) =
+                    worker.find_connection(&request).and_then(|connection| connection.request.as_mut())
+                {
+                    active.extra_fields = extra_fields;
+                }
+                worker.dispatch_message(context, request, &message, false);
+            }
+        });
+        true
+    }
+}

@@ -1,0 +1,347 @@
+//! Delivers an operation to the leader of its database's shard, across moves, elections and overload.
+//!
+//! # Invariants
+//! - Every delivery of an operation is the same request, which a store applies at most once.
+//! - Routes come only from the directory and from stores' redirects, never from a client.
+//! - An operation that continues a transaction or cursor reaches only the database on which that began.
+
+use super::reply::ClientRequest;
+use super::{CallOwner, FrontWorker};
+use crate::admission::InFlightTicket;
+use crate::command::{GenericFields, SessionId};
+use crate::failure::Failure;
+use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
+use hearthdb_catalog::{RefreshReason, Ticket};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{self, Reply, Role, Route, Schema, User};
+use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, SchemaHint};
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::worker::Context;
+use hearthdb_routing::CallOptions;
+use std::sync::Arc;
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+pub struct Operation {
+    pub request: ClientRequest,
+    pub user: Arc<User>,
+    pub database_name: Arc<str>,
+    pub session: Option<SessionId>,
+    pub action: DataOperation,
+    /// The cursor of a `getMore`.
+    pub continued_cursor_id: Option<i64>,
+    pub adds_data: bool,
+    /// A `Recover` on behalf of `abortTransaction`.
+    pub is_abort: bool,
+    /// Set if a database that was created later under the same name must not receive the operation.
+    pub required_database: Option<DatabaseId>,
+    /// Some delivery may have reached a store. Messages can be duplicated, so no later answer clears this.
+    pub was_sent: bool,
+    max_time_ms: u64,
+    needs_schema_definition: bool,
+    /// Set while the operation waits for admission or for a response.
+    route: Option<Route>,
+    in_flight: Option<(InFlightTicket, Instant)>,
+}
+
+impl Operation {
+    pub fn new(
+        request: ClientRequest,
+        user: Arc<User>,
+        database_name: Arc<str>,
+        action: DataOperation,
+        generic: &GenericFields<'_>,
+    ) -> Box<Self> {
+        Box::new(Self {
+            request,
+            user,
+            database_name,
+            session: generic.session,
+            action,
+            continued_cursor_id: None,
+            adds_data: false,
+            is_abort: false,
+            required_database: None,
+            was_sent: false,
+            max_time_ms: generic.max_time_ms,
+            needs_schema_definition: false,
+            route: None,
+            in_flight: None,
+        })
+    }
+
+    /// Returns `None` unless the operation starts new work.
+    fn get_schema_hint(&mut self) -> Option<&mut SchemaHint> {
+        match &mut self.action {
+            DataOperation::Read { schema, .. }
+            | DataOperation::Write { schema, .. }
+            | DataOperation::Begin { schema, .. } => Some(schema),
+            _ => None,
+        }
+    }
+
+    fn get_client_deadline(&self) -> Option<Instant> {
+        (self.max_time_ms > 0).then(|| self.request.arrival_time + Duration::from_millis(self.max_time_ms))
+    }
+}
+
+fn build_request(route: &Route, operation: DataOperation) -> Request {
+    Request::Data(DataRequest { database: route.database, epoch: route.home.epoch, operation })
+}
+
+impl FrontWorker {
+    pub(super) fn send_one_way(&mut self, context: &mut dyn Context, route: &Route, operation: DataOperation) {
+        self.router.send_one_way(context, route.home.shard, build_request(route, operation));
+    }
+
+    pub(super) fn route_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
+        let cached_route = self.directory.get_cached_route(&operation.database_name).cloned();
+        let ticket = match cached_route {
+            Some(route) if operation.required_database.is_none_or(|database| database == route.database) => {
+                return self.admit_operation(context, operation, route);
+            }
+            Some(route) => self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere),
+            None => self.directory.resolve_route(&operation.database_name),
+        };
+        self.await_route(ticket, operation);
+    }
+
+    fn await_route(&mut self, ticket: Ticket, operation: Box<Operation>) {
+        self.continuations
+            .await_ticket(ticket, |worker, context, result| worker.handle_route(context, operation, result));
+    }
+
+    fn handle_route(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        result: Result<Option<Route>, CommandError>,
+    ) {
+        match (result, operation.required_database) {
+            (Err(error), _) => self.fail_undelivered_operation(context, &operation, &error.message),
+            (Ok(route), Some(database)) if route.as_ref().is_none_or(|route| route.database != database) => {
+                let message = format!("the database '{}' has been dropped", operation.database_name);
+                self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
+            }
+            (Ok(Some(route)), _) => self.admit_operation(context, operation, route),
+            (Ok(None), _) => self.handle_missing_database(context, operation),
+        }
+    }
+
+    fn handle_missing_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
+        let name = operation.database_name.to_string();
+        let Some(region) = operation.user.auto_create_region.clone() else {
+            let message = format!("the database '{name}' does not exist; create it with createDatabase");
+            return self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
+        };
+        // A transaction that may write later needs a snapshot of the stored database for its first read.
+        let may_write =
+            operation.request.transaction.is_some() && operation.user.get_role(&name) >= Some(Role::ReadWrite);
+        if !operation.adds_data && !may_write {
+            return self.answer_as_empty_database(context, &operation);
+        }
+        let ticket =
+            self.directory.start_command(self.now, catalog::Command::CreateDatabase { name, region, schema: None });
+        self.continuations.await_ticket(ticket, |worker, context, result| match result {
+            Ok(Reply::Database(description)) => worker.admit_operation(context, operation, description.route),
+            Err(error) if error.code != ErrorCode::NamespaceExists => {
+                worker.fail_undelivered_operation(context, &operation, &error.message);
+            }
+            _ => worker.retry_operation(context, operation, "the database is being created or dropped"),
+        });
+    }
+
+    fn retry_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>, cause: &str) {
+        let retry_time = self.now + RETRY_DELAY;
+        if retry_time >= self.get_deadline(&operation) {
+            return self.fail_undelivered_operation(context, &operation, cause);
+        }
+        self.continuations.await_time(retry_time, |worker, context| worker.route_operation(context, operation));
+    }
+
+    /// Gives new work its schema version and passes it through overload control.
+    fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        let needs_definition = operation.needs_schema_definition;
+        let Some(hint) = operation.get_schema_hint() else { return self.send_operation(context, operation, route) };
+        *hint = SchemaHint::default();
+        if let Some(schema_name) = &route.schema {
+            let Some(schema) = self.directory.get_cached_schema(schema_name) else {
+                let ticket = self.directory.resolve_schema(schema_name);
+                return self.continuations.await_ticket::<Option<Schema>>(
+                    ticket,
+                    |worker, context, result| match result {
+                        Ok(Some(_)) => worker.admit_operation(context, operation, route),
+                        Ok(None) => worker.fail_undelivered_operation(context, &operation, "its schema is unknown"),
+                        Err(error) => worker.fail_undelivered_operation(context, &operation, &error.message),
+                    },
+                );
+            };
+            *hint = SchemaHint {
+                version: schema.version,
+                collections: needs_definition.then(|| schema.collections.clone()),
+            };
+        }
+        let shard = route.home.shard;
+        match self.admission.get_mut(&shard).filter(|control| control.is_limiting()) {
+            None => self.send_operation(context, operation, route),
+            Some(control) => {
+                let database = route.database;
+                operation.route = Some(route);
+                control.enqueue_request(self.now, database, operation);
+                self.send_admitted_operations(context, shard);
+            }
+        }
+    }
+
+    fn send_admitted_operations(&mut self, context: &mut dyn Context, shard: ShardId) {
+        while let Some(mut operation) = self.admission.get_mut(&shard).and_then(|control| control.poll_admitted()) {
+            let route = operation.route.take().expect("a queued operation has a route");
+            self.send_operation(context, operation, route);
+        }
+    }
+
+    pub(super) fn finish_control_interval(&mut self, context: &mut dyn Context) {
+        let mut expired_operations = Vec::new();
+        let mut limited_shards = Vec::new();
+        self.admission.retain(|shard, control| {
+            control.finish_interval(self.now, &mut expired_operations);
+            limited_shards.extend(control.is_limiting().then_some(*shard));
+            !control.is_idle()
+        });
+        limited_shards.into_iter().for_each(|shard| self.send_admitted_operations(context, shard));
+        expired_operations.into_iter().for_each(|operation| self.shed_operation(context, operation));
+    }
+
+    fn shed_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
+        const CAUSE: &str = "the database's shard is overloaded";
+        if operation.was_sent && operation.request.kind.has_durable_effect() {
+            return self.retry_operation(context, operation, CAUSE);
+        }
+        if let (DataOperation::Begin { .. }, Some((user, number))) = (&operation.action, operation.request.transaction)
+        {
+            self.sessions.forget_transaction(user, number);
+        }
+        self.fail_operation(context, &operation, Failure::for_overload(operation.request.kind, CAUSE));
+    }
+
+    pub(super) fn send_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        let timeout = self.get_deadline(&operation) - self.now;
+        if timeout.is_zero() {
+            return self.fail_unanswered_operation(context, &operation, route.home.shard);
+        }
+        if operation.get_schema_hint().is_none() {
+            operation.required_database = Some(route.database);
+        }
+        let shard = route.home.shard;
+        if shard.region == self.shared.settings.region {
+            operation.in_flight = Some((self.admission.entry(shard).or_default().record_send(), self.now));
+        } else {
+            self.metrics.remote_requests.increment(1);
+        }
+        let expects_claim = !matches!(
+            operation.action,
+            DataOperation::Continue { .. } | DataOperation::GetMore { .. } | DataOperation::Commit { .. }
+        );
+        let request = build_request(&route, operation.action.clone());
+        operation.route = Some(route);
+        let options = CallOptions { timeout, expects_claim };
+        self.router.start_call(context, shard, request, options, CallOwner::Operation(operation));
+    }
+
+    pub(super) fn handle_call_result(
+        &mut self,
+        context: &mut dyn Context,
+        mut operation: Box<Operation>,
+        result: Result<Response, CallError>,
+    ) {
+        let route = operation.route.take().expect("a sent operation has a route");
+        operation.was_sent |= !matches!(result, Err(CallError::NotSent));
+        self.record_completion(context, &mut operation, route.home.shard);
+        let Ok(Response::Data(response)) = result else {
+            return self.handle_missing_response(context, operation, route);
+        };
+        match response {
+            DataResponse::Moved(home) => {
+                self.metrics.redirects.increment(1);
+                self.directory.record_redirect(&operation.database_name, route.database, home);
+                if matches!(operation.action, DataOperation::Continue { .. }) {
+                    return self.fail_undelivered_operation(context, &operation, "it has moved");
+                }
+                self.send_operation(context, operation, Route { home, ..route });
+            }
+            DataResponse::NotHere => {
+                let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+                self.await_route(ticket, operation);
+            }
+            DataResponse::SchemaRequired => {
+                operation.needs_schema_definition = true;
+                self.admit_operation(context, operation, route);
+            }
+            DataResponse::Overloaded => self.shed_operation(context, operation),
+            response => self.finish_operation(context, operation, route, response),
+        }
+    }
+
+    fn record_completion(&mut self, context: &mut dyn Context, operation: &mut Operation, shard: ShardId) {
+        let Some(((ticket, send_time), control)) = operation.in_flight.take().zip(self.admission.get_mut(&shard))
+        else {
+            return;
+        };
+        let target_delay = Duration::from_millis(self.shared.settings.options.overload_target_delay_ms);
+        let is_sample = matches!(operation.action, DataOperation::Continue { .. } | DataOperation::Read { .. });
+        control.record_completion(
+            ticket,
+            (is_sample && !target_delay.is_zero()).then(|| self.now - send_time > target_delay),
+        );
+        if control.is_limiting() {
+            self.send_admitted_operations(context, shard);
+        }
+    }
+
+    /// The database may have left an unreachable region, which cannot send a redirect.
+    fn handle_missing_response(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Route) {
+        if self.now >= self.get_deadline(&operation) {
+            return self.fail_unanswered_operation(context, &operation, route.home.shard);
+        }
+        let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
+        self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context, result| match &result {
+            Ok(Some(new_route)) if new_route.is_newer_than(&route) => worker.handle_route(context, operation, result),
+            _ => worker.fail_unanswered_operation(context, &operation, route.home.shard),
+        });
+    }
+
+    fn fail_unanswered_operation(&mut self, context: &mut dyn Context, operation: &Operation, shard: ShardId) {
+        let region_name = self.get_region_name(shard.region);
+        let cause = if self.router.is_region_reachable(shard.region) {
+            let timeout_ms = self.shared.settings.options.request_timeout_ms;
+            format!("shard {shard} in region {region_name} did not answer within request_timeout_ms of {timeout_ms}")
+        } else {
+            format!("its home region {region_name} is unreachable")
+        };
+        self.fail_undelivered_operation(context, operation, &cause);
+    }
+
+    fn fail_undelivered_operation(&mut self, context: &mut dyn Context, operation: &Operation, cause: &str) {
+        let cause = format!("the database '{}' is unavailable: {cause}", operation.database_name);
+        let failure = match operation.get_client_deadline() {
+            Some(deadline) if self.now + RETRY_DELAY >= deadline => {
+                Failure::for_expired_time_limit(operation.max_time_ms)
+            }
+            _ if operation.was_sent => Failure::for_lost_reply(operation.request.kind, &cause),
+            _ => Failure::for_outage(operation.request.kind, &cause),
+        };
+        self.fail_operation(context, operation, failure);
+    }
+
+    fn get_deadline(&self, operation: &Operation) -> Instant {
+        let deadline =
+            operation.request.arrival_time + Duration::from_millis(self.shared.settings.options.request_timeout_ms);
+        operation.get_client_deadline().map_or(deadline, |client_deadline| client_deadline.min(deadline))
+    }
+
+    pub(super) fn get_region_name(&self, region: RegionId) -> String {
+        self.router.get_topology().get_region(region).map_or_else(|| region.0.to_string(), |region| region.name.clone())
+    }
+}

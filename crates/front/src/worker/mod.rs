@@ -1,0 +1,246 @@
+//! The event loop of one front thread. The submodules implement the stages of a request:
+//! `connection` frames it, `dispatch` authenticates it and selects a handler, and `reply` answers it.
+
+mod connection;
+mod continuation;
+mod control;
+mod diagnostics;
+mod dispatch;
+mod forwarding;
+mod handshake;
+mod outcome;
+mod reply;
+mod session_commands;
+mod shutdown;
+mod statement;
+
+use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
+use crate::cursors::CursorTable;
+use crate::fail_point::FailPoint;
+use crate::metrics::FrontMetrics;
+use crate::quota::Quota;
+use crate::sessions::{SessionMap, SessionTable};
+use crate::settings::FrontSettings;
+use crate::wire::MAX_MESSAGE_BYTES;
+use connection::Connection;
+use continuation::{Continuation, Continuations};
+use forwarding::Operation;
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
+use hearthdb_protocol::data::{DataOperation, TransactionId};
+use hearthdb_protocol::message::Response;
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
+use hearthdb_query::QueryCache;
+use hearthdb_routing::{CallOptions, Router};
+use parking_lot::Mutex;
+use reply::ReplyEncoder;
+use rustc_hash::FxHashMap;
+use shutdown::Shutdown;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories of a majority of regions, so it cannot \
+                                   verify credentials; its region may be cut off";
+
+/// The state that all workers of one front share.
+pub struct SharedState {
+    settings: FrontSettings,
+    sessions: Arc<SessionMap>,
+    cursors: CursorTable,
+    connection_quota: Quota,
+    request_memory_quota: Quota,
+    fail_point: Mutex<FailPoint>,
+}
+
+impl SharedState {
+    pub fn new(settings: FrontSettings) -> Arc<Self> {
+        Arc::new(Self {
+            sessions: Arc::default(),
+            cursors: CursorTable::default(),
+            connection_quota: Quota::new(settings.options.max_connections),
+            request_memory_quota: Quota::new(settings.options.max_request_memory_bytes.max(MAX_MESSAGE_BYTES)),
+            fail_point: Mutex::default(),
+            settings,
+        })
+    }
+}
+
+/// The receiver of a call's result.
+enum CallOwner {
+    Directory,
+    Operation(Box<Operation>),
+    Continuation(Continuation<Result<Response, CallError>>),
+}
+
+pub struct FrontWorker {
+    shared: Arc<SharedState>,
+    /// The time at which the current event or flush began.
+    now: Instant,
+    start_time: Instant,
+    router: Router<CallOwner>,
+    directory: DirectoryClient,
+    sessions: SessionTable,
+    /// The idle sessions under which writes without a `txnNumber` are sent.
+    internal_sessions: Vec<TransactionId>,
+    connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// Connections that have buffered input and no request in progress.
+    resumable_connections: Vec<ConnectionId>,
+    /// Connections whose next message waits for `request_memory_quota`.
+    memory_waiters: Vec<ConnectionId>,
+    continuations: Continuations,
+    /// The local shards with recent requests.
+    admission: FxHashMap<ShardId, AdmissionControl<Box<Operation>>>,
+    next_control_time: Instant,
+    next_maintenance_time: Instant,
+    shutdown: Option<Shutdown>,
+    reply_encoder: ReplyEncoder,
+    query_cache: QueryCache,
+    metrics: FrontMetrics,
+}
+
+impl FrontWorker {
+    pub fn new(shared: Arc<SharedState>, context: &mut dyn Context) -> Self {
+        let settings = &shared.settings;
+        let now = context.get_time();
+        Self {
+            now,
+            start_time: now,
+            router: Router::new(settings.topology.clone()),
+            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
+            sessions: SessionTable::new(shared.sessions.clone(), settings),
+            internal_sessions: Vec::new(),
+            connections: FxHashMap::default(),
+            resumable_connections: Vec::new(),
+            memory_waiters: Vec::new(),
+            continuations: Continuations::default(),
+            admission: FxHashMap::default(),
+            next_control_time: now,
+            next_maintenance_time: now,
+            shutdown: None,
+            reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
+            query_cache: QueryCache::default(),
+            metrics: FrontMetrics::new(),
+            shared,
+        }
+    }
+
+    /// Handles directory events before any other completion, so that no reply relies on a proof whose revocations have
+    /// not been applied. Returns whether there was anything to handle.
+    fn handle_completions(&mut self, context: &mut dyn Context) -> bool {
+        let mut has_progressed = false;
+        loop {
+            if let Some(event) = self.directory.poll_event() {
+                self.handle_directory_event(context, event);
+            } else if let Some(completion) = self.router.poll_completion() {
+                match completion.token {
+                    CallOwner::Directory => {
+                        self.directory.handle_response(self.now, completion.call, completion.result)
+                    }
+                    CallOwner::Operation(operation) => self.handle_call_result(context, operation, completion.result),
+                    CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
+                }
+            } else {
+                return has_progressed;
+            }
+            has_progressed = true;
+        }
+    }
+
+    fn handle_directory_event(&mut self, context: &mut dyn Context, event: DirectoryEvent) {
+        match event {
+            DirectoryEvent::UserRevoked(user) => {
+                self.connections.values_mut().for_each(|connection| connection.revoke_user(user));
+            }
+            DirectoryEvent::UserUpdated(user) => {
+                self.connections.values_mut().for_each(|connection| connection.update_user(&user));
+            }
+            DirectoryEvent::TopologyChanged(topology) => self.router.update_topology(context, &topology),
+            DirectoryEvent::RouteResolved { ticket, .. }
+            | DirectoryEvent::UserResolved { ticket, .. }
+            | DirectoryEvent::SchemaResolved { ticket, .. }
+            | DirectoryEvent::Completed { ticket, .. } => self.resume_ticket(context, ticket, event),
+        }
+    }
+
+    fn run_maintenance(&mut self, context: &mut dyn Context) {
+        let now = self.now;
+        self.close_stalled_connections(context);
+        self.sessions.sweep_sessions(now);
+        self.reply_encoder.set_cluster_time(context.get_unix_time_ms());
+        let SharedState { settings, cursors, .. } = &*self.shared;
+        let cursor_timeout = Duration::from_millis(settings.limits.cursor_idle_timeout_ms);
+        cursors.entries.sweep_next_partition(|_, cursor| now - cursor.last_use_time <= cursor_timeout);
+        self.metrics.cursors.set(cursors.entries.get_entry_count() as f64);
+        self.metrics.sessions.set(self.shared.sessions.get_entry_count() as f64);
+        self.metrics.connections.set(self.shared.connection_quota.get_used_amount() as f64);
+        self.metrics.request_memory_bytes.set(self.shared.request_memory_quota.get_used_amount() as f64);
+        self.metrics.has_revocation_proof.set(u8::from(self.directory.has_revocation_proof(now)));
+    }
+}
+
+impl Worker for FrontWorker {
+    fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
+        self.now = context.get_time();
+        match event {
+            Event::ClientData { connection, data } => self.handle_client_data(context, connection, data),
+            Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
+            Event::ClientConnected(connection) => self.accept_connection(context, connection),
+            Event::ClientDisconnected(connection) => self.release_connection(connection),
+            Event::PeerDisconnected(node) => self.router.handle_peer_disconnected(context, node),
+            Event::JobCompleted { job, output } => self.resume_job(context, job, output),
+            Event::ShutdownRequested => self.start_shutdown(),
+        }
+        self.handle_completions(context);
+    }
+
+    fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        let now = context.get_time();
+        self.now = now;
+        if now >= self.next_maintenance_time {
+            self.next_maintenance_time = now + MAINTENANCE_INTERVAL;
+            self.run_maintenance(context);
+        }
+        if now >= self.next_control_time {
+            self.next_control_time = now + CONTROL_INTERVAL;
+            self.finish_control_interval(context);
+            self.resumable_connections.append(&mut self.memory_waiters);
+            self.advance_shutdown(context);
+        }
+        self.resume_due_continuations(context);
+        for connection in std::mem::take(&mut self.resumable_connections) {
+            self.process_buffered_input(context, connection);
+        }
+        self.handle_completions(context);
+        while let Some(store) = self.sessions.releases.pop() {
+            self.send_one_way(context, &store.route, DataOperation::Release { id: store.id, handle: store.handle });
+        }
+        let directory_deadline = self.directory.flush(now, &mut |shard, request, timeout| {
+            let options = CallOptions { timeout, expects_claim: hearthdb_catalog::expects_claim(&request) };
+            self.router.start_call(context, shard, request, options, CallOwner::Directory)
+        });
+        let router_deadline = self.router.flush(context);
+        if self.handle_completions(context) || !self.resumable_connections.is_empty() {
+            return now;
+        }
+        let needs_control = !self.admission.is_empty() || !self.memory_waiters.is_empty() || self.shutdown.is_some();
+        [self.continuations.get_next_deadline(), needs_control.then_some(self.next_control_time)]
+            .into_iter()
+            .flatten()
+            .fold(directory_deadline.min(router_deadline).min(self.next_maintenance_time), Instant::min)
+    }
+
+    fn get_status(&self) -> WorkerStatus {
+        match &self.shutdown {
+            Some(shutdown) if shutdown.is_complete => WorkerStatus::Stopped,
+            Some(_) => WorkerStatus::NotReady { reason: "the front is shutting down".into() },
+            None if self.directory.has_revocation_proof(self.now) => WorkerStatus::Ready,
+            None => WorkerStatus::NotReady { reason: MISSING_PROOF_CAUSE.into() },
+        }
+    }
+}
+
+fn generate_random_bytes<const LENGTH: usize>(context: &mut dyn Context) -> [u8; LENGTH] {
+    std::array::from_fn(|_| context.generate_random() as u8)
+}

@@ -1,0 +1,177 @@
+//! Sends replies. Every request gets at most one: a result that arrives after `maxTimeMS` expired is dropped.
+
+use super::connection::{Connection, Login};
+use super::{FrontWorker, MISSING_PROOF_CAUSE};
+use crate::command::SessionNumber;
+use crate::failure::{Failure, RequestKind};
+use crate::wire::{ReplyFormat, ReplyHeader, get_elements};
+use bson::raw::{RawDocumentBuf, cstr};
+use bson::spec::BinarySubtype;
+use bson::{Binary, Timestamp, rawdoc};
+use hearthdb_base::Instant;
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::UserId;
+use hearthdb_protocol::worker::{ConnectionId, Context};
+use std::time::Duration;
+
+/// Drivers resend a commit whose outcome is unknown without any backoff.
+const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
+/// The reply to a write reports its true outcome for this long after the request was authorized, even if the credential
+/// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
+const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+/// Identifies a request that awaits its reply.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientRequest {
+    pub connection: ConnectionId,
+    pub serial: u64,
+    pub arrival_time: Instant,
+    pub kind: RequestKind,
+    /// The transaction that a failure of this request aborts.
+    pub transaction: Option<(UserId, SessionNumber)>,
+}
+
+pub struct ReplyEncoder {
+    buffer: Vec<u8>,
+    /// `operationTime` and `$clusterTime`. Drivers expect them; the values that they send back are ignored.
+    time_fields: RawDocumentBuf,
+}
+
+impl ReplyEncoder {
+    pub fn new(unix_time_ms: i64) -> Self {
+        let mut encoder = Self { buffer: Vec::new(), time_fields: RawDocumentBuf::new() };
+        encoder.set_cluster_time(unix_time_ms);
+        encoder
+    }
+
+    pub fn set_cluster_time(&mut self, unix_time_ms: i64) {
+        let time = Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 };
+        let signature = rawdoc! { "hash": build_binary([0; 20]), "keyId": 0_i64 };
+        self.time_fields =
+            rawdoc! { "$clusterTime": { "clusterTime": time, "signature": signature }, "operationTime": time };
+    }
+
+    pub fn send_document(
+        &mut self,
+        context: &mut dyn Context,
+        connection: ConnectionId,
+        header: ReplyHeader,
+        document: &[u8],
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
+        header.encode_reply(&mut self.buffer, document, |output| {
+            append_elements(output);
+            output.extend_from_slice(get_elements(self.time_fields.as_bytes()));
+        });
+        context.send_to_client(connection, &self.buffer);
+        if self.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+    }
+}
+
+pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
+    Binary { subtype: BinarySubtype::Generic, bytes: bytes.into() }
+}
+
+pub fn build_revoked_failure() -> Failure {
+    Failure::new(ErrorCode::Unauthorized, "the credential of this connection has been revoked")
+}
+
+impl Connection {
+    fn is_awaiting(&self, request: &ClientRequest) -> bool {
+        self.request.is_some() && self.request_count == request.serial
+    }
+}
+
+impl FrontWorker {
+    /// Returns `None` if `request` has been answered.
+    pub(super) fn find_connection(&mut self, request: &ClientRequest) -> Option<&mut Connection> {
+        self.connections
+            .get_mut(&request.connection)
+            .map(Box::as_mut)
+            .filter(|connection| connection.is_awaiting(request))
+    }
+
+    /// Sends `document` without checking the credential.
+    pub(super) fn send_reply(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        document: &[u8],
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let connection = self.connections.get_mut(&request.connection);
+        let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return };
+        if let Some(active) = &connection.request
+            && active.header.format != ReplyFormat::Suppressed
+            && !connection.is_closed
+        {
+            connection.recent_reply_bytes += document.len();
+            self.reply_encoder.send_document(context, request.connection, active.header, document, |output| {
+                append_elements(output);
+                if let Some(fields) = active.extra_fields.as_ref().filter(|_| is_success(document)) {
+                    output.extend_from_slice(get_elements(fields.as_bytes()));
+                }
+            });
+        }
+        self.metrics.record_latency(self.now - request.arrival_time);
+        self.finish_request(request.connection);
+    }
+
+    /// Sends `fields` and `ok: 1` without checking the credential.
+    pub(super) fn send_success(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        mut fields: RawDocumentBuf,
+    ) {
+        fields.append(cstr!("ok"), 1.0);
+        self.send_reply(context, request, fields.as_bytes(), |_| {});
+    }
+
+    /// Aborts the transaction of a statement too.
+    pub(super) fn send_failure(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
+        let Some(connection) = self.find_connection(request) else { return };
+        let code = failure.error.code;
+        let should_close =
+            code == ErrorCode::Unauthorized && matches!(connection.login, Login::Revoked) && !connection.is_closed;
+        if let Some((user, transaction)) = request.transaction {
+            self.sessions.abort_transaction(user, transaction);
+        }
+        let earliest_time = request.arrival_time + UNKNOWN_COMMIT_DELAY;
+        if request.kind == RequestKind::TransactionEnd && code == ErrorCode::HostUnreachable && self.now < earliest_time
+        {
+            let request = *request;
+            self.continuations.await_time(earliest_time, move |worker, context| {
+                worker.send_failure(context, &request, failure);
+            });
+            return;
+        }
+        self.metrics.record_failure(code);
+        self.send_reply(context, request, &failure.build_reply(), |_| {});
+        if should_close {
+            self.close_connection(context, request.connection, "revoked");
+        }
+    }
+
+    /// Checks that the result of a request that has waited for other nodes may still be revealed.
+    pub(super) fn recheck_credential(&self, request: &ClientRequest) -> Result<(), Failure> {
+        let login = self.connections.get(&request.connection).map(|connection| &connection.login);
+        let is_revoked = !matches!(login, Some(Login::Active(_)));
+        if !is_revoked && self.directory.has_revocation_proof(self.now) {
+            return Ok(());
+        }
+        match (request.kind.has_durable_effect(), is_revoked) {
+            (true, _) if self.now - request.arrival_time < WRITE_OUTCOME_GRACE_PERIOD => Ok(()),
+            (true, true) => Err(Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)),
+            (false, true) => Err(build_revoked_failure()),
+            (_, false) => Err(Failure::for_lost_reply(request.kind, MISSING_PROOF_CAUSE)),
+        }
+    }
+}
+
+fn is_success(reply: &[u8]) -> bool {
+    bson::RawDocument::from_bytes(reply).and_then(|reply| reply.get_f64("ok")).is_ok_and(|ok| ok != 0.0)
+}

@@ -1,0 +1,49 @@
+//! Graceful shutdown.
+//!
+//! `ShutdownInProgress` makes a driver drop its connections to the front, which would fail the transactions that are
+//! pinned to it. So new work is held until those have ended, and only then refused, which sends it to another front.
+
+use super::FrontWorker;
+use super::reply::ClientRequest;
+use crate::command::Command;
+use crate::failure::{Failure, RequestKind};
+use hearthdb_base::Instant;
+use hearthdb_protocol::worker::Context;
+use std::time::Duration;
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Shutdown {
+    deadline: Instant,
+    deferred_requests: Vec<ClientRequest>,
+    pub is_complete: bool,
+}
+
+impl FrontWorker {
+    pub(super) fn start_shutdown(&mut self) {
+        let deadline = self.now + DRAIN_TIMEOUT;
+        self.shutdown.get_or_insert(Shutdown { deadline, deferred_requests: Vec::new(), is_complete: false });
+    }
+
+    /// Returns whether `request` is new work that will be refused at the end of the shutdown.
+    pub(super) fn defer_until_shutdown(&mut self, request: &ClientRequest, command: &Command<'_>) -> bool {
+        let Some(shutdown) = &mut self.shutdown else { return false };
+        let is_new_work = !matches!(request.kind, RequestKind::LaterStatement | RequestKind::TransactionEnd)
+            && !matches!(command.name, "getMore" | "killCursors");
+        shutdown.deferred_requests.extend(is_new_work.then_some(*request));
+        is_new_work
+    }
+
+    pub(super) fn advance_shutdown(&mut self, context: &mut dyn Context) {
+        let Some(shutdown) = &mut self.shutdown else { return };
+        let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
+        let mut is_drained = request_count == shutdown.deferred_requests.len();
+        self.sessions.visit_transactions_in_progress(|_, _| is_drained = false);
+        if is_drained || self.now >= shutdown.deadline {
+            shutdown.is_complete = true;
+            for request in std::mem::take(&mut shutdown.deferred_requests) {
+                self.send_failure(context, &request, Failure::for_shutdown(request.kind));
+            }
+        }
+    }
+}

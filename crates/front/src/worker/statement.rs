@@ -1,0 +1,174 @@
+//! Authorizes data commands, commits and aborts, and turns them into operations for a store.
+
+use super::forwarding::Operation;
+use super::reply::ClientRequest;
+use super::{FrontWorker, generate_random_bytes};
+use crate::arguments::Arguments;
+use crate::authorization::{is_reserved_database, require_admin_database, require_role};
+use crate::command::{Command, SessionNumber, TransactionRole};
+use crate::failure::Failure;
+use crate::recovery_token::RecoveryToken;
+use crate::sessions::{EndAction, Transaction, build_unknown_transaction_failure, derive_transaction_id};
+use bson::raw::RawDocumentBuf;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{Role, User};
+use hearthdb_protocol::data::{DataOperation, SchemaHint, SessionKey, Statement, TransactionId};
+use hearthdb_protocol::worker::Context;
+use hearthdb_query::CommandClass;
+use std::sync::Arc;
+
+/// Returns the name of the database on which `command` runs, if `user` may run it there.
+fn authorize_statement<'a>(
+    user: &User,
+    command: &'a Command<'_>,
+    class: CommandClass,
+) -> Result<&'a str, CommandError> {
+    let mut database_name = command.database;
+    if command.name == "renameCollection" {
+        require_admin_database(command.database, command.name)?;
+        let namespace: &str = Arguments(&command.body).get_required(command.name)?;
+        database_name = namespace.split_once('.').map_or(namespace, |(database_name, _)| database_name);
+    }
+    if !is_reserved_database(database_name) {
+        let role = match class {
+            CommandClass::Read => Role::Read,
+            CommandClass::Write | CommandClass::WriteExisting => Role::ReadWrite,
+            CommandClass::Admin => Role::DbOwner,
+        };
+        require_role(user, role, database_name, command.name)?;
+    } else if command.role.get_transaction().is_some() {
+        let message = format!("Cannot run command against the '{database_name}' database in a transaction.");
+        return Err(CommandError::new(ErrorCode::OperationNotSupportedInTransaction, message));
+    } else if class == CommandClass::Write {
+        let message = format!("the database '{database_name}' is reserved and cannot hold data");
+        return Err(CommandError::new(ErrorCode::InvalidNamespace, message));
+    }
+    Ok(database_name)
+}
+
+impl FrontWorker {
+    /// `driver_id` is set for a retryable write and for the first statement of a transaction.
+    pub(super) fn run_statement(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        class: CommandClass,
+        driver_id: Option<TransactionId>,
+    ) -> Result<(), Failure> {
+        let transaction = match command.role {
+            TransactionRole::Later(number) => Some(self.sessions.start_statement(self.now, &user, number)?),
+            _ => None,
+        };
+        let database_name = authorize_statement(&user, &command, class)?;
+        let (database_name, store) = match transaction {
+            None => (database_name.into(), None),
+            Some(Transaction { database_name: first_name, .. }) if *first_name != *database_name => {
+                let message = format!(
+                    "a transaction may use one database: it began on '{first_name}' and named '{database_name}'"
+                );
+                return Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, message));
+            }
+            Some(transaction) => (transaction.database_name, transaction.store),
+        };
+        let (cursor_id, cursor) = if command.name == "getMore" {
+            let cursor_id = Arguments(&command.body).get_required("getMore")?;
+            (cursor_id, Some(self.shared.cursors.start_batch(&user, cursor_id, &command)?))
+        } else {
+            ((context.generate_random() >> 1).max(1) as i64, None)
+        };
+
+        let Command { body, role, generic, .. } = command;
+        let statement = Statement { command: body.into_bytes().into(), cursor_id };
+        let schema = SchemaHint::default();
+        let is_empty =
+            is_reserved_database(&database_name) || (matches!(role, TransactionRole::Later(_)) && store.is_none());
+        let continued_cursor_id = cursor.as_ref().map(|_| cursor_id);
+        let (action, route) = match (store, cursor, driver_id) {
+            (Some(store), ..) => {
+                let (id, handle, statement_index) = (store.id, store.handle, store.statement_count);
+                (DataOperation::Continue { id, handle, statement_index, statement }, Some(store.route))
+            }
+            (_, Some(cursor), _) => {
+                (DataOperation::GetMore { statement, position: cursor.position }, Some(cursor.route))
+            }
+            (.., Some(id)) if request.transaction.is_some() => (DataOperation::Begin { id, statement, schema }, None),
+            _ if class == CommandClass::Read => (DataOperation::Read { statement, schema }, None),
+            _ => {
+                let id = driver_id.unwrap_or_else(|| self.take_internal_session(context));
+                (DataOperation::Write { id, has_driver_id: driver_id.is_some(), statement, schema }, None)
+            }
+        };
+        let mut operation = Operation::new(request, user, database_name, action, &generic);
+        operation.continued_cursor_id = continued_cursor_id;
+        operation.adds_data = class == CommandClass::Write;
+        match route {
+            Some(route) => self.send_operation(context, operation, route),
+            None if is_empty => self.answer_as_empty_database(context, &operation),
+            None => self.route_operation(context, operation),
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_transaction(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: &Command<'_>,
+        is_commit: bool,
+    ) -> Result<(), Failure> {
+        let TransactionRole::Later(number) = command.role else {
+            let message = format!("{} must be run within a transaction", command.name);
+            return Err(Failure::new(ErrorCode::InvalidOptions, message));
+        };
+        let token = command.generic.recovery_token.map(RecoveryToken::decode).transpose()?;
+        let token_handle = token.as_ref().map(|token| token.handle);
+        match self.sessions.end_transaction(self.now, &user, number, token_handle, is_commit)? {
+            EndAction::ReplyOk => {
+                self.metrics.commits.increment(is_commit.into());
+                self.send_success(context, &request, RawDocumentBuf::new());
+            }
+            EndAction::SendCommit { database_name, store } => {
+                let action = DataOperation::Commit {
+                    id: store.id,
+                    handle: store.handle,
+                    statement_count: store.statement_count,
+                };
+                let operation = Operation::new(request, user, database_name, action, &command.generic);
+                self.send_operation(context, operation, store.route);
+            }
+            EndAction::Recover => {
+                let token = token.ok_or_else(|| build_missing_token_failure(number, is_commit))?;
+                require_role(&user, Role::Read, token.database_name, command.name)?;
+                let action =
+                    DataOperation::Recover { id: derive_transaction_id(user.id, number), handle: token.handle };
+                let mut operation = Operation::new(request, user, token.database_name.into(), action, &command.generic);
+                operation.required_database = Some(token.database);
+                operation.is_abort = !is_commit;
+                self.route_operation(context, operation);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reusing sessions keeps the number of outcome records in a database small.
+    fn take_internal_session(&mut self, context: &mut dyn Context) -> TransactionId {
+        match self.internal_sessions.pop() {
+            Some(id) => TransactionId { number: id.number + 1, ..id },
+            None => TransactionId { session: SessionKey(generate_random_bytes(context)), number: 1 },
+        }
+    }
+}
+
+fn build_missing_token_failure(number: SessionNumber, is_commit: bool) -> Failure {
+    if is_commit {
+        // The transaction may have committed through another front, so the driver must not run it again.
+        let message =
+            "this front does not know the transaction, and cannot recover its outcome without a recoveryToken";
+        Failure::new(ErrorCode::from_number(50940), message)
+    } else {
+        build_unknown_transaction_failure(number)
+    }
+}
