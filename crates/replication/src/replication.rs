@@ -144,7 +144,7 @@ impl Replication {
         shards
     }
 
-    /// Creates this node's replica of a new group, unless the node knows that the group has existed.
+    /// Creates this node's replica of a new group, unless it has data, a tombstone or a later membership.
     ///
     /// Every initial voter needs this call with the same `voters`, and the first becomes the first leader. That
     /// election needs all of them, so a repeated call on a wiped disk cannot start the group again while any other

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const QUORUM_OVERRIDE_DURATION: Duration = Duration::from_secs(60);
+const MAX_VOTE_TIMEOUT_FACTOR: u32 = 8;
 
 pub(super) struct Campaign {
     id: u64,
@@ -84,18 +85,20 @@ impl Group {
 
     fn generate_retry_delay(&self, host: &mut Host) -> Duration {
         let delay =
-            (host.config.campaign_stagger * (1 << self.campaign_count.min(8))).min(host.config.election_timeout / 2);
+            (host.config.campaign_stagger * (1 << self.pre_vote_count.min(8))).min(host.config.election_timeout / 2);
         delay + host.generate_jitter(delay)
     }
 
     fn start_campaign(&mut self, host: &mut Host, is_pre_vote: bool) {
         let timeout = if is_pre_vote {
-            self.campaign_count = self.campaign_count.saturating_add(1);
+            self.pre_vote_count = self.pre_vote_count.saturating_add(1);
             self.generate_retry_delay(host)
         } else {
             (self.term, self.has_voted) = (self.term + 1, true);
             self.write_state(host);
-            host.config.election_timeout + host.generate_jitter(host.config.election_timeout)
+            // The round takes two syncs in sequence, so a fixed timeout would never elect a leader on slow disks.
+            self.vote_count = (self.vote_count + 1).min(MAX_VOTE_TIMEOUT_FACTOR);
+            host.config.election_timeout * self.vote_count + host.generate_jitter(host.config.campaign_stagger)
         };
         self.schedule_campaign(host, timeout);
         let id = host.random.random();
@@ -187,7 +190,9 @@ impl Group {
             self.expedite_campaign(host);
             return false;
         }
-        if term < self.term {
+        let is_collecting_votes = matches!(&self.role, Role::Candidate(campaign) if !campaign.is_pre_vote
+            && campaign.replies.values().all(|reply| reply.is_granted));
+        if term < self.term || is_collecting_votes {
             return false;
         }
         if let Role::Candidate(campaign) = &mut self.role {

@@ -18,7 +18,7 @@ impl Group {
         }
         self.role = Role::Follower { leader: Some(leader), contact_time: Some(host.now) };
         self.campaign_time = host.now + host.config.election_timeout;
-        self.campaign_count = 0;
+        (self.pre_vote_count, self.vote_count) = (0, 0);
         self.quorum_override = None;
     }
 

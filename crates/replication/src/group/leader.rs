@@ -38,7 +38,7 @@ impl Group {
             removed_nodes: Vec::new(),
             quorum_deadline: host.now + host.config.election_timeout * 2,
         });
-        self.campaign_count = 0;
+        (self.pre_vote_count, self.vote_count) = (0, 0);
         self.quorum_override = None;
         if lost_nodes.is_empty() {
             self.append_proposal(host, Bytes::new());

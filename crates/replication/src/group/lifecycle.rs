@@ -30,6 +30,7 @@ impl Group {
             group.reset_indexes(stored.applied_index);
             group.commit_index = stored.commit_index.clamp(stored.applied_index, group.durable_index);
             group.start_recovery(host);
+            group.announce_commit(host);
         } else {
             group.entries = EntryLog::new(SnapshotMetadata { membership: state.base.membership, ..Default::default() });
             if state.has_data {
@@ -46,8 +47,10 @@ impl Group {
 
     pub fn create_replica(&mut self, host: &mut Host, voters: &[NodeId]) -> bool {
         let membership = Membership { voters: voters.into(), ..Membership::default() };
+        // Any other replica without data is safe to create again, because the other voters prevent a second start.
+        let has_existed = self.entries.get_membership().position.index > 0 || (voters.len() == 1 && self.term > 0);
         !self.has_data()
-            && self.term == 0
+            && !has_existed
             && self.install_snapshot(host, SnapshotMetadata { membership, ..Default::default() })
     }
 

@@ -64,8 +64,9 @@ pub struct Group {
     last_frame: FrameNumber,
     state_frame: FrameNumber,
     campaign_time: Instant,
-    /// The campaigns since this replica last knew a leader.
-    campaign_count: u32,
+    /// The rounds that this replica has started since it last knew a leader. They increase its timeouts.
+    pre_vote_count: u32,
+    vote_count: u32,
     quorum_override: Option<QuorumOverride>,
     next_checkpoint_request_time: Instant,
     is_commit_announced: bool,
@@ -93,7 +94,8 @@ impl Group {
             last_frame: 0,
             state_frame: 0,
             campaign_time: host.now,
-            campaign_count: 0,
+            pre_vote_count: 0,
+            vote_count: 0,
             quorum_override: None,
             next_checkpoint_request_time: host.now,
             is_commit_announced: false,

@@ -1,0 +1,177 @@
+//! The shared log under truncation, torn writes, flipped bits, failed syncs and a full disk.
+
+use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config, get_shard};
+use hearthdb_base::NodeId;
+use hearthdb_base::file_system::{FileSystem, OpenOptions};
+use hearthdb_protocol::service::WritePressure;
+use hearthdb_replication::ReplicationConfig;
+use std::io::ErrorKind;
+
+/// Returns a cluster whose only replica has nothing but its own log to recover from.
+fn create_single_node(seed: u64, config: ReplicationConfig) -> Cluster {
+    let mut cluster = Cluster::new(seed, 1, config);
+    cluster.create_group(SHARD, &[A]);
+    cluster.wait_for_convergence(SHARD);
+    cluster
+}
+
+fn get_write_pressure(cluster: &Cluster, node: NodeId) -> WritePressure {
+    cluster.get_process(node).unwrap().replication.get_write_pressure(SHARD)
+}
+
+#[test]
+fn keep_synced_entries_through_torn_writes() {
+    let mut cluster = create_single_node(1, create_small_config());
+    for round in 0..300 {
+        cluster.commit_entries(SHARD, round % 7);
+        cluster.advance_time(round as u64 % 3 * 75);
+        cluster.propose_entry(A, SHARD, round * 300);
+        let applied_index = cluster.history.get_applied_index(SHARD);
+        cluster.restart_node(A);
+        cluster.wait_for_convergence(SHARD);
+        assert!(cluster.get_status(A, SHARD).unwrap().applied_index > applied_index);
+    }
+}
+
+#[test]
+fn refuse_corrupt_log_of_only_replica() {
+    // Entry frames are 4,096 bytes long, with a 36-byte header. The first segment holds four frames.
+    for (file_index, offset) in [(0, 3 * 4096 + 100), (1, 0), (1, 17), (1, 4096 + 34), (1, 4096 + 500)] {
+        let mut cluster = create_single_node(2, create_small_config());
+        cluster.commit_entries(SHARD, 12);
+        cluster.crash_node(A);
+        let files = &cluster.get_node(A).disk.files;
+        files.flip_bit(&files.list_files()[file_index].0, offset, 3);
+        let error = cluster.try_start_node(A).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}");
+    }
+}
+
+#[test]
+fn refuse_unknown_format_version() {
+    let mut cluster = create_single_node(3, create_small_config());
+    cluster.crash_node(A);
+    let files = &cluster.get_node(A).disk.files;
+    let file = files.open_file(&files.list_files()[0].0, OpenOptions::default()).unwrap();
+    let mut header = [0; 32];
+    file.read_exact_at(&mut header, 0).unwrap();
+    header[8] = 200;
+    file.write_all_at(&[&header[..], &crc32c::crc32c(&header).to_le_bytes()].concat(), 0).unwrap();
+    assert!(cluster.try_start_node(A).unwrap_err().to_string().contains("version=200"));
+}
+
+#[test]
+fn repair_flipped_bit_in_any_frame_from_peers() {
+    for block_index in 0..30 {
+        let mut cluster = Cluster::with_group(4);
+        cluster.commit_entries(SHARD, 60);
+        cluster.advance_time(500);
+        cluster.kill_node(A);
+        let files = &cluster.get_node(A).disk.files;
+        let list_blocks =
+            |(path, length): (String, u64)| (0..length).step_by(4096).map(move |offset| (path.clone(), offset));
+        let (path, offset) = files.list_files().into_iter().flat_map(list_blocks).nth(block_index).unwrap();
+        files.flip_bit(&path, offset + 40, 0);
+        cluster.start_node(A);
+        cluster.wait_for_convergence(SHARD);
+        cluster.restart_node(A);
+        cluster.wait_for_convergence(SHARD);
+    }
+}
+
+#[test]
+fn send_snapshot_and_truncate_when_running_leader_finds_corruption() {
+    let mut cluster = Cluster::with_group(5);
+    cluster.isolate_node(C);
+    cluster.commit_entries(SHARD, 12);
+    let files = cluster.get_node(A).disk.files.clone();
+    let path = files.list_files()[1].0.clone();
+    files.flip_bit(&path, 4096 + 100, 0);
+    cluster.blocked_links.clear();
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!(cluster.counts.snapshot_count, 1);
+    cluster.wait_until(|cluster| {
+        cluster.commit_entries(SHARD, 1);
+        cluster.advance_time(500);
+        files.list_files().iter().all(|(other_path, _)| *other_path != path)
+    });
+    assert!(cluster.history.get_applied_index(SHARD) < 22);
+}
+
+#[test]
+fn rebuild_damaged_replica_in_place() {
+    for node in [A, B] {
+        let mut cluster = Cluster::with_group(6);
+        cluster.commit_entries(SHARD, 3);
+        cluster.discard_replica(node, SHARD);
+        cluster.wait_for_convergence(SHARD);
+        assert_eq!(cluster.counts.snapshot_count, 1);
+        assert_eq!(cluster.get_status(node, SHARD).unwrap().membership.position.index, 0);
+    }
+}
+
+#[test]
+fn rewrite_frame_after_failed_sync() {
+    let mut cluster = create_single_node(7, ReplicationConfig::for_region("log".to_owned()));
+    cluster.get_node(A).disk.files.fail_next_syncs(2);
+    cluster.commit_entries(SHARD, 2);
+    let (applied_index, durable_disk) =
+        (cluster.history.get_applied_index(SHARD), cluster.get_node(A).disk.copy_disk());
+    cluster.replace_disk(A, durable_disk);
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!(cluster.history.get_applied_index(SHARD), applied_index + 1);
+}
+
+#[test]
+fn fail_after_repeated_sync_errors() {
+    let mut cluster = create_single_node(8, create_small_config());
+    cluster.get_node(A).disk.files.fail_next_syncs(u32::MAX);
+    cluster.assert_stopped();
+    assert!(cluster.get_process(A).unwrap().replication.get_failure().unwrap().contains("injected fsync failure"));
+}
+
+#[test]
+fn report_full_disk_and_resume_when_space_returns() {
+    let mut cluster = create_single_node(9, ReplicationConfig::for_region("log".to_owned()));
+    cluster.get_node(A).disk.files.set_capacity_bytes(0);
+    // The pressure is reported while the pre-written space still accepts entries.
+    while get_write_pressure(&cluster, A) != WritePressure::DiskFull {
+        cluster.commit_entries(SHARD, 1);
+    }
+    let index = cluster.propose_entry(A, SHARD, 1 << 20).unwrap();
+    cluster.assert_stopped();
+    cluster.get_node(A).disk.files.set_capacity_bytes(1 << 30);
+    cluster.wait_until(|cluster| {
+        cluster.history.get_applied_index(SHARD) > index && get_write_pressure(cluster, A) == WritePressure::None
+    });
+}
+
+#[test]
+fn transfer_leadership_away_from_stalled_disk() {
+    let mut cluster = Cluster::with_group(10);
+    cluster.get_node(A).disk.files.set_capacity_bytes(0);
+    let index = cluster.propose_entry(A, SHARD, 100 << 10).unwrap();
+    assert!(cluster.wait_until(|cluster| cluster.history.get_applied_index(SHARD) > index).as_millis() < 1000);
+}
+
+#[test]
+fn bound_log_size_and_keep_idle_group() {
+    let mut cluster = Cluster::with_group(11);
+    let idle_shard = get_shard(1);
+    cluster.create_group(idle_shard, &[B, C, A]);
+    cluster.wait_for_convergence(idle_shard);
+    cluster.commit_entries(idle_shard, 2);
+    cluster.commit_entries(SHARD, 2000);
+    cluster.advance_time(1000);
+    assert!(cluster.get_node(B).disk.files.get_used_bytes() <= 512 << 10);
+
+    cluster.kill_node(C);
+    cluster.commit_entries(SHARD, 2000);
+    cluster.advance_time(1000);
+    assert!(cluster.get_node(A).disk.files.get_used_bytes() <= 1 << 20);
+
+    [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
+    cluster.wait_for_convergence(SHARD);
+    cluster.wait_for_convergence(idle_shard);
+    assert_eq!(cluster.counts.snapshot_count, 1);
+}

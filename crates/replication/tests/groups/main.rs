@@ -1,0 +1,11 @@
+//! Runs groups in virtual time over a lossy network and faulty disks. `history` checks safety throughout every test.
+
+mod cluster;
+mod disk_tests;
+mod election_tests;
+mod history;
+mod membership_tests;
+mod node;
+mod random_tests;
+mod restart_tests;
+mod traffic_tests;

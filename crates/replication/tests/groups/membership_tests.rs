@@ -1,0 +1,75 @@
+//! Learners, removal and tombstones.
+
+use crate::cluster::{A, B, C, Cluster, D, SHARD};
+use hearthdb_replication::LeaderError;
+use hearthdb_replication::MembershipChange::{self, AddLearner, PromoteLearner, RemoveNode};
+
+fn try_change(cluster: &mut Cluster, change: MembershipChange) -> Result<(), LeaderError> {
+    cluster.update_replication(A, |replication| replication.change_membership(SHARD, change)).unwrap()
+}
+
+#[test]
+fn replace_dead_voter_and_remove_it_when_it_returns() {
+    let mut cluster = Cluster::with_group(1);
+    cluster.kill_node(C);
+    [AddLearner(D), PromoteLearner(D), RemoveNode(C)].into_iter().for_each(|change| cluster.change_membership(change));
+    cluster.start_node(C);
+    cluster.wait_until(|cluster| cluster.get_status(C, SHARD).is_none());
+    cluster.advance_time(10);
+    cluster.restart_node(C);
+    assert_eq!(cluster.update_replication(C, |replication| replication.create_group(SHARD, &[A, B, C])), Some(false));
+
+    cluster.kill_node(A);
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some());
+    cluster.commit_entries(SHARD, 1);
+}
+
+#[test]
+fn add_removed_node_again() {
+    let mut cluster = Cluster::with_group(2);
+    cluster.change_membership(RemoveNode(C));
+    let removal_position = cluster.get_status(A, SHARD).unwrap().membership.position;
+    cluster.wait_until(|cluster| cluster.get_status(C, SHARD).is_none());
+    cluster.change_membership(AddLearner(C));
+    cluster.change_membership(PromoteLearner(C));
+
+    cluster.update_replication(C, |replication| replication.remove_replica(SHARD, removal_position));
+    cluster.kill_node(B);
+    cluster.commit_entries(SHARD, 1);
+}
+
+#[test]
+fn remove_learner_that_missed_its_removal() {
+    let mut cluster = Cluster::with_group(3);
+    cluster.change_membership(AddLearner(D));
+    cluster.wait_for_convergence(SHARD);
+    cluster.isolate_node(D);
+    cluster.change_membership(RemoveNode(D));
+    cluster.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.get_status(D, SHARD).is_none());
+}
+
+#[test]
+fn exclude_learner_from_quorums() {
+    let mut cluster = Cluster::with_group(4);
+    cluster.change_membership(AddLearner(D));
+    cluster.wait_for_convergence(SHARD);
+    cluster.kill_node(B);
+    cluster.kill_node(C);
+    cluster.assert_stopped();
+}
+
+#[test]
+fn refuse_unsafe_changes() {
+    let mut cluster = Cluster::with_group(5);
+    cluster.kill_node(C);
+    cluster.kill_node(D);
+    cluster.advance_time(5);
+    assert_eq!(try_change(&mut cluster, RemoveNode(A)), Err(LeaderError::InvalidTarget));
+    assert_eq!(try_change(&mut cluster, PromoteLearner(D)), Err(LeaderError::InvalidTarget));
+    assert_eq!(try_change(&mut cluster, RemoveNode(B)), Err(LeaderError::QuorumAtRisk));
+    assert_eq!(try_change(&mut cluster, AddLearner(D)), Ok(()));
+    assert_eq!(try_change(&mut cluster, RemoveNode(C)), Err(LeaderError::ChangeInProgress));
+    cluster.advance_time(100);
+    assert_eq!(try_change(&mut cluster, PromoteLearner(D)), Err(LeaderError::TargetNotReady));
+}

@@ -1,0 +1,160 @@
+//! The restart quorum rule, group creation and the operator's override.
+
+use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config};
+use crate::node::Disk;
+use hearthdb_base::NodeId;
+use hearthdb_replication::{MembershipChange, WaitReason};
+
+fn assert_wait_reason(
+    cluster: &Cluster,
+    node: NodeId,
+    unreachable: &[NodeId],
+    recovering: &[NodeId],
+    empty: &[NodeId],
+) {
+    let expected =
+        WaitReason::Quorum { unreachable: unreachable.into(), recovering: recovering.into(), empty: empty.into() };
+    assert_eq!(cluster.get_status(node, SHARD).unwrap().wait_reason, Some(expected));
+}
+
+/// C is isolated, commits land on A and B, B returns with a bad disk while A is paused, and C is reconnected.
+fn check_bad_disk_while_leader_is_paused(is_disk_empty: bool, is_create_repeated: bool) {
+    let mut cluster = Cluster::with_group(1);
+    let bad_disk = if is_disk_empty { Disk::new(0) } else { cluster.get_node(B).disk.copy_disk() };
+    cluster.isolate_node(C);
+    cluster.commit_entries(SHARD, 5);
+    cluster.get_node(A).is_paused = true;
+    cluster.replace_disk(B, bad_disk);
+    if is_create_repeated {
+        cluster.create_group(SHARD, &[A, B, C]);
+    }
+    cluster.blocked_links.clear();
+
+    cluster.assert_stopped();
+    if is_disk_empty {
+        assert_wait_reason(&cluster, C, &[A], &[], &[B]);
+    } else {
+        assert_wait_reason(&cluster, C, &[A], &[B], &[]);
+    }
+
+    cluster.get_node(A).is_paused = false;
+    cluster.wait_for_convergence(SHARD);
+    cluster.commit_entries(SHARD, 1);
+}
+
+#[test]
+fn wait_for_paused_leader_after_rollback() {
+    check_bad_disk_while_leader_is_paused(false, false);
+}
+
+#[test]
+fn wait_for_paused_leader_after_disk_loss() {
+    check_bad_disk_while_leader_is_paused(true, false);
+}
+
+#[test]
+fn wait_for_paused_leader_after_disk_loss_and_repeated_create() {
+    check_bad_disk_while_leader_is_paused(true, true);
+}
+
+#[test]
+fn recover_from_restart_of_all_nodes_with_one_empty_disk() {
+    for wiped_node in [A, B, C] {
+        let mut cluster = Cluster::with_group(2);
+        cluster.isolate_node(C);
+        cluster.commit_entries(SHARD, 5);
+        [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
+        cluster.blocked_links.clear();
+        cluster.get_node(wiped_node).disk = Disk::new(0);
+        [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+        assert!(cluster.wait_for_convergence(SHARD).as_millis() < 1000);
+    }
+}
+
+#[test]
+fn require_every_initial_voter_for_first_election() {
+    let mut cluster = Cluster::new(3, 3, create_small_config());
+    for node in [A, B] {
+        assert_eq!(
+            cluster.update_replication(node, |replication| replication.create_group(SHARD, &[A, B, C])),
+            Some(true)
+        );
+    }
+    cluster.assert_stopped();
+    cluster.create_group(SHARD, &[A, B, C]);
+    assert!(cluster.wait_for_convergence(SHARD).as_millis() < 250);
+    assert_eq!(cluster.find_leader(SHARD), Some(A));
+}
+
+#[test]
+fn require_override_after_most_disks_are_lost() {
+    let mut cluster = Cluster::with_group(4);
+    cluster.commit_entries(SHARD, 3);
+    cluster.wait_for_convergence(SHARD);
+    cluster.replace_disk(A, Disk::new(0));
+    cluster.replace_disk(B, Disk::new(1));
+    cluster.create_group(SHARD, &[A, B, C]);
+    cluster.assert_stopped();
+    assert_wait_reason(&cluster, C, &[], &[], &[A, B]);
+
+    assert_eq!(cluster.update_replication(C, |replication| replication.override_quorum(SHARD, &[])), Some(true));
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!(*cluster.get_status(C, SHARD).unwrap().membership.voters, [A, B, C]);
+}
+
+#[test]
+fn override_quorum_with_one_dead_and_one_restarted_voter() {
+    let mut cluster = Cluster::with_group(5);
+    assert_eq!(cluster.update_replication(B, |replication| replication.override_quorum(SHARD, &[A])), Some(false));
+    cluster.isolate_node(C);
+    cluster.commit_entries(SHARD, 3);
+    cluster.kill_node(A);
+    cluster.restart_node(B);
+    cluster.blocked_links.clear();
+    cluster.assert_stopped();
+
+    for node in [B, C] {
+        assert_eq!(
+            cluster.update_replication(node, |replication| replication.override_quorum(SHARD, &[A])),
+            Some(true)
+        );
+    }
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!(cluster.find_leader(SHARD), Some(B));
+    assert_eq!(*cluster.get_status(B, SHARD).unwrap().membership.voters, [B, C]);
+}
+
+#[test]
+fn rebuild_replica_that_diverged_through_override() {
+    let mut cluster = Cluster::with_group(6);
+    let common_index = cluster.history.get_applied_index(SHARD);
+    cluster.isolate_node(C);
+    cluster.commit_entries(SHARD, 10);
+    cluster.crash_node(A);
+    cluster.crash_node(B);
+    cluster.assert_stopped();
+    cluster.history.forget_entries(SHARD, common_index);
+    cluster.update_replication(C, |replication| replication.override_quorum(SHARD, &[A, B]));
+    cluster.change_membership(MembershipChange::AddLearner(A));
+
+    // A applies its own committed entries at start-up, which belong to the abandoned history.
+    let history = std::mem::take(&mut cluster.history);
+    cluster.start_node(A);
+    cluster.advance_time(100);
+    cluster.history = history;
+    cluster.blocked_links.clear();
+    cluster.change_membership(MembershipChange::PromoteLearner(A));
+    cluster.commit_entries(SHARD, 20);
+    cluster.wait_for_convergence(SHARD);
+}
+
+#[test]
+fn keep_leader_through_rolling_restart_of_followers() {
+    let mut cluster = Cluster::with_group(7);
+    for node in [B, C, B, C] {
+        cluster.restart_node(node);
+        cluster.commit_entries(SHARD, 3);
+        assert!(cluster.wait_for_convergence(SHARD).as_millis() < 350);
+    }
+    assert_eq!(cluster.history.get_leader_term(SHARD), 1);
+}

@@ -1,0 +1,74 @@
+//! The number of messages, syncs and reads that replication costs.
+
+use crate::cluster::{A, B, C, Cluster, Counts, SHARD, get_shard};
+use hearthdb_protocol::service::WritePressure;
+use hearthdb_replication::ReplicationConfig;
+
+/// Returns three nodes with the default settings, where A leads every group.
+fn create_groups(group_count: u32) -> Cluster {
+    let mut cluster = Cluster::new(1, 3, ReplicationConfig::for_region("log".to_owned()));
+    (0..group_count).for_each(|index| cluster.create_group(get_shard(index), &[A, B, C]));
+    (0..group_count).for_each(|index| _ = cluster.wait_for_convergence(get_shard(index)));
+    cluster.counts = Counts::default();
+    cluster
+}
+
+fn propose_to_all_groups(cluster: &mut Cluster, size_bytes: usize) {
+    cluster.update_replication(A, |replication| {
+        for shard in replication.list_shards() {
+            replication.propose(shard, 1, vec![7; size_bytes].into()).unwrap();
+        }
+    });
+}
+
+#[test]
+fn send_one_heartbeat_per_peer_when_idle() {
+    let mut cluster = create_groups(75);
+    cluster.advance_time(15_000);
+    // 100 heartbeats to each of two followers, which answer every third.
+    assert!(cluster.counts.batch_count <= 270, "batch_count={}", cluster.counts.batch_count);
+    assert_eq!(cluster.counts.sync_count, 0);
+    assert_eq!(cluster.get_node(B).disk.files.get_used_bytes(), 256 << 10);
+}
+
+#[test]
+fn share_messages_and_syncs_between_groups() {
+    let mut cluster = create_groups(75);
+    cluster.wait_until(|cluster| cluster.counts.batch_count > 0);
+    cluster.advance_time(10);
+    cluster.counts = Counts::default();
+    let applied_index = cluster.history.get_applied_index(SHARD);
+    propose_to_all_groups(&mut cluster, 100);
+    cluster.advance_time(50);
+    assert_eq!(cluster.history.get_applied_index(SHARD), applied_index + 1);
+    assert_eq!((cluster.counts.batch_count, cluster.counts.sync_count), (4, 3));
+}
+
+#[test]
+fn read_log_once_to_catch_up_all_groups() {
+    let mut cluster = create_groups(4);
+    cluster.kill_node(C);
+    for _ in 0..400 {
+        propose_to_all_groups(&mut cluster, 10_000);
+        cluster.advance_time(5);
+    }
+    cluster.start_node(C);
+    cluster.wait_until(|cluster| {
+        propose_to_all_groups(cluster, 1000);
+        (0..4).all(|index| cluster.get_status(A, get_shard(index)).unwrap().followers[1].is_caught_up)
+    });
+    // 16 MB in reads of at most 1 MiB, which end at segment boundaries.
+    assert!((15..=25).contains(&cluster.counts.read_count), "read_count={}", cluster.counts.read_count);
+    assert_eq!(cluster.counts.snapshot_count, 0);
+}
+
+#[test]
+fn replicate_largest_entry() {
+    let mut cluster = create_groups(1);
+    let index = cluster.propose_entry(A, SHARD, 65 << 20).unwrap();
+    assert_eq!(cluster.get_process(A).unwrap().replication.get_write_pressure(SHARD), WritePressure::Overloaded);
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!(cluster.get_process(A).unwrap().replication.get_write_pressure(SHARD), WritePressure::None);
+    cluster.restart_node(B);
+    assert_eq!(cluster.get_status(B, SHARD).unwrap().last_index, index);
+}
