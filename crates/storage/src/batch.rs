@@ -4,7 +4,8 @@
 //! keyspace as a varint if the tag has `KEYSPACE_FLAG` (otherwise it is that of the previous mutation), and its
 //! length-prefixed fields. The log supplies the checksum.
 
-use crate::codec::{put_bytes, put_varint};
+use crate::FormatError;
+use crate::codec::{Decoder, put_bytes, put_varint};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -75,4 +76,44 @@ impl WriteBatch {
             put_bytes(&mut self.encoded, field);
         }
     }
+}
+
+pub(crate) enum Mutation<'a> {
+    /// A `value` of `None` deletes.
+    Write {
+        key: &'a [u8],
+        value: Option<&'a [u8]>,
+    },
+    Ingest {
+        chunk: &'a [u8],
+    },
+    Drop,
+}
+
+/// Passes each mutation of an encoded batch to `visit`, and stops at the first error.
+pub(crate) fn visit_mutations<'a>(
+    batch: &'a [u8],
+    mut visit: impl FnMut(KeyspaceId, Mutation<'a>) -> Result<(), FormatError>,
+) -> Result<(), FormatError> {
+    let mut decoder = Decoder::new(batch);
+    if !decoder.is_empty() {
+        decoder.check_version("write batch", FORMAT_VERSION)?;
+    }
+    let mut last_keyspace = None;
+    while !decoder.is_empty() {
+        let tag = decoder.read_byte()?;
+        if tag & KEYSPACE_FLAG != 0 {
+            last_keyspace = Some(KeyspaceId(decoder.read_varint()?));
+        }
+        let keyspace = last_keyspace.ok_or_else(|| FormatError("the first mutation names no keyspace".into()))?;
+        let mutation = match tag & !KEYSPACE_FLAG {
+            PUT_TAG => Mutation::Write { key: decoder.read_bytes()?, value: Some(decoder.read_bytes()?) },
+            DELETE_TAG => Mutation::Write { key: decoder.read_bytes()?, value: None },
+            INGEST_TAG => Mutation::Ingest { chunk: decoder.read_bytes()? },
+            DROP_TAG => Mutation::Drop,
+            _ => return Err(FormatError(format!("unknown mutation: tag={tag}"))),
+        };
+        visit(keyspace, mutation)?;
+    }
+    Ok(())
 }

@@ -30,8 +30,8 @@ pub enum EngineEvent {
     ImportInstalled { shard: ShardId, checkpoint: Checkpoint },
     /// The removal is durable.
     Removed { shard: ShardId },
-    /// A checksum mismatch or an I/O error, reported once. The shard takes no more checkpoints until an import replaces
-    /// it. An import that was in progress is cancelled if the damage is in its own files.
+    /// A checksum mismatch or an I/O error, reported once. Until an import replaces the shard, its reads fail and it
+    /// discards what is applied. Damage in the files of an import cancels that import instead.
     Damaged { shard: ShardId, reason: String },
 }
 
@@ -101,7 +101,7 @@ pub trait Engine: Send {
     fn import_chunk(&mut self, shard: ShardId, chunk: &Bytes) -> Result<(), FormatError>;
 
     /// Completes the import at `checkpoint`. `ImportInstalled` or `Damaged` follows, unless the import is cancelled.
-    /// Until then a crash leaves either the old or the new contents, and what is applied to the old ones is lost.
+    /// Until the shard's next event, a crash leaves either the old or the new contents.
     fn finish_import(&mut self, shard: ShardId, checkpoint: Checkpoint);
 
     fn cancel_import(&mut self, shard: ShardId);

@@ -1,10 +1,12 @@
 //! Reads of one keyspace at one point in its shard's log.
 
 use bytes::Bytes;
+use std::cmp::Ordering;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
-    /// For a worker's thread: fails with `WouldBlock` instead of waiting for the disk.
+    /// For a worker's thread: fails with `WouldBlock` instead of waiting for the disk, decompressing a very large value
+    /// or skipping thousands of deleted rows. The last two may fail again after a `Blocking` read.
     NonBlocking,
     /// For jobs: waits for the disk, and fills the caches that `NonBlocking` reads use.
     Blocking,
@@ -26,6 +28,23 @@ pub struct ScanRange<'a> {
     pub end: &'a [u8],
     pub is_reverse: bool,
     pub limit: usize,
+}
+
+impl ScanRange<'_> {
+    /// Orders two keys by when the scan reaches them.
+    pub(crate) fn compare_keys(&self, left: &[u8], right: &[u8]) -> Ordering {
+        if self.is_reverse { right.cmp(left) } else { left.cmp(right) }
+    }
+
+    /// Returns whether the scan ends before it reaches `key`.
+    pub(crate) fn ends_before(&self, key: &[u8]) -> bool {
+        if self.is_reverse { key < self.start } else { key >= self.end }
+    }
+
+    /// Takes the next item of an ascending sequence in the direction of the scan.
+    pub(crate) fn take_next<I: DoubleEndedIterator>(&self, items: &mut I) -> Option<I::Item> {
+        if self.is_reverse { items.next_back() } else { items.next() }
+    }
 }
 
 /// A compressed, checksummed part of a keyspace, in a format that every engine ingests.

@@ -1,0 +1,224 @@
+//! The `Engine` that both storage formats share: replicas, their lifecycle and the memory budget.
+//!
+//! # Invariants
+//! - Generations of a shard lose their manifests in the order in which they were retired, and the shard writes no
+//!   manifest while one of them is pending. A crash therefore never revives a generation that an event has superseded.
+
+mod cleanup;
+mod export;
+mod health;
+mod recovery;
+mod replica;
+mod scheduler;
+
+use crate::codec::verify_checksum;
+use crate::resources::Resources;
+use crate::shard_directory::ShardDirectory;
+use crate::{Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot};
+use bytes::Bytes;
+use cleanup::Cleanup;
+use health::Health;
+use hearthdb_base::{Instant, Job, JobOutput, ShardId};
+use replica::{Replica, Role};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+pub(crate) struct Host {
+    resources: Arc<Resources>,
+    replicas: BTreeMap<ShardId, Replica>,
+    imports: BTreeMap<ShardId, Replica>,
+    last_generation: u64,
+    /// The generations that have a write job in progress.
+    writing_generations: BTreeSet<u64>,
+    /// The memory of the changes that no job has been given yet, and of all changes.
+    active_bytes: usize,
+    unwritten_bytes: usize,
+    resident_keyspace_count: usize,
+    has_failed_write: bool,
+    cleanup: Cleanup,
+    health: Health,
+    events: VecDeque<EngineEvent>,
+    /// Something has happened that may allow a job to start.
+    should_schedule: bool,
+    next_tick: Instant,
+}
+
+fn find_replica(replicas: &mut BTreeMap<ShardId, Replica>, shard: ShardId) -> &mut Replica {
+    replicas.get_mut(&shard).unwrap_or_else(|| panic!("shard {shard} does not exist"))
+}
+
+impl Host {
+    fn iterate_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().chain(self.imports.values())
+    }
+
+    /// An import must have a higher generation than the replica that it replaces, even one that is created after it.
+    /// Generations therefore advance by two, and such a replica takes the number below that of the import.
+    fn create_replica(&mut self, shard: ShardId, role: Role) -> Replica {
+        self.last_generation += 2;
+        let generation =
+            self.imports.get(&shard).map_or(self.last_generation, |import| import.directory.generation - 1);
+        Replica::create(ShardDirectory::new(&self.resources, shard, generation), role)
+    }
+
+    fn retire_replica(&mut self, replica: Option<Replica>) {
+        if let Some(replica) = replica {
+            self.cleanup.retire_generation(replica.directory.clone());
+            self.cleanup.drop_later(replica);
+            self.update_totals();
+        }
+    }
+
+    /// Must follow every change to the replicas other than `apply` and `get_snapshot`.
+    fn update_totals(&mut self) {
+        self.active_bytes = self.iterate_replicas().map(Replica::get_active_bytes).sum();
+        self.unwritten_bytes = self.iterate_replicas().map(Replica::get_unwritten_bytes).sum();
+        self.resident_keyspace_count = self.iterate_replicas().map(|replica| replica.resident_keyspaces.len()).sum();
+        let has_failed_write = self.iterate_replicas().any(|replica| replica.has_failed_write);
+        self.has_failed_write = has_failed_write;
+        self.should_schedule = true;
+    }
+
+    fn count_applied_bytes(&mut self, added_bytes: usize) {
+        self.active_bytes += added_bytes;
+        self.unwritten_bytes += added_bytes;
+        self.should_schedule |= self.needs_memory();
+    }
+
+    fn report_damage(&mut self) {
+        for replica in self.replicas.values_mut().chain(self.imports.values_mut()) {
+            if let Some(reason) = replica.directory.get_damage().filter(|_| replica.role != Role::Damaged).cloned() {
+                let shard = replica.directory.shard;
+                tracing::error!(%shard, reason, "a replica is damaged");
+                self.cleanup.drop_later(replica.mark_damaged(reason.clone()));
+                self.events.push_back(EngineEvent::Damaged { shard, reason });
+            }
+        }
+        let failed_imports: Vec<_> = self.imports.extract_if(.., |_, import| import.role == Role::Damaged).collect();
+        for (_, import) in failed_imports {
+            self.retire_replica(Some(import));
+        }
+        self.update_totals();
+    }
+}
+
+impl Engine for Host {
+    fn list_shards(&self) -> Vec<(ShardId, Checkpoint)> {
+        self.replicas.iter().map(|(shard, replica)| (*shard, replica.written.clone())).collect()
+    }
+
+    fn create_shard(&mut self, shard: ShardId) {
+        if !self.replicas.contains_key(&shard) {
+            let replica = self.create_replica(shard, Role::Serving);
+            self.replicas.insert(shard, replica);
+        }
+    }
+
+    fn remove_shard(&mut self, shard: ShardId) {
+        let replica = self.replicas.remove(&shard);
+        self.retire_replica(replica);
+        self.cancel_import(shard);
+        self.cleanup.report_removal(shard);
+        self.should_schedule = true;
+    }
+
+    fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError> {
+        let added_bytes = find_replica(&mut self.replicas, shard).apply_batch(log_index, batch)?;
+        self.count_applied_bytes(added_bytes);
+        self.health.applied_bytes += batch.len() as u64;
+        Ok(())
+    }
+
+    fn set_metadata(&mut self, shard: ShardId, metadata: Bytes) {
+        find_replica(&mut self.replicas, shard).set_metadata(metadata);
+    }
+
+    fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
+        if self.resident_keyspace_count > self.resources.sizes.max_resident_keyspaces {
+            let largest = self.replicas.values_mut().max_by_key(|replica| replica.resident_keyspaces.len());
+            self.cleanup.drop_later(largest.map(|replica| std::mem::take(&mut replica.resident_keyspaces)));
+            self.update_totals();
+        }
+        let replica = find_replica(&mut self.replicas, shard);
+        let initial_count = replica.resident_keyspaces.len();
+        let snapshot = Arc::new(replica.get_snapshot(keyspace));
+        self.resident_keyspace_count += replica.resident_keyspaces.len() - initial_count;
+        snapshot
+    }
+
+    fn request_checkpoint(&mut self, shard: ShardId) {
+        self.should_schedule |= find_replica(&mut self.replicas, shard).request_checkpoint();
+    }
+
+    fn get_pressure(&self) -> Pressure {
+        let max_unwritten_bytes = self.resources.sizes.max_unwritten_bytes;
+        let needed_bytes = self.resources.options.settings.min_free_disk_bytes + self.unwritten_bytes as u64;
+        if self.has_failed_write || self.health.available_bytes < needed_bytes {
+            Pressure::DiskFull
+        } else if self.unwritten_bytes > max_unwritten_bytes {
+            Pressure::Overloaded
+        } else if self.unwritten_bytes > max_unwritten_bytes / 4 * 3 {
+            Pressure::Elevated
+        } else {
+            Pressure::None
+        }
+    }
+
+    fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {
+        self.replicas[&shard].get_size_bytes()
+    }
+
+    fn export_shard(&mut self, shard: ShardId) -> Arc<dyn ShardExport> {
+        let export = Arc::new(find_replica(&mut self.replicas, shard).start_export());
+        self.update_totals();
+        export
+    }
+
+    fn start_import(&mut self, shard: ShardId) {
+        self.cancel_import(shard);
+        let import = self.create_replica(shard, Role::Importing);
+        self.imports.insert(shard, import);
+    }
+
+    fn import_chunk(&mut self, shard: ShardId, chunk: &Bytes) -> Result<(), FormatError> {
+        let import = self.imports.get_mut(&shard).filter(|import| import.role == Role::Importing);
+        let import = import.ok_or_else(|| FormatError(format!("shard {shard} has no import in progress")))?;
+        let added_bytes = import.apply_batch(0, verify_checksum(chunk)?)?;
+        self.count_applied_bytes(added_bytes);
+        Ok(())
+    }
+
+    fn finish_import(&mut self, shard: ShardId, checkpoint: Checkpoint) {
+        let Some(import) = self.imports.get_mut(&shard).filter(|import| import.role == Role::Importing) else { return };
+        import.finish_import(checkpoint);
+        self.should_schedule = true;
+    }
+
+    fn cancel_import(&mut self, shard: ShardId) {
+        let import = self.imports.remove(&shard);
+        self.retire_replica(import);
+    }
+
+    fn poll_job(&mut self, now: Instant) -> Option<Job> {
+        if now >= self.next_tick {
+            self.handle_tick(now);
+        }
+        let job = if self.should_schedule { self.start_next_job() } else { None };
+        self.should_schedule = job.is_some();
+        job
+    }
+
+    fn handle_job(&mut self, output: JobOutput) {
+        self.finish_job(*output.downcast().expect("the job came from this engine"));
+        self.update_totals();
+    }
+
+    fn poll_event(&mut self) -> Option<EngineEvent> {
+        let has_new_damage = &self.resources.has_new_damage;
+        if has_new_damage.load(Ordering::Relaxed) && has_new_damage.swap(false, Ordering::Acquire) {
+            self.report_damage();
+        }
+        self.events.pop_front()
+    }
+}

@@ -1,0 +1,100 @@
+//! The work of every tick: measuring free space, verifying the next part of the stored data, and updating metrics.
+
+use super::replica::Replica;
+use super::scheduler::FinishedJob;
+use crate::resources::Resources;
+use bytes::Bytes;
+use hearthdb_base::{Job, JobClass, ShardId};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A pass over all shards starts at most this often, so that a small store is not read continuously.
+const MIN_TICKS_PER_SCRUB_PASS: u32 = 60;
+
+#[derive(Clone, Default)]
+struct ScrubPosition {
+    /// The pass visits generations in ascending order.
+    generation: u64,
+    /// Within that generation, if it still exists.
+    position: Option<Bytes>,
+}
+
+pub(super) struct HealthOutput {
+    available_bytes: Option<u64>,
+    scrub_position: Option<ScrubPosition>,
+}
+
+pub(super) struct Health {
+    resources: Arc<Resources>,
+    pub available_bytes: u64,
+    /// Since the last tick.
+    pub applied_bytes: u64,
+    /// `None` between passes.
+    scrub_position: Option<ScrubPosition>,
+    ticks_until_scrub_pass: u32,
+    is_due: bool,
+    is_running: bool,
+}
+
+impl Health {
+    pub fn new(resources: Arc<Resources>, available_bytes: u64) -> Self {
+        let (applied_bytes, scrub_position, ticks_until_scrub_pass, is_due, is_running) = Default::default();
+        Self { resources, available_bytes, applied_bytes, scrub_position, ticks_until_scrub_pass, is_due, is_running }
+    }
+
+    pub fn handle_tick(&mut self, unwritten_bytes: usize, disk_bytes: u64) {
+        self.is_due = true;
+        self.ticks_until_scrub_pass = self.ticks_until_scrub_pass.saturating_sub(1);
+        let labels = [("directory", self.resources.options.directory.clone())];
+        metrics::gauge!("hearthdb_storage_unwritten_bytes", &labels).set(unwritten_bytes as f64);
+        metrics::gauge!("hearthdb_storage_cache_bytes", &labels)
+            .set(self.resources.block_cache.get_memory_bytes() as f64);
+        metrics::gauge!("hearthdb_storage_disk_bytes", &labels).set(disk_bytes as f64);
+        metrics::counter!("hearthdb_storage_applied_bytes_total").increment(std::mem::take(&mut self.applied_bytes));
+    }
+
+    pub fn start_job(&mut self, replicas: &BTreeMap<ShardId, Replica>) -> Option<Job> {
+        if !self.is_due || self.is_running {
+            return None;
+        }
+        (self.is_due, self.is_running) = (false, true);
+        let scrub_bytes = self.resources.options.settings.scrub_bytes_per_second;
+        if self.scrub_position.is_none() && self.ticks_until_scrub_pass == 0 && scrub_bytes > 0 {
+            (self.scrub_position, self.ticks_until_scrub_pass) = (Some(Default::default()), MIN_TICKS_PER_SCRUB_PASS);
+        }
+        let scrub = self.scrub_position.take().and_then(|position| prepare_scrub(replicas, position, scrub_bytes));
+        let file_system = self.resources.options.file_system.clone();
+        Some(Job::new(JobClass::Background, move || {
+            let scrub_position = scrub.map(|scrub| scrub());
+            FinishedJob::Health(HealthOutput {
+                available_bytes: file_system.get_available_bytes().ok(),
+                scrub_position,
+            })
+        }))
+    }
+
+    pub fn finish_job(&mut self, output: HealthOutput) {
+        self.is_running = false;
+        self.available_bytes = output.available_bytes.unwrap_or(self.available_bytes);
+        self.scrub_position = output.scrub_position;
+    }
+}
+
+/// Returns a function that verifies `scrub_bytes` from `start` on, or `None` if the pass is complete.
+fn prepare_scrub(
+    replicas: &BTreeMap<ShardId, Replica>,
+    start: ScrubPosition,
+    scrub_bytes: u64,
+) -> Option<impl FnOnce() -> ScrubPosition + Send + use<>> {
+    let remaining_replicas = replicas.values().filter(|replica| replica.directory.generation >= start.generation);
+    let replica = remaining_replicas.min_by_key(|replica| replica.directory.generation)?;
+    let (directory, stored) = (replica.directory.clone(), replica.stored.clone());
+    let position = start.position.filter(|_| directory.generation == start.generation);
+    Some(move || {
+        let result = directory.read_manifest().and_then(|_| stored.scrub(position, scrub_bytes));
+        match result.map_err(|error| directory.report_error(error)) {
+            Ok(position @ Some(_)) => ScrubPosition { generation: directory.generation, position },
+            _ => ScrubPosition { generation: directory.generation + 1, position: None },
+        }
+    })
+}

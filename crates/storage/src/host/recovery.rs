@@ -1,0 +1,120 @@
+//! Opens an engine: finds the current generation of each shard, and schedules the others for removal.
+
+use super::Host;
+use super::cleanup::Cleanup;
+use super::health::Health;
+use super::replica::Replica;
+use crate::error::{Result, StorageError};
+use crate::image::ImageShard;
+use crate::lsm::LsmShard;
+use crate::resources::Resources;
+use crate::shard_directory::{Manifest, ManifestState, ShardDirectory};
+use crate::stored::DamagedShard;
+use crate::{Checkpoint, EngineKind, EngineOptions};
+use hearthdb_base::Instant;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+const MIN_WORKER_BUDGET_BYTES: usize = 64 << 10;
+const MIN_WORKER_OPEN_FILES: usize = 4;
+
+fn check_settings(options: &EngineOptions) -> io::Result<()> {
+    let settings = &options.settings;
+    for (name, value, min_worker_value) in [
+        ("memory_budget_bytes", settings.memory_budget_bytes, MIN_WORKER_BUDGET_BYTES),
+        ("max_open_files", settings.max_open_files, MIN_WORKER_OPEN_FILES),
+    ] {
+        let (worker_count, min_value) = (options.worker_count, min_worker_value * options.worker_count);
+        if value < min_value {
+            let message =
+                format!("storage.{name}={value} is below {min_value}, the minimum for {worker_count} workers");
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
+        }
+    }
+    if settings.engine == EngineKind::Lsm && options.root_path.is_none() {
+        return Err(io::Error::new(ErrorKind::InvalidInput, "the lsm engine requires root_path"));
+    }
+    Ok(())
+}
+
+impl Host {
+    pub fn open(options: EngineOptions) -> io::Result<Self> {
+        check_settings(&options)?;
+        let resources = Arc::new(Resources::new(options));
+        let EngineOptions { file_system, directory: path, .. } = &resources.options;
+        file_system.create_directory(path)?;
+        let names = file_system.list_directory(path)?;
+        let mut directories: Vec<_> =
+            names.iter().filter_map(|name| ShardDirectory::from_name(&resources, name)).collect();
+        directories.sort_by_key(|directory| std::cmp::Reverse(directory.generation));
+        let mut host = Self {
+            resources: resources.clone(),
+            replicas: BTreeMap::new(),
+            imports: BTreeMap::new(),
+            last_generation: directories.first().map_or(0, |directory| directory.generation),
+            writing_generations: BTreeSet::new(),
+            active_bytes: 0,
+            unwritten_bytes: 0,
+            resident_keyspace_count: 0,
+            has_failed_write: false,
+            cleanup: Cleanup::default(),
+            health: Health::new(resources.clone(), file_system.get_available_bytes()?),
+            events: VecDeque::new(),
+            should_schedule: true,
+            next_tick: Instant::default(),
+        };
+        for directory in directories {
+            let is_superseded = host.replicas.contains_key(&directory.shard);
+            match if is_superseded { None } else { host.open_generation(&directory)? } {
+                Some(replica) => drop(host.replicas.insert(directory.shard, replica)),
+                None => host.cleanup.retire_generation(directory),
+            }
+        }
+        host.report_damage();
+        Ok(host)
+    }
+
+    /// Returns `None` if the generation has no manifest. Fails only if rebuilding the replica would be the wrong remedy.
+    fn open_generation(&mut self, directory: &Arc<ShardDirectory>) -> io::Result<Option<Replica>> {
+        // The previous process may have ended between replacing the manifest and making that durable.
+        directory.get_file_system().sync_directory(&directory.path)?;
+        let configured = self.resources.options.settings.engine;
+        let refuse = |reason| Err(io::Error::new(ErrorKind::Unsupported, format!("{}: {reason}", directory.path)));
+        let replica = match directory.read_manifest() {
+            Ok(ManifestState::Missing) => return Ok(None),
+            Ok(ManifestState::UnknownVersion(version)) => return refuse(format!("unknown format version {version}")),
+            Ok(ManifestState::Valid(Manifest { engine, .. })) if engine != configured => {
+                return refuse(
+                    format!("written by engine {engine:?}, but storage.engine is {configured:?}").to_lowercase(),
+                );
+            }
+            Ok(ManifestState::Valid(manifest)) => self.open_replica(directory.clone(), manifest),
+            Err(error) => Err(error),
+        };
+        match replica {
+            Ok(replica) => Ok(Some(replica)),
+            Err(StorageError::Exhausted(reason)) => Err(io::Error::other(reason)),
+            Err(error) => {
+                let stored = Arc::new(DamagedShard(error.to_string()));
+                directory.report_error(error);
+                Ok(Some(Replica::open(directory.clone(), stored, Checkpoint::default())))
+            }
+        }
+    }
+
+    fn open_replica(&mut self, directory: Arc<ShardDirectory>, manifest: Manifest) -> Result<Replica> {
+        match manifest.engine {
+            EngineKind::Image => {
+                let mut obsolete_paths = Vec::new();
+                let stored = ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?;
+                self.cleanup.delete_later(obsolete_paths);
+                Ok(Replica::open(directory, Arc::new(stored), manifest.checkpoint))
+            }
+            EngineKind::Lsm => {
+                let (stored, checkpoint) = LsmShard::open(directory.clone())?;
+                Ok(Replica::open(directory, Arc::new(stored), checkpoint))
+            }
+        }
+    }
+}

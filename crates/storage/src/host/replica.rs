@@ -1,0 +1,224 @@
+//! One generation of one shard: its stored state, and the changes above it.
+//!
+//! Changes are first *active*. Freezing them takes constant time and makes them immutable, so that a job can write them
+//! while the worker's thread goes on. When the job ends, its result replaces the stored state and those changes at once.
+
+use super::export::ReplicaExport;
+use crate::changes::ChangeSet;
+use crate::error::{Result, StorageError};
+use crate::image::ImageShard;
+use crate::layered_snapshot::LayeredSnapshot;
+use crate::lsm::LsmShard;
+use crate::shard_directory::{Manifest, ShardDirectory};
+use crate::stored::{DamagedShard, StoredKeyspace, StoredShard, WriteOutput};
+use crate::{Checkpoint, EngineKind, FormatError, KeyspaceId};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+/// Changes are written after at most this many ticks, so that drops and deletes free their space.
+const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Serving,
+    Importing,
+    /// An import whose last changes are to be written, with its first manifest.
+    Installing,
+    Damaged,
+}
+
+pub(super) struct FrozenChanges {
+    pub changes: ChangeSet,
+    checkpoint: Checkpoint,
+    needs_manifest: bool,
+}
+
+pub(super) struct Replica {
+    pub directory: Arc<ShardDirectory>,
+    pub role: Role,
+    pub stored: Arc<dyn StoredShard>,
+    /// The position of `stored`.
+    pub written: Checkpoint,
+    /// The keyspaces of `stored` that snapshots have used.
+    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<dyn StoredKeyspace>>,
+    /// Oldest first. Only an export adds a second element.
+    frozen: VecDeque<Arc<FrozenChanges>>,
+    active: ChangeSet,
+    applied: Checkpoint,
+    /// The ticks since something changed that is not frozen, or `None` if nothing did.
+    unwritten_tick_count: Option<u32>,
+    is_checkpoint_requested: bool,
+    has_directory: bool,
+    /// Orders the replicas by when their last write started.
+    pub last_write_number: u64,
+    pub needs_maintenance: bool,
+    pub has_failed_write: bool,
+    /// A failed write is retried after the next tick.
+    pub is_waiting_for_tick: bool,
+}
+
+impl Replica {
+    pub fn create(directory: Arc<ShardDirectory>, role: Role) -> Self {
+        let stored: Arc<dyn StoredShard> = match directory.resources.options.settings.engine {
+            EngineKind::Image => Arc::new(ImageShard::new(directory.clone())),
+            EngineKind::Lsm => Arc::new(LsmShard::new(directory.clone())),
+        };
+        let replica = Self::open(directory, stored, Checkpoint::default());
+        Self { role, unwritten_tick_count: Some(0), has_directory: false, ..replica }
+    }
+
+    pub fn open(directory: Arc<ShardDirectory>, stored: Arc<dyn StoredShard>, checkpoint: Checkpoint) -> Self {
+        Self {
+            directory,
+            role: Role::Serving,
+            needs_maintenance: stored.needs_maintenance(),
+            stored,
+            written: checkpoint.clone(),
+            resident_keyspaces: FxHashMap::default(),
+            frozen: VecDeque::new(),
+            active: ChangeSet::default(),
+            applied: checkpoint,
+            unwritten_tick_count: None,
+            is_checkpoint_requested: false,
+            has_directory: true,
+            last_write_number: 0,
+            has_failed_write: false,
+            is_waiting_for_tick: false,
+        }
+    }
+
+    /// Returns the previous contents. They are discarded so that they cannot block the import that repairs the shard.
+    pub fn mark_damaged(&mut self, reason: String) -> Self {
+        let replica = Self::open(self.directory.clone(), Arc::new(DamagedShard(reason)), self.written.clone());
+        mem::replace(self, Self { role: Role::Damaged, ..replica })
+    }
+
+    /// Returns the bytes of memory that the batch adds.
+    pub fn apply_batch(&mut self, log_index: u64, batch: &[u8]) -> Result<usize, FormatError> {
+        if self.role == Role::Damaged {
+            return Ok(0);
+        }
+        let (applied_index, initial_bytes) = (self.applied.applied_index, self.active.memory_bytes);
+        assert!(log_index >= applied_index, "log_index={log_index} precedes applied_index={applied_index}");
+        self.active.apply_batch(batch, &self.directory.resources.block_cache)?;
+        self.applied.applied_index = log_index;
+        self.unwritten_tick_count.get_or_insert(0);
+        Ok(self.active.memory_bytes - initial_bytes)
+    }
+
+    pub fn set_metadata(&mut self, metadata: Bytes) {
+        if self.applied.metadata != metadata {
+            self.applied.metadata = metadata;
+            self.unwritten_tick_count.get_or_insert(0);
+        }
+    }
+
+    pub fn finish_import(&mut self, checkpoint: Checkpoint) {
+        (self.role, self.applied, self.unwritten_tick_count) = (Role::Installing, checkpoint, Some(0));
+        self.request_checkpoint();
+    }
+
+    pub fn get_snapshot(&mut self, keyspace: KeyspaceId) -> LayeredSnapshot {
+        let mut snapshot = LayeredSnapshot::new(&self.directory);
+        if let Some(changes) = self.active.keyspaces.get_mut(&keyspace) {
+            snapshot.add_changes(changes.index_rows().clone(), changes);
+        }
+        for changes in self.frozen.iter().rev().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
+            snapshot.add_changes(changes.get_frozen_rows().clone(), changes);
+        }
+        let stored =
+            self.resident_keyspaces.entry(keyspace).or_insert_with(|| self.stored.clone().get_keyspace(keyspace));
+        snapshot.add_stored(stored.clone())
+    }
+
+    pub fn start_export(&mut self) -> ReplicaExport {
+        if !self.active.keyspaces.is_empty() {
+            self.freeze_changes();
+        }
+        let frozen = self.frozen.iter().rev().cloned().collect();
+        ReplicaExport::new(self.directory.clone(), frozen, self.stored.clone(), self.applied.clone())
+    }
+
+    pub fn get_active_bytes(&self) -> usize {
+        self.active.memory_bytes
+    }
+
+    pub fn get_unwritten_bytes(&self) -> usize {
+        self.active.memory_bytes + self.frozen.iter().map(|frozen| frozen.changes.memory_bytes).sum::<usize>()
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.stored.get_disk_bytes() + self.get_unwritten_bytes() as u64
+    }
+
+    /// Returns whether there is anything to freeze.
+    pub fn request_checkpoint(&mut self) -> bool {
+        self.is_checkpoint_requested = self.unwritten_tick_count.is_some();
+        self.is_checkpoint_requested
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.is_checkpoint_requested || !self.frozen.is_empty()
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.is_waiting_for_tick = false;
+        if let Some(tick_count) = &mut self.unwritten_tick_count {
+            *tick_count += 1;
+            self.is_checkpoint_requested |= *tick_count >= MAX_UNWRITTEN_TICK_COUNT;
+        }
+    }
+
+    fn freeze_changes(&mut self) {
+        let (changes, checkpoint) = (mem::take(&mut self.active), self.applied.clone());
+        self.push_frozen(changes, checkpoint);
+        (self.unwritten_tick_count, self.is_checkpoint_requested) = (None, false);
+    }
+
+    fn push_frozen(&mut self, changes: ChangeSet, checkpoint: Checkpoint) {
+        let needs_manifest = self.role != Role::Importing;
+        self.frozen.push_back(Arc::new(FrozenChanges { changes, checkpoint, needs_manifest }));
+    }
+
+    /// Returns the body of a job that writes the oldest frozen changes, after freezing the active ones if none are.
+    pub fn start_write(&mut self, is_maintenance: bool) -> impl FnOnce() -> Result<WriteOutput> + Send + use<> {
+        if is_maintenance {
+            self.push_frozen(ChangeSet::default(), self.written.clone());
+        } else if self.frozen.is_empty() {
+            self.freeze_changes();
+        }
+        let (directory, stored, frozen) = (self.directory.clone(), self.stored.clone(), self.frozen[0].clone());
+        let has_directory = self.has_directory;
+        move || {
+            if !has_directory {
+                directory.create_durably()?;
+            }
+            let output = stored.write_changes(&frozen.changes, &frozen.checkpoint)?;
+            if frozen.needs_manifest {
+                let (engine, root) = (directory.resources.options.settings.engine, output.stored.encode_root());
+                let result =
+                    directory.write_manifest(&Manifest { engine, checkpoint: frozen.checkpoint.clone(), root });
+                if let Err(StorageError::Exhausted(_)) = result {
+                    directory.remove_unused_files(&output.created_paths);
+                }
+                result?;
+            }
+            Ok(output)
+        }
+    }
+
+    /// Adopts the result of `start_write`. Returns whether it has a manifest, and the memory that it makes obsolete.
+    pub fn finish_write(&mut self, stored: Arc<dyn StoredShard>) -> (bool, impl Send + use<>) {
+        let frozen = self.frozen.pop_front().expect("a write has frozen changes");
+        self.written = frozen.checkpoint.clone();
+        self.needs_maintenance = stored.needs_maintenance();
+        (self.has_directory, self.has_failed_write) = (true, false);
+        (
+            frozen.needs_manifest,
+            (frozen, mem::replace(&mut self.stored, stored), mem::take(&mut self.resident_keyspaces)),
+        )
+    }
+}

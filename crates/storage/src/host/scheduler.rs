@@ -1,0 +1,146 @@
+//! Decides which job runs next, and adopts the results of jobs.
+
+use super::Host;
+use super::cleanup::CleanupOutput;
+use super::health::HealthOutput;
+use super::replica::{Replica, Role};
+use crate::error::{Result, StorageError};
+use crate::shard_directory::ShardDirectory;
+use crate::stored::WriteOutput;
+use crate::{Engine, EngineEvent, Pressure};
+use hearthdb_base::{Instant, Job, JobClass};
+use std::sync::Arc;
+use std::time::Duration;
+
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_WRITE_JOB_COUNT: usize = 2;
+
+pub(super) enum FinishedJob {
+    Write { directory: Arc<ShardDirectory>, reason: WriteReason, result: Result<WriteOutput> },
+    Cleanup(CleanupOutput),
+    Health(HealthOutput),
+}
+
+/// In ascending order of priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WriteReason {
+    Maintenance,
+    Due,
+    Memory,
+}
+
+impl Host {
+    /// Writing starts at 40% of the bound, which leaves room for what is applied meanwhile.
+    pub(super) fn needs_memory(&self) -> bool {
+        self.active_bytes > self.resources.sizes.max_unwritten_bytes / 5 * 2
+    }
+
+    pub(super) fn handle_tick(&mut self, now: Instant) {
+        self.next_tick = now + TICK_INTERVAL;
+        self.should_schedule = true;
+        let is_disk_full = self.get_pressure() == Pressure::DiskFull;
+        for replica in self.replicas.values_mut().chain(self.imports.values_mut()) {
+            replica.handle_tick();
+            if is_disk_full {
+                replica.request_checkpoint();
+            }
+        }
+        self.cleanup.handle_tick();
+        let disk_bytes = self.iterate_replicas().map(|replica| replica.stored.get_disk_bytes()).sum();
+        self.health.handle_tick(self.unwritten_bytes, disk_bytes);
+    }
+
+    pub(super) fn start_next_job(&mut self) -> Option<Job> {
+        let job = self.cleanup.start_job(&self.resources, &self.writing_generations);
+        job.or_else(|| self.start_write_job()).or_else(|| self.health.start_job(&self.replicas))
+    }
+
+    fn can_write(&self, replica: &Replica) -> bool {
+        let ShardDirectory { shard, generation, .. } = &*replica.directory;
+        let is_installing = |import: &Replica| import.role == Role::Installing;
+        let is_superseded = replica.role == Role::Serving && self.imports.get(shard).is_some_and(is_installing);
+        !(replica.role == Role::Damaged
+            || replica.is_waiting_for_tick
+            || is_superseded
+            || self.writing_generations.contains(generation)
+            || self.cleanup.is_retiring(*shard))
+    }
+
+    fn find_generation(&mut self, directory: &ShardDirectory) -> Option<&mut Replica> {
+        let candidates =
+            self.replicas.get_mut(&directory.shard).into_iter().chain(self.imports.get_mut(&directory.shard));
+        candidates.into_iter().find(|replica| replica.directory.generation == directory.generation)
+    }
+
+    /// Under memory pressure only the shard with the most changes is written, which spreads checkpoints over time.
+    /// Otherwise the shard that has waited longest is, so that none starves.
+    fn select_write(&self) -> Option<(WriteReason, Arc<ShardDirectory>)> {
+        let max_active_bytes = self.iterate_replicas().map(Replica::get_active_bytes).max()?;
+        let get_reason = |replica: &Replica| match replica {
+            _ if self.needs_memory() && replica.get_active_bytes() == max_active_bytes => Some(WriteReason::Memory),
+            _ if replica.is_checkpoint_due() => Some(WriteReason::Due),
+            _ if replica.needs_maintenance && self.writing_generations.is_empty() => Some(WriteReason::Maintenance),
+            _ => None,
+        };
+        let candidates = self.iterate_replicas().filter_map(|replica| Some((get_reason(replica)?, replica)));
+        let (reason, replica) = candidates
+            .filter(|(_, replica)| self.can_write(replica))
+            .max_by_key(|(reason, replica)| (*reason, std::cmp::Reverse(replica.last_write_number)))?;
+        Some((reason, replica.directory.clone()))
+    }
+
+    fn start_write_job(&mut self) -> Option<Job> {
+        if self.writing_generations.len() >= MAX_WRITE_JOB_COUNT {
+            return None;
+        }
+        let (reason, directory) = self.select_write()?;
+        let write_number = self.iterate_replicas().map(|replica| replica.last_write_number).max()? + 1;
+        let replica = self.find_generation(&directory)?;
+        replica.last_write_number = write_number;
+        let write = replica.start_write(reason == WriteReason::Maintenance);
+        self.writing_generations.insert(directory.generation);
+        self.update_totals();
+        Some(Job::new(JobClass::Background, move || FinishedJob::Write { directory, reason, result: write() }))
+    }
+
+    pub(super) fn finish_job(&mut self, job: FinishedJob) {
+        match job {
+            FinishedJob::Write { directory, reason, result } => self.finish_write(&directory, reason, result),
+            FinishedJob::Cleanup(output) => self.cleanup.finish_job(output, &mut self.events),
+            FinishedJob::Health(output) => self.health.finish_job(output),
+        }
+    }
+
+    fn finish_write(&mut self, directory: &ShardDirectory, reason: WriteReason, result: Result<WriteOutput>) {
+        self.writing_generations.remove(&directory.generation);
+        let Some(replica) = self.find_generation(directory).filter(|replica| replica.role != Role::Damaged) else {
+            return;
+        };
+        let shard = directory.shard;
+        let output = match result {
+            Ok(output) => output,
+            Err(error) => {
+                if !replica.has_failed_write && matches!(error, StorageError::Exhausted(_)) {
+                    tracing::warn!(%shard, %error, "a checkpoint failed and will be retried");
+                }
+                (replica.has_failed_write, replica.is_waiting_for_tick) = (true, true);
+                directory.report_error(error);
+                return;
+            }
+        };
+        let (has_manifest, obsolete_memory) = replica.finish_write(output.stored);
+        let (role, checkpoint) = (replica.role, replica.written.clone());
+        self.cleanup.drop_later(obsolete_memory);
+        self.cleanup.delete_later(output.replaced_paths);
+        if has_manifest && role == Role::Installing {
+            let mut import = self.imports.remove(&shard).expect("an installing replica is an import");
+            import.role = Role::Serving;
+            let replaced = self.replicas.insert(shard, import);
+            self.retire_replica(replaced);
+            self.events.push_back(EngineEvent::ImportInstalled { shard, checkpoint });
+        } else if has_manifest && reason != WriteReason::Maintenance {
+            metrics::counter!("hearthdb_storage_checkpoints_total").increment(1);
+            self.events.push_back(EngineEvent::Checkpointed { shard, checkpoint });
+        }
+    }
+}

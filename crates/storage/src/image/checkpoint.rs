@@ -1,0 +1,232 @@
+//! The one job that writes a shard: it stores changes, merges runs and collects segments.
+//!
+//! It visits each affected keyspace once, in ascending order, and the keyspace table last. A shard runs one such job at
+//! a time and the job modifies nothing that exists, so readers need no locks and a failed job leaves no trace.
+
+use super::ImageShard;
+use super::keyspace::{Image, Run};
+use super::policy;
+use super::segment_writer::{Lifetime, SegmentWriter};
+use crate::changes::{ChangeSet, KeyspaceChanges};
+use crate::error::{Result, StorageError};
+use crate::resources::Sizes;
+use crate::row_map::{Row, RowMap};
+use crate::stored::{WriteOutput, estimate_new_size_bytes};
+use crate::table::builder::{RunBuilder, TableBuffers, TableOutput, is_reusable};
+use crate::table::merge::{MergeInput, merge_inputs};
+use crate::table::{Table, TableSummary};
+use crate::{KeyspaceId, ReadMode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub(super) fn write_checkpoint(shard: &ImageShard, changes: &ChangeSet) -> Result<WriteOutput> {
+    let sizes = shard.directory.resources.sizes;
+    let mut writer = CheckpointWriter {
+        shard,
+        sizes,
+        segments: SegmentWriter::new(&shard.directory),
+        buffers: TableBuffers::default(),
+        keyspace: None,
+        collected_segments: policy::select_segments_to_collect(&shard.segments, &sizes),
+        live_bytes: shard.segments.iter().map(|(number, (_, usage))| (*number, usage.live_bytes)).collect(),
+        remaining_merge_bytes: policy::get_maintenance_bytes(&sizes),
+    };
+    writer.write_shard(changes).inspect_err(|_| shard.directory.remove_unused_files(&writer.segments.created_paths))
+}
+
+struct CheckpointWriter<'a> {
+    shard: &'a ImageShard,
+    sizes: Sizes,
+    segments: SegmentWriter<'a>,
+    buffers: TableBuffers,
+    /// The keyspace that is being written, or `None` for the keyspace table.
+    keyspace: Option<KeyspaceId>,
+    collected_segments: BTreeSet<u64>,
+    /// By segment number.
+    live_bytes: BTreeMap<u64, u64>,
+    remaining_merge_bytes: u64,
+}
+
+impl CheckpointWriter<'_> {
+    fn write_shard(&mut self, changes: &ChangeSet) -> Result<WriteOutput> {
+        let mut shard = self.shard.clone();
+        let mut keyspaces = std::mem::take(&mut shard.merging_keyspaces);
+        keyspaces.append(&mut changes.keyspaces.keys().copied().collect());
+        for number in &self.collected_segments {
+            let (segment, usage) = &shard.segments[number];
+            keyspaces.extend(segment.read_footer(usage)?.keyspaces);
+        }
+
+        let mut descriptors = RowMap::default();
+        for keyspace in keyspaces {
+            let Some(image) = self.write_keyspace(keyspace, changes.keyspaces.get(&keyspace))? else { continue };
+            if policy::find_run_to_merge(&image, &self.sizes).is_some() {
+                shard.merging_keyspaces.insert(keyspace);
+            }
+            let descriptor = (!image.runs.is_empty()).then(|| image.encode());
+            descriptors.insert(Row::copy_from(&keyspace.0.to_be_bytes(), descriptor.as_deref()));
+        }
+
+        self.keyspace = None;
+        self.remaining_merge_bytes = self.remaining_merge_bytes.max(1);
+        self.release_tables(&shard.keyspace_table);
+        self.update_image(&mut shard.keyspace_table, &descriptors)?;
+
+        shard.segments.append(&mut self.segments.finish()?);
+        let mut replaced_paths = Vec::new();
+        shard.segments.retain(|number, (segment, usage)| {
+            usage.live_bytes = self.live_bytes.get(number).copied().unwrap_or(0);
+            let is_live = usage.live_bytes > 0;
+            assert!(!is_live || !self.collected_segments.contains(number), "{} was not emptied", segment.path);
+            replaced_paths.extend((!is_live).then(|| segment.get_obsolete_path()));
+            is_live
+        });
+        let created_paths = std::mem::take(&mut self.segments.created_paths);
+        Ok(WriteOutput { stored: Arc::new(shard), replaced_paths, created_paths })
+    }
+
+    /// Returns the new image, or `None` if the keyspace needs no work.
+    fn write_keyspace(&mut self, keyspace: KeyspaceId, changes: Option<&KeyspaceChanges>) -> Result<Option<Image>> {
+        let mut image = self.shard.load_image(keyspace, ReadMode::Blocking)?;
+        let is_collected = |table: &Table| self.collected_segments.contains(&table.file_number);
+        let is_merging = self.shard.merging_keyspaces.contains(&keyspace);
+        if changes.is_none() && !is_merging && !image.get_runs().flatten().any(is_collected) {
+            return Ok(None);
+        }
+        self.keyspace = Some(keyspace);
+        self.release_tables(&image);
+        if changes.is_some_and(|changes| changes.is_dropped) {
+            image = Image::default();
+        }
+        for table in changes.iter().flat_map(|changes| &changes.ingested_tables) {
+            self.append_ingested_table(&mut image, table)?;
+        }
+        self.update_image(&mut image, &changes.map(KeyspaceChanges::collect_rows).unwrap_or_default())?;
+        Ok(Some(image))
+    }
+
+    /// Counts the tables of `image` as dead. `update_image` counts those that remain as live again.
+    fn release_tables(&mut self, image: &Image) {
+        for table in image.get_runs().flatten() {
+            let live_bytes = self.live_bytes.entry(table.file_number).or_default();
+            *live_bytes = live_bytes.checked_sub(table.summary.stored_bytes).expect("a stored table counts as live");
+        }
+    }
+
+    fn update_image(&mut self, image: &mut Image, rows: &RowMap) -> Result<()> {
+        if !rows.is_empty() {
+            self.write_rows(image, rows)?;
+        }
+        while let Some(run_index) = policy::find_run_to_merge(image, &self.sizes)
+            && (self.remaining_merge_bytes > 0 || image.runs.len() > policy::MAX_RUN_COUNT)
+        {
+            self.merge_step(image, run_index)?;
+        }
+        for table in image.runs.iter_mut().flat_map(|run| &mut run.tables) {
+            if self.collected_segments.contains(&table.file_number) {
+                *table = self.copy_table(table)?;
+            }
+            *self.live_bytes.entry(table.file_number).or_default() += table.summary.stored_bytes;
+        }
+        Ok(())
+    }
+
+    fn copy_table(&mut self, table: &Table) -> Result<Table> {
+        self.segments.append_table(self.keyspace, Lifetime::Long, table.summary.clone(), &table.read_verified()?)
+    }
+
+    fn append_ingested_table(&mut self, image: &mut Image, table: &Table) -> Result<()> {
+        if image.runs.is_empty() {
+            image.runs.push(Run::default());
+        }
+        let is_in_order =
+            image.runs[0].tables.last().is_none_or(|last| last.summary.last_key < table.summary.first_key);
+        if !is_in_order || image.runs.len() > 1 {
+            return Err(StorageError::Damaged(format!(
+                "a chunk was ingested out of order: keyspace={:?}",
+                self.keyspace
+            )));
+        }
+        image.runs[0].tables.push(self.copy_table(table)?);
+        image.live_bytes += table.summary.raw_bytes;
+        Ok(())
+    }
+
+    /// Makes the tables of `image` readable if this job wrote any of them.
+    fn prepare_reads(&mut self, image: &Image) -> Result<()> {
+        let last_old_number = self.shard.segments.keys().next_back();
+        let has_new_table = image.get_runs().flatten().any(|table| Some(&table.file_number) > last_old_number);
+        if has_new_table { self.segments.write_buffers() } else { Ok(()) }
+    }
+
+    /// Replaces the newest runs, if they are small, by one run that also holds `rows`.
+    fn write_rows(&mut self, image: &mut Image, rows: &RowMap) -> Result<()> {
+        self.prepare_reads(image)?;
+        let reader = self.shard.directory.resources.get_reader(ReadMode::Blocking);
+        let get_value = |key: &[u8]| reader.get(image.get_runs(), key);
+        image.live_bytes = estimate_new_size_bytes(image.live_bytes, rows, self.sizes.merge_step_bytes, get_value)?;
+        let run_count = policy::count_runs_to_merge(image, rows.get_size_bytes(), &self.sizes);
+        let (mut inputs, mut raw_bytes) = (vec![MergeInput::from_row_map(rows, &[])?], rows.get_size_bytes());
+        for run in &image.runs[..run_count] {
+            inputs.push(MergeInput::from_tables(&run.tables, &[])?);
+            raw_bytes += run.get_raw_bytes();
+        }
+        let is_oldest = run_count == image.runs.len();
+        // The next merge would decompress a block this small again.
+        let should_compress = is_oldest || raw_bytes >= self.sizes.block_bytes as u64 / 2;
+        let tables = self.write_run(inputs, is_oldest, should_compress)?;
+        image.runs.splice(..run_count, [Run { tables, is_merging: false }]);
+        image.normalize();
+        Ok(())
+    }
+
+    /// Moves the first tables of the run at `run_index` into the next older run.
+    fn merge_step(&mut self, image: &mut Image, run_index: usize) -> Result<()> {
+        self.prepare_reads(image)?;
+        let (is_oldest, initial_bytes) = (run_index + 2 == image.runs.len(), self.segments.written_bytes);
+        let [newer, older] = image.runs.get_disjoint_mut([run_index, run_index + 1]).expect("both runs exist");
+        let (newer_count, older_range) = policy::select_merge_step(&newer.tables, &older.tables, &self.sizes);
+        let inputs = vec![
+            MergeInput::from_tables(&newer.tables[..newer_count], &[])?,
+            MergeInput::from_tables(&older.tables[older_range.clone()], &[])?,
+        ];
+        let tables = self.write_run(inputs, is_oldest, true)?;
+        older.tables.splice(older_range, tables);
+        newer.tables.drain(..newer_count);
+        newer.is_merging = true;
+        image.normalize();
+        self.remaining_merge_bytes =
+            self.remaining_merge_bytes.saturating_sub(self.segments.written_bytes - initial_bytes);
+        Ok(())
+    }
+
+    fn write_run(&mut self, inputs: Vec<MergeInput<'_>>, is_oldest: bool, should_compress: bool) -> Result<Vec<Table>> {
+        let Self { segments, buffers, keyspace, sizes, .. } = self;
+        let output = RunOutput { segments, keyspace: *keyspace, sizes, is_oldest, tables: Vec::new() };
+        let remaining_bytes = usize::MAX;
+        let mut builder = RunBuilder { buffers, output, sizes: *sizes, is_oldest, should_compress, remaining_bytes };
+        merge_inputs(inputs, &mut builder)?;
+        Ok(builder.finish()?.tables)
+    }
+}
+
+struct RunOutput<'a, 'b> {
+    segments: &'a mut SegmentWriter<'b>,
+    keyspace: Option<KeyspaceId>,
+    sizes: &'a Sizes,
+    is_oldest: bool,
+    tables: Vec<Table>,
+}
+
+impl TableOutput for RunOutput<'_, '_> {
+    fn write_table(&mut self, summary: TableSummary, contents: &[u8]) -> Result<()> {
+        let lifetime =
+            if self.is_oldest || is_reusable(&summary, self.sizes) { Lifetime::Long } else { Lifetime::Short };
+        self.tables.push(self.segments.append_table(self.keyspace, lifetime, summary, contents)?);
+        Ok(())
+    }
+
+    fn get_shared_tables(&mut self) -> Option<&mut Vec<Table>> {
+        Some(&mut self.tables)
+    }
+}

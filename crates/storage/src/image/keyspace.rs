@@ -1,0 +1,95 @@
+//! The image of one keyspace, and its descriptor.
+//!
+//! ```text
+//! descriptor:  varint(live bytes), then the runs, newest first
+//! run:         byte(1 if it is being merged), varint(table count), then the tables
+//! table:       varint(segment number), varint(offset), table summary
+//! ```
+
+use super::segment::SegmentMap;
+use crate::codec::{Decoder, put_varint};
+use crate::error::{Result, StorageError};
+use crate::table::{Table, TableSummary};
+use bytes::Bytes;
+
+#[derive(Clone, Default)]
+pub(super) struct Run {
+    /// Not empty.
+    pub tables: Vec<Table>,
+    /// Some of its tables have been merged into the next older run, and the others are to follow.
+    pub is_merging: bool,
+}
+
+impl Run {
+    pub fn get_raw_bytes(&self) -> u64 {
+        sum_raw_bytes(&self.tables)
+    }
+}
+
+pub(super) fn sum_raw_bytes(tables: &[Table]) -> u64 {
+    tables.iter().map(|table| table.summary.raw_bytes).sum()
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Image {
+    /// Newest first.
+    pub runs: Vec<Run>,
+    /// The estimated raw bytes of the rows that are neither replaced nor deleted. Exact if there is one run.
+    pub live_bytes: u64,
+}
+
+impl Image {
+    pub fn get_runs(&self) -> impl Iterator<Item = &[Table]> {
+        self.runs.iter().map(|run| &run.tables[..])
+    }
+
+    pub fn get_raw_bytes(&self) -> u64 {
+        self.runs.iter().map(Run::get_raw_bytes).sum()
+    }
+
+    /// Restores the invariants of the fields after a merge.
+    pub fn normalize(&mut self) {
+        self.runs.retain(|run| !run.tables.is_empty());
+        if let Some(oldest_run) = self.runs.last_mut() {
+            oldest_run.is_merging = false;
+        }
+        let raw_bytes = self.get_raw_bytes();
+        self.live_bytes = if self.runs.len() > 1 { self.live_bytes.min(raw_bytes) } else { raw_bytes };
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = Vec::with_capacity(512);
+        put_varint(&mut output, self.live_bytes);
+        for run in &self.runs {
+            output.push(run.is_merging.into());
+            put_varint(&mut output, run.tables.len() as u64);
+            for table in &run.tables {
+                put_varint(&mut output, table.file_number);
+                put_varint(&mut output, table.offset);
+                table.summary.encode(&mut output);
+            }
+        }
+        output
+    }
+
+    pub fn decode(descriptor: &[u8], segments: &SegmentMap) -> Result<Self> {
+        let descriptor = Bytes::copy_from_slice(descriptor);
+        let mut decoder = Decoder::new(&descriptor);
+        let mut image = Self { runs: Vec::new(), live_bytes: decoder.read_varint()? };
+        while !decoder.is_empty() {
+            let (is_merging, table_count) = (decoder.read_byte()? != 0, decoder.read_varint()? as usize);
+            let mut tables = Vec::with_capacity(table_count.min(descriptor.len()));
+            for _ in 0..table_count {
+                let (number, offset) = (decoder.read_varint()?, decoder.read_varint()?);
+                let Some((segment, _)) = segments.get(&number) else {
+                    return Err(StorageError::Damaged(format!(
+                        "a descriptor names an unknown segment: number={number}"
+                    )));
+                };
+                tables.push(segment.get_table(offset, TableSummary::decode(&mut decoder, &descriptor)?));
+            }
+            image.runs.push(Run { tables, is_merging });
+        }
+        Ok(image)
+    }
+}

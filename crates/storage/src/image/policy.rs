@@ -1,0 +1,94 @@
+//! Decides which runs to merge and which segments to collect. Performs no I/O.
+//!
+//! Each run of an image is kept more than `SIZE_RATIO` times as large as the next newer one. The number of runs, and of
+//! times that a row is rewritten, is then logarithmic in the size of its keyspace and independent of the shard's.
+
+use super::keyspace::{Image, sum_raw_bytes};
+use super::segment::{SegmentMap, SegmentUsage};
+use crate::resources::Sizes;
+use crate::table::{Table, find_table};
+use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+const SIZE_RATIO: u64 = 2;
+/// Beyond this many runs, a checkpoint merges whatever that costs, which slows the writers down.
+pub(super) const MAX_RUN_COUNT: usize = 12;
+/// Dead bytes may reach this fraction of a shard's live bytes.
+const LIVE_BYTES_PER_DEAD_BYTE: u64 = 3;
+/// A shard with almost no data may have about this many segments.
+const MAX_SMALL_SEGMENT_COUNT: u64 = 16;
+
+/// Returns the bytes that one job may write for merge steps, and again for collection.
+pub(super) fn get_maintenance_bytes(sizes: &Sizes) -> u64 {
+    2 * sizes.merge_step_bytes
+}
+
+/// Returns whether deleted and replaced rows are more than half of an image.
+fn is_mostly_dead(raw_bytes: u64, live_bytes: u64, sizes: &Sizes) -> bool {
+    raw_bytes > 2 * live_bytes + sizes.block_bytes as u64
+}
+
+/// Returns how many of the newest runs to merge with `new_bytes` of changes, which `image.live_bytes` already counts.
+pub(super) fn count_runs_to_merge(image: &Image, new_bytes: u64, sizes: &Sizes) -> usize {
+    let should_merge_all = is_mostly_dead(image.get_raw_bytes() + new_bytes, image.live_bytes, sizes);
+    let mut merged_bytes = 0;
+    let merged_runs = image.runs.iter().take_while(|run| {
+        let max_run_bytes = ((new_bytes + merged_bytes) * SIZE_RATIO).max(sizes.block_bytes as u64 / 4);
+        let is_small = run.get_raw_bytes() <= max_run_bytes;
+        merged_bytes += run.get_raw_bytes();
+        (is_small || should_merge_all) && !run.is_merging && merged_bytes <= sizes.merge_step_bytes
+    });
+    merged_runs.count()
+}
+
+/// Returns the index of the newest run that should be merged, in steps, into the next older one.
+pub(super) fn find_run_to_merge(image: &Image, sizes: &Sizes) -> Option<usize> {
+    let should_merge_all = is_mostly_dead(image.get_raw_bytes(), image.live_bytes, sizes);
+    image.runs.array_windows().position(|[newer, older]| {
+        let is_small = older.get_raw_bytes() <= newer.get_raw_bytes() * SIZE_RATIO;
+        newer.is_merging || (!older.is_merging && (is_small || should_merge_all))
+    })
+}
+
+/// Returns how many leading tables of `newer` the next step merges, and the tables of `older` that they overlap.
+pub(super) fn select_merge_step(newer: &[Table], older: &[Table], sizes: &Sizes) -> (usize, Range<usize>) {
+    let start = find_table(older, &newer[0].summary.first_key);
+    let (mut newer_count, mut end, mut step_bytes) = (0, start, 0);
+    while let Some(table) = newer.get(newer_count)
+        && step_bytes < sizes.merge_step_bytes
+    {
+        let overlap_count = older[end..].partition_point(|other| other.summary.first_key <= table.summary.last_key);
+        step_bytes += table.summary.raw_bytes + sum_raw_bytes(&older[end..end + overlap_count]);
+        newer_count += 1;
+        end += overlap_count;
+    }
+    (newer_count, start..end)
+}
+
+/// Returns the segments whose live tables the next job should move, emptiest first, so that they can be deleted.
+///
+/// Every file counts as some dead bytes, which makes the same rule combine small segments. Once collection starts it
+/// goes a quarter below the bound, so that it does not start again at once.
+pub(super) fn select_segments_to_collect(segments: &SegmentMap, sizes: &Sizes) -> BTreeSet<u64> {
+    let file_cost_bytes = (sizes.table_bytes / 4 + DIRECT_IO_ALIGNMENT) as u64;
+    let get_dead_bytes = |usage: &SegmentUsage| usage.data_bytes + file_cost_bytes - usage.live_bytes;
+    let live_bytes: u64 = segments.values().map(|(_, usage)| usage.live_bytes).sum();
+    let mut dead_bytes: u64 = segments.values().map(|(_, usage)| get_dead_bytes(usage)).sum();
+    let max_dead_bytes = live_bytes / LIVE_BYTES_PER_DEAD_BYTE + MAX_SMALL_SEGMENT_COUNT * file_cost_bytes;
+    let (mut selected_numbers, mut moved_bytes) = (BTreeSet::new(), 0);
+    if dead_bytes <= max_dead_bytes {
+        return selected_numbers;
+    }
+    let mut candidates: Vec<_> = segments.iter().map(|(number, (_, usage))| (*number, usage)).collect();
+    candidates.sort_by_key(|(_, usage)| (usage.live_bytes << 10) / get_dead_bytes(usage));
+    for (number, usage) in candidates {
+        if dead_bytes <= max_dead_bytes / 4 * 3 || moved_bytes >= get_maintenance_bytes(sizes) {
+            break;
+        }
+        selected_numbers.insert(number);
+        dead_bytes -= get_dead_bytes(usage);
+        moved_bytes += usage.live_bytes;
+    }
+    selected_numbers
+}

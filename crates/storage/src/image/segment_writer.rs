@@ -1,0 +1,145 @@
+//! Appends the tables of one checkpoint to new segment files.
+
+use super::segment::{EXTENT_BYTES, Footer, Segment, SegmentMap, SegmentUsage};
+use crate::KeyspaceId;
+use crate::codec::{append_checksum, append_record, compute_checksum};
+use crate::error::Result;
+use crate::shard_directory::ShardDirectory;
+use crate::table::{Table, TableSummary};
+use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+/// Bounds the writes that a sync of the Raft log can find ahead of it in the device's queue.
+const EXTENTS_PER_SYNC: usize = 2;
+
+/// Tables of similar lifetime share segments, so that most segments become either empty or stay full.
+#[derive(Clone, Copy)]
+pub(super) enum Lifetime {
+    Short,
+    Long,
+}
+
+pub(super) struct SegmentWriter<'a> {
+    directory: &'a Arc<ShardDirectory>,
+    /// By `Lifetime`.
+    open_segments: [Option<OpenSegment>; 2],
+    /// Their `live_bytes` are 0.
+    finished_segments: SegmentMap,
+    pub created_paths: Vec<String>,
+    pub written_bytes: u64,
+}
+
+impl<'a> SegmentWriter<'a> {
+    pub fn new(directory: &'a Arc<ShardDirectory>) -> Self {
+        let (open_segments, finished_segments, created_paths) = Default::default();
+        Self { directory, open_segments, finished_segments, created_paths, written_bytes: 0 }
+    }
+
+    /// `keyspace` is `None` for the keyspace table. The table is readable after `write_buffers` or `finish`.
+    pub fn append_table(
+        &mut self,
+        keyspace: Option<KeyspaceId>,
+        lifetime: Lifetime,
+        summary: TableSummary,
+        contents: &[u8],
+    ) -> Result<Table> {
+        let slot = &mut self.open_segments[lifetime as usize];
+        let open_segment = match slot {
+            Some(open_segment) => open_segment,
+            None => {
+                let segment =
+                    Segment::new(self.directory, self.directory.next_file_number.fetch_add(1, Ordering::Relaxed));
+                self.created_paths.push(segment.path.clone());
+                let file = self.directory.create_file(&segment.path)?;
+                self.directory.resources.open_files.insert(segment.cache_id, file.clone());
+                slot.insert(OpenSegment {
+                    segment,
+                    file,
+                    footer: Footer::default(),
+                    extent: Vec::new(),
+                    written_length: 0,
+                })
+            }
+        };
+        let table = open_segment.segment.get_table(open_segment.get_length(), summary);
+        let keyspaces = &mut open_segment.footer.keyspaces;
+        keyspaces.extend(keyspace.filter(|keyspace| keyspaces.last() != Some(keyspace)));
+        open_segment.append(contents)?;
+        self.written_bytes += contents.len() as u64;
+        let segment_bytes = self.directory.resources.sizes.segment_bytes;
+        if let Some(full_segment) = slot.take_if(|open_segment| open_segment.get_length() >= segment_bytes) {
+            full_segment.finish(&mut self.finished_segments)?;
+        }
+        Ok(table)
+    }
+
+    pub fn write_buffers(&mut self) -> Result<()> {
+        self.open_segments.iter_mut().flatten().try_for_each(OpenSegment::write_buffer)
+    }
+
+    /// Makes the contents of the new segments durable, and returns them.
+    pub fn finish(&mut self) -> Result<SegmentMap> {
+        for open_segment in self.open_segments.iter_mut().filter_map(Option::take) {
+            open_segment.finish(&mut self.finished_segments)?;
+        }
+        self.directory.resources.written_bytes.increment(self.written_bytes);
+        Ok(std::mem::take(&mut self.finished_segments))
+    }
+}
+
+struct OpenSegment {
+    segment: Arc<Segment>,
+    file: Arc<dyn File>,
+    footer: Footer,
+    /// The contents of the last, incomplete extent.
+    extent: Vec<u8>,
+    /// How much of `extent` the file has.
+    written_length: usize,
+}
+
+impl OpenSegment {
+    fn get_length(&self) -> u64 {
+        (self.footer.extent_checksums.len() * EXTENT_BYTES + self.extent.len()) as u64
+    }
+
+    fn append(&mut self, mut contents: &[u8]) -> Result<()> {
+        while let Some(part) = contents.split_off(..EXTENT_BYTES - self.extent.len()) {
+            self.extent.extend_from_slice(part);
+            self.finish_extent()?;
+            if self.footer.extent_checksums.len().is_multiple_of(EXTENTS_PER_SYNC) {
+                self.file.sync_data()?;
+            }
+        }
+        self.extent.extend_from_slice(contents);
+        Ok(())
+    }
+
+    fn write_buffer(&mut self) -> Result<()> {
+        let unwritten = &self.extent[self.written_length..];
+        self.file.write_all_at(unwritten, self.get_length() - unwritten.len() as u64)?;
+        self.written_length = self.extent.len();
+        Ok(())
+    }
+
+    fn finish_extent(&mut self) -> Result<()> {
+        self.write_buffer()?;
+        self.footer.extent_checksums.push(compute_checksum(&self.extent));
+        self.extent.clear();
+        self.written_length = 0;
+        Ok(())
+    }
+
+    fn finish(mut self, segments: &mut SegmentMap) -> Result<()> {
+        self.extent.resize(self.extent.len().next_multiple_of(DIRECT_IO_ALIGNMENT), 0);
+        let data_bytes = self.get_length();
+        self.finish_extent()?;
+        let mut footer = append_record(Vec::new(), &self.footer);
+        append_checksum(&mut footer, 0);
+        self.file.write_all_at(&footer, data_bytes)?;
+        self.file.sync_data()?;
+        let usage = SegmentUsage { data_bytes, footer_bytes: footer.len() as u64, live_bytes: 0 };
+        segments.insert(self.segment.number, (self.segment, usage));
+        Ok(())
+    }
+}

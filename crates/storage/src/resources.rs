@@ -1,0 +1,84 @@
+//! What the shards of one engine share, and how the engine divides its memory budget.
+
+use crate::table::cache::BlockCache;
+use crate::table::reader::Reader;
+use crate::{EngineOptions, ReadMode};
+use hearthdb_base::file_system::File;
+use metrics::Counter;
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+use rustc_hash::FxBuildHasher;
+use std::hash::Hash;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+pub(crate) struct Resources {
+    pub options: EngineOptions,
+    pub sizes: Sizes,
+    pub block_cache: BlockCache,
+    /// Open segment files, by cache id.
+    pub open_files: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
+    pub lsm_caches: OnceLock<crate::lsm::Caches>,
+    /// Set when some `ShardDirectory` has recorded damage.
+    pub has_new_damage: AtomicBool,
+    pub written_bytes: Counter,
+}
+
+/// The units of work shrink with a budget below 128 MiB, so that the buffers of a checkpoint stay within it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sizes {
+    pub cache_bytes: usize,
+    pub max_unwritten_bytes: usize,
+    /// The bound on keyspaces whose table lists are kept in memory.
+    pub max_resident_keyspaces: usize,
+    pub max_open_files: usize,
+    /// Before compression.
+    pub block_bytes: usize,
+    /// After compression.
+    pub table_bytes: usize,
+    pub segment_bytes: u64,
+    /// The stored data that one merge reads. Larger runs are merged in steps.
+    pub merge_step_bytes: u64,
+}
+
+impl Resources {
+    pub fn new(options: EngineOptions) -> Self {
+        let worker_count = options.worker_count.max(1);
+        let budget_bytes = options.settings.memory_budget_bytes / worker_count;
+        let table_bytes = (budget_bytes / 256).clamp(1 << 10, 512 << 10);
+        let sizes = Sizes {
+            cache_bytes: budget_bytes / 16 * 7,
+            max_unwritten_bytes: budget_bytes / 2,
+            max_resident_keyspaces: budget_bytes / 16 / 2048,
+            max_open_files: (options.settings.max_open_files / worker_count).max(1),
+            block_bytes: (table_bytes / 8).min(8 << 10),
+            table_bytes,
+            segment_bytes: table_bytes as u64 * 64,
+            merge_step_bytes: table_bytes as u64 * 32,
+        };
+        Self {
+            sizes,
+            block_cache: BlockCache::new(sizes),
+            open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
+            lsm_caches: OnceLock::new(),
+            has_new_damage: AtomicBool::new(false),
+            written_bytes: metrics::counter!("hearthdb_storage_written_bytes_total"),
+            options,
+        }
+    }
+
+    pub fn get_reader(&self, mode: ReadMode) -> Reader<'_> {
+        Reader { cache: &self.block_cache, mode }
+    }
+}
+
+/// Builds a cache whose evictions depend neither on the machine nor on a random seed.
+pub(crate) fn build_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    item_count: usize,
+    weight_capacity: usize,
+    weighter: W,
+) -> Cache<K, V, W, FxBuildHasher> {
+    let mut options = OptionsBuilder::new();
+    options.shards(8).estimated_items_capacity(item_count).weight_capacity(weight_capacity as u64).hot_allocation(0.9);
+    Cache::with_options(options.build().expect("all options are set"), weighter, FxBuildHasher, Default::default())
+}

@@ -1,0 +1,156 @@
+//! The directory that holds one generation of one shard, and its manifest.
+//!
+//! Creating or importing a shard starts a generation, numbered above all that exist. A generation counts only once it
+//! has a manifest, and the highest one that has is the shard. The manifest is a version byte, a `Manifest` record and a
+//! checksum, and is replaced by a rename.
+
+use crate::codec::{append_checksum, append_record, decode_record, verify_checksum};
+use crate::error::{Result, StorageError};
+use crate::resources::Resources;
+use crate::{Checkpoint, EngineKind, ReadError};
+use bytes::Bytes;
+use hearthdb_base::file_system::{File, FileSystem, OpenOptions};
+use hearthdb_base::{RegionId, ShardId};
+use serde::{Deserialize, Serialize};
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+/// Also the version of every format that the manifest leads to: segments, tables and keyspace descriptors.
+const FORMAT_VERSION: u8 = 1;
+const MANIFEST_NAME: &str = "manifest";
+const NEW_MANIFEST_NAME: &str = "manifest.new";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub engine: EngineKind,
+    pub checkpoint: Checkpoint,
+    /// The result of `StoredShard::encode_root`.
+    pub root: Bytes,
+}
+
+pub(crate) enum ManifestState {
+    Missing,
+    UnknownVersion(u8),
+    Valid(Manifest),
+}
+
+pub(crate) struct ShardDirectory {
+    pub shard: ShardId,
+    pub generation: u64,
+    pub path: String,
+    pub resources: Arc<Resources>,
+    /// Above the number of every file in the directory, including those that failed checkpoints have left.
+    pub next_file_number: AtomicU64,
+    damage: OnceLock<String>,
+}
+
+impl ShardDirectory {
+    pub fn new(resources: &Arc<Resources>, shard: ShardId, generation: u64) -> Arc<Self> {
+        Arc::new(Self {
+            shard,
+            generation,
+            path: format!("{}/{shard}-{}-{generation}", resources.options.directory, shard.worker),
+            resources: resources.clone(),
+            next_file_number: AtomicU64::new(0),
+            damage: OnceLock::new(),
+        })
+    }
+
+    pub fn from_name(resources: &Arc<Resources>, name: &str) -> Option<Arc<Self>> {
+        let [region, index, worker, generation] = name.split('-').collect::<Vec<_>>().try_into().ok()?;
+        let region = RegionId(region.parse().ok()?);
+        let shard = ShardId { region, index: index.parse().ok()?, worker: worker.parse().ok()? };
+        Some(Self::new(resources, shard, generation.parse().ok()?))
+    }
+
+    pub fn get_file_system(&self) -> &dyn FileSystem {
+        &*self.resources.options.file_system
+    }
+
+    pub fn get_file_path(&self, name: &str) -> String {
+        format!("{}/{name}", self.path)
+    }
+
+    pub fn create_file(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.get_file_system().open_file(path, OpenOptions { should_create: true, ..OpenOptions::default() })
+    }
+
+    pub fn create_durably(&self) -> io::Result<()> {
+        let mut path = self.path.as_str();
+        self.get_file_system().create_directory(path)?;
+        while !path.is_empty() {
+            path = path.rsplit_once('/').map_or("", |(parent, _)| parent);
+            self.get_file_system().sync_directory(path)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the files of a failed checkpoint. The next start removes any that remain.
+    pub fn remove_unused_files(&self, paths: &[String]) {
+        for path in paths {
+            if let Err(error) = ignore_not_found(self.get_file_system().remove_file(path)) {
+                tracing::warn!(path, %error, "cannot remove an unused file");
+            }
+        }
+    }
+
+    pub fn get_damage(&self) -> Option<&String> {
+        self.damage.get()
+    }
+
+    /// Records damage, from any thread, for the engine to report.
+    pub fn report_error(&self, error: StorageError) -> ReadError {
+        match error {
+            StorageError::WouldBlock => ReadError::WouldBlock,
+            StorageError::Exhausted(reason) => ReadError::Damaged(reason),
+            StorageError::Damaged(reason) => {
+                self.damage.get_or_init(|| reason.clone());
+                self.resources.has_new_damage.store(true, Ordering::Release);
+                ReadError::Damaged(reason)
+            }
+        }
+    }
+
+    pub fn read_manifest(&self) -> Result<ManifestState> {
+        let path = self.get_file_path(MANIFEST_NAME);
+        let read_file = || -> Result<ManifestState> {
+            let file = match self.get_file_system().open_file(&path, OpenOptions::default()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(ManifestState::Missing),
+                result => result?,
+            };
+            let mut contents = vec![0; file.get_length()? as usize];
+            file.read_exact_at(&mut contents, 0)?;
+            match verify_checksum(&contents)? {
+                [FORMAT_VERSION, record @ ..] => Ok(ManifestState::Valid(decode_record(record)?)),
+                [version, ..] => Ok(ManifestState::UnknownVersion(*version)),
+                [] => Err(StorageError::Damaged("the file is empty".into())),
+            }
+        };
+        read_file().map_err(|error| error.add_location(&path))
+    }
+
+    /// After an `Exhausted` error the previous manifest is still current.
+    pub fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
+        let mut contents = append_record(vec![FORMAT_VERSION], manifest);
+        append_checksum(&mut contents, 0);
+        let (file_system, new_path) = (self.get_file_system(), self.get_file_path(NEW_MANIFEST_NAME));
+        let file = self.create_file(&new_path)?;
+        file.write_all_at(&contents, 0)?;
+        file.set_length(contents.len() as u64)?;
+        file.sync_data()?;
+        // The names of the files that the manifest lists must be durable before it is.
+        file_system.sync_directory(&self.path)?;
+        file_system.rename_file(&new_path, &self.get_file_path(MANIFEST_NAME))?;
+        file_system.sync_directory(&self.path).map_err(|error| StorageError::Damaged(error.to_string()))
+    }
+
+    pub fn remove_manifest(&self) -> io::Result<()> {
+        ignore_not_found(self.get_file_system().remove_file(&self.get_file_path(MANIFEST_NAME)))?;
+        ignore_not_found(self.get_file_system().sync_directory(&self.path))
+    }
+}
+
+pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,163 @@
+//! Builds the tables of a run from the output of a merge.
+
+use super::block::BlockBuilder;
+use super::merge::MergeOutput;
+use super::{IndexEntry, Table, TableSummary, filter};
+use crate::error::Result;
+use crate::resources::Sizes;
+use bytes::Bytes;
+
+/// Receives the tables of a run in order.
+pub(crate) trait TableOutput {
+    fn write_table(&mut self, summary: TableSummary, contents: &[u8]) -> Result<()>;
+
+    /// Returns the tables so far if the run may refer to existing tables instead of copying them.
+    fn get_shared_tables(&mut self) -> Option<&mut Vec<Table>>;
+}
+
+/// The table under construction. It is empty between runs, and exists apart from them so that they reuse its buffers.
+#[derive(Default)]
+pub(crate) struct TableBuffers {
+    block: BlockBuilder,
+    key_hashes: Vec<u64>,
+    block_has_tombstones: bool,
+    filter: Vec<u8>,
+    contents: Vec<u8>,
+    index: IndexBuilder,
+}
+
+#[derive(Default)]
+struct IndexBuilder {
+    block: BlockBuilder,
+    summary: TableSummary,
+    encoded_entry: Vec<u8>,
+}
+
+impl IndexBuilder {
+    fn add_entry(&mut self, entry: &IndexEntry<'_>) {
+        if self.block.is_empty() {
+            self.summary.first_key = Bytes::copy_from_slice(entry.first_key);
+        }
+        self.summary.raw_bytes += entry.raw_bytes;
+        self.summary.has_tombstones |= entry.has_tombstones;
+        self.encoded_entry.clear();
+        entry.encode(&mut self.encoded_entry);
+        self.block.add_row(entry.last_key, Some(&self.encoded_entry));
+    }
+}
+
+pub(crate) struct RunBuilder<'a, O> {
+    pub buffers: &'a mut TableBuffers,
+    pub output: O,
+    pub sizes: Sizes,
+    /// Nothing is older than the run, so it needs no tombstones.
+    pub is_oldest: bool,
+    pub should_compress: bool,
+    /// The builder is full once it has stored this many more bytes.
+    pub remaining_bytes: usize,
+}
+
+/// Returns whether a table is large enough to keep as it is. Merges combine smaller ones with their neighbours.
+pub(crate) fn is_reusable(summary: &TableSummary, sizes: &Sizes) -> bool {
+    summary.raw_bytes >= sizes.table_bytes as u64 / 4
+}
+
+impl<O: TableOutput> RunBuilder<'_, O> {
+    pub fn finish(mut self) -> Result<O> {
+        self.finish_table()?;
+        Ok(self.output)
+    }
+
+    fn finish_block(&mut self) {
+        let TableBuffers { block, key_hashes, block_has_tombstones, filter, contents, index } = self.buffers;
+        if block.is_empty() {
+            return;
+        }
+        let offset = contents.len() as u64;
+        block.encode(contents, self.should_compress);
+        filter::build_filter(key_hashes, filter);
+        index.add_entry(&IndexEntry {
+            first_key: block.get_first_key(),
+            last_key: block.get_last_key(),
+            stored_range: offset..contents.len() as u64,
+            raw_bytes: block.get_raw_bytes() as u64,
+            has_tombstones: std::mem::take(block_has_tombstones),
+            filter,
+        });
+        block.clear();
+        key_hashes.clear();
+    }
+
+    fn finish_table(&mut self) -> Result<()> {
+        self.finish_block();
+        let TableBuffers { contents, index, .. } = self.buffers;
+        if index.block.is_empty() {
+            return Ok(());
+        }
+        let mut summary = std::mem::take(&mut index.summary);
+        summary.last_key = Bytes::copy_from_slice(index.block.get_last_key());
+        summary.index_offset = contents.len() as u64;
+        index.block.encode(contents, false);
+        summary.stored_bytes = contents.len() as u64;
+        self.output.write_table(summary, contents)?;
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(contents.len());
+        index.block.clear();
+        contents.clear();
+        Ok(())
+    }
+
+    /// The index has a bound of its own because a cold read loads all of it.
+    fn finish_table_if_full(&mut self) -> Result<()> {
+        let is_index_full = self.buffers.index.block.get_raw_bytes() >= 2 * self.sizes.block_bytes;
+        if is_index_full || self.buffers.contents.len() >= self.sizes.table_bytes {
+            self.finish_table()
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl<O: TableOutput> MergeOutput for RunBuilder<'_, O> {
+    fn add_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        match value {
+            None if self.is_oldest => return Ok(()),
+            None => self.buffers.block_has_tombstones = true,
+            // Reading a small row must not require decompressing a large neighbour.
+            Some(value) if value.len() >= self.sizes.block_bytes => self.finish_block(),
+            Some(_) => {}
+        }
+        self.buffers.block.add_row(key, value);
+        self.buffers.key_hashes.push(filter::hash_key(key));
+        if self.buffers.block.get_raw_bytes() >= self.sizes.block_bytes {
+            self.finish_block();
+            self.finish_table_if_full()?;
+        }
+        Ok(())
+    }
+
+    fn offer_block(&mut self, entry: &IndexEntry<'_>, stored_block: &[u8]) -> Result<bool> {
+        if entry.raw_bytes < self.sizes.block_bytes as u64 / 2 || (self.is_oldest && entry.has_tombstones) {
+            return Ok(false);
+        }
+        self.finish_block();
+        let TableBuffers { contents, index, .. } = self.buffers;
+        let offset = contents.len() as u64;
+        contents.extend_from_slice(stored_block);
+        index.add_entry(&IndexEntry { stored_range: offset..contents.len() as u64, ..*entry });
+        self.finish_table_if_full()?;
+        Ok(true)
+    }
+
+    fn offer_table(&mut self, table: &Table) -> Result<bool> {
+        let is_suitable = is_reusable(&table.summary, &self.sizes) && !(self.is_oldest && table.summary.has_tombstones);
+        if !is_suitable || self.output.get_shared_tables().is_none() {
+            return Ok(false);
+        }
+        self.finish_table()?;
+        Ok(self.output.get_shared_tables().map(|tables| tables.push(table.clone())).is_some())
+    }
+
+    fn is_full(&self) -> bool {
+        self.buffers.contents.len() >= self.remaining_bytes
+    }
+}

@@ -1,0 +1,173 @@
+//! Point reads and scans over runs, through the block cache. Runs are always given newest first.
+
+use super::block::Block;
+use super::cache::BlockCache;
+use super::{IndexEntry, Table, filter, find_table};
+use crate::error::{Result, StorageError};
+use crate::stored::RowVisitor;
+use crate::{ReadMode, ScanRange};
+use bytes::Bytes;
+use smallvec::SmallVec;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+/// Returns how many deleted rows a scan may skip before it fails with `WouldBlock`.
+pub(crate) fn get_max_skipped_rows(mode: ReadMode) -> usize {
+    match mode {
+        ReadMode::NonBlocking => 4096,
+        ReadMode::Blocking => usize::MAX,
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a> {
+    pub cache: &'a BlockCache,
+    pub mode: ReadMode,
+}
+
+impl Reader<'_> {
+    pub fn get<'t>(self, runs: impl IntoIterator<Item = &'t [Table]>, key: &[u8]) -> Result<Option<Bytes>> {
+        let key_hash = filter::hash_key(key);
+        for run in runs {
+            let Some(table) = run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key) else {
+                continue;
+            };
+            let index = self.get_index(table)?;
+            let entry = IndexEntry::decode(&index, index.find_row(key).min(index.get_row_count() - 1))?;
+            if key < entry.first_key || !filter::may_contain(entry.filter, key_hash) {
+                continue;
+            }
+            let block = self.get_block(table, entry)?;
+            let row_index = block.find_row(key);
+            if row_index < block.get_row_count() && block.get_key(row_index) == key {
+                return Ok(block.share_value(row_index));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Visits the live rows of `range` until `visit` breaks. Reads no block beyond the last row that it visits.
+    pub fn scan<'t>(
+        self,
+        runs: impl IntoIterator<Item = &'t [Table]>,
+        range: ScanRange<'_>,
+        visit: RowVisitor<'_>,
+    ) -> Result<ControlFlow<()>> {
+        let mut cursors = SmallVec::<[RunCursor<'t>; 6]>::new();
+        for run in runs {
+            if let Some(cursor) = RunCursor::open(self, run, &range)? {
+                cursors.push(cursor);
+            }
+        }
+        let mut remaining_skip_count = get_max_skipped_rows(self.mode);
+        loop {
+            let compare_cursors =
+                |left: &usize, right: &usize| range.compare_keys(cursors[*left].get_key(), cursors[*right].get_key());
+            let Some(newest_index) = (0..cursors.len()).min_by(compare_cursors) else {
+                return Ok(ControlFlow::Continue(()));
+            };
+            let BlockPosition { block, row_index, .. } = &cursors[newest_index].position;
+            if let Some(value) = block.share_value(*row_index) {
+                if visit(block.share_key(*row_index), value).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            } else {
+                remaining_skip_count = remaining_skip_count.checked_sub(1).ok_or(StorageError::WouldBlock)?;
+            }
+            for index in (newest_index..cursors.len()).rev() {
+                let is_consumed = index == newest_index || cursors[index].get_key() == cursors[newest_index].get_key();
+                if is_consumed && !cursors[index].advance(self, &range)? {
+                    cursors.remove(index);
+                }
+            }
+        }
+    }
+
+    fn get_index(self, table: &Table) -> Result<Arc<Block>> {
+        self.cache.get_block(table, table.get_index_range(), 0, self.mode)
+    }
+
+    fn get_block(self, table: &Table, entry: IndexEntry<'_>) -> Result<Arc<Block>> {
+        self.cache.get_block(table, entry.stored_range, entry.raw_bytes, self.mode)
+    }
+}
+
+struct BlockPosition {
+    block: Arc<Block>,
+    row_index: usize,
+    remaining_rows: Range<usize>,
+}
+
+/// The blocks of a run that a scan has not reached yet.
+struct RemainingBlocks<'t> {
+    /// The current table, its index and the rows of that index.
+    open_table: Option<(&'t Table, Arc<Block>, Range<usize>)>,
+    tables: std::slice::Iter<'t, Table>,
+}
+
+impl RemainingBlocks<'_> {
+    /// Returns the first row in `range` of the next block that has one.
+    fn open_next(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<Option<BlockPosition>> {
+        loop {
+            if let Some((table, index, block_indexes)) = &mut self.open_table {
+                while let Some(block_index) = range.take_next(block_indexes) {
+                    let entry = IndexEntry::decode(index, block_index)?;
+                    if range.ends_before(if range.is_reverse { entry.last_key } else { entry.first_key }) {
+                        return Ok(None);
+                    }
+                    if range.is_reverse && entry.first_key >= range.end {
+                        continue;
+                    }
+                    let block = reader.get_block(table, entry)?;
+                    let mut remaining_rows = find_scanned_rows(&block, range, 0);
+                    if let Some(row_index) = range.take_next(&mut remaining_rows) {
+                        let is_in_range = !range.ends_before(block.get_key(row_index));
+                        return Ok(is_in_range.then_some(BlockPosition { block, row_index, remaining_rows }));
+                    }
+                }
+            }
+            let Some(table) = range.take_next(&mut self.tables) else { return Ok(None) };
+            let index = reader.get_index(table)?;
+            // The first block that ends beyond the range may start within it.
+            let block_indexes = find_scanned_rows(&index, range, 1);
+            self.open_table = Some((table, index, block_indexes));
+        }
+    }
+}
+
+/// Returns the rows of `block` from where the scan starts. A reverse scan gets `extra_row_count` rows before that.
+fn find_scanned_rows(block: &Block, range: &ScanRange<'_>, extra_row_count: usize) -> Range<usize> {
+    if range.is_reverse {
+        0..(block.find_row(range.end) + extra_row_count).min(block.get_row_count())
+    } else {
+        block.find_row(range.start)..block.get_row_count()
+    }
+}
+
+/// A row of one run that lies in the range of the scan.
+struct RunCursor<'t> {
+    position: BlockPosition,
+    blocks: RemainingBlocks<'t>,
+}
+
+impl<'t> RunCursor<'t> {
+    fn open(reader: Reader<'_>, run: &'t [Table], range: &ScanRange<'_>) -> Result<Option<Self>> {
+        let run = &run[find_table(run, range.start)..];
+        let run = &run[..run.partition_point(|table| &table.summary.first_key[..] < range.end)];
+        let mut blocks = RemainingBlocks { open_table: None, tables: run.iter() };
+        Ok(blocks.open_next(reader, range)?.map(|position| Self { position, blocks }))
+    }
+
+    fn get_key(&self) -> &[u8] {
+        self.position.block.get_key(self.position.row_index)
+    }
+
+    /// Returns `false` if the run has no further row in `range`.
+    fn advance(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<bool> {
+        if let Some(row_index) = range.take_next(&mut self.position.remaining_rows) {
+            self.position.row_index = row_index;
+            return Ok(!range.ends_before(self.get_key()));
+        }
+        Ok(self.blocks.open_next(reader, range)?.map(|position| self.position = position).is_some())
+    }
+}

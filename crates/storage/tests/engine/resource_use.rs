@@ -1,0 +1,87 @@
+//! Bounds on the memory, disk space and files of the image engine.
+
+use crate::driver::{ALL_ROWS, Driver, SHARD, generate_bytes, get_options, read_rows};
+use hearthdb_base::MemoryFileSystem;
+use hearthdb_storage::*;
+use rand::prelude::*;
+
+fn open_driver() -> (MemoryFileSystem, Driver, SmallRng) {
+    let disk = MemoryFileSystem::new(0);
+    let driver = Driver::open(get_options(&disk, 1 << 20));
+    (disk, driver, SmallRng::seed_from_u64(0))
+}
+
+#[test]
+fn overwrites_keep_disk_use_and_the_size_estimate_bounded() {
+    let (disk, mut driver, mut random) = open_driver();
+    let (row_count, live_bytes) = (5000u64, 5000 * 200);
+    for write_index in 0..10 * row_count {
+        let row = if write_index < row_count { write_index } else { random.random_range(0..row_count) };
+        driver.apply_batch(|batch| batch.put(KeyspaceId(1), &row.to_be_bytes(), &generate_bytes(&mut random, 192)));
+        assert!(disk.get_used_bytes() < 3 * live_bytes, "used_bytes={}", disk.get_used_bytes());
+    }
+    driver.write_checkpoint();
+    let estimate = driver.engine.get_snapshot(SHARD, KeyspaceId(1)).estimate_size_bytes(ReadMode::Blocking).unwrap();
+    assert!(estimate.abs_diff(live_bytes) < live_bytes / 10, "estimate={estimate}");
+
+    driver.apply_batch(|batch| (10..row_count).for_each(|row| batch.delete(KeyspaceId(1), &row.to_be_bytes())));
+    driver.advance_time(32);
+    assert_eq!(driver.read_keyspace(1).unwrap().len(), 10);
+    assert!(disk.get_used_bytes() < live_bytes / 10, "used_bytes={}", disk.get_used_bytes());
+}
+
+#[test]
+fn small_keyspaces_share_files_and_drops_free_them() {
+    let (disk, mut driver, mut random) = open_driver();
+    for keyspace in 0..2000 {
+        driver.apply_batch(|batch| batch.put(KeyspaceId(keyspace), b"key", &generate_bytes(&mut random, 1000)));
+        driver.write_checkpoint();
+    }
+    let (file_count, used_bytes) = (disk.list_files().len(), disk.get_used_bytes());
+    assert!(file_count < 150 && used_bytes < 3_000_000, "file_count={file_count} used_bytes={used_bytes}");
+
+    let snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+    driver.apply_batch(|batch| (0..2000).filter(|id| id % 10 > 0).for_each(|id| batch.drop_keyspace(KeyspaceId(id))));
+    driver.write_checkpoint();
+    assert_eq!(read_rows(&*snapshot, ALL_ROWS, ReadMode::Blocking).unwrap().len(), 1);
+    driver.advance_time(1);
+    assert!(disk.get_used_bytes() < used_bytes / 3, "used_bytes={}", disk.get_used_bytes());
+
+    drop(snapshot);
+    driver.engine.remove_shard(SHARD);
+    driver.advance_time(1);
+    assert_eq!((driver.events.last(), disk.list_files()), (Some(&EngineEvent::Removed { shard: SHARD }), Vec::new()));
+}
+
+#[test]
+fn pressure_rises_while_jobs_do_not_run() {
+    let (_, mut driver, _) = open_driver();
+    let mut pressures = Vec::new();
+    for row in 0..600u64 {
+        let mut batch = WriteBatch::default();
+        batch.put(KeyspaceId(1), &row.to_be_bytes(), &[0; 1000]);
+        driver.engine.apply(SHARD, row, &batch.into_bytes()).unwrap();
+        pressures.push(driver.engine.get_pressure());
+    }
+    driver.run_jobs();
+    pressures.push(driver.engine.get_pressure());
+    pressures.dedup();
+    assert_eq!(pressures, [Pressure::None, Pressure::Elevated, Pressure::Overloaded, Pressure::None]);
+}
+
+#[test]
+fn non_blocking_scan_refuses_to_skip_many_tombstones() {
+    let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
+    driver.apply_batch(|batch| batch.put(KeyspaceId(1), b"last key", &[0; 200_000]));
+    driver.write_checkpoint();
+    driver.apply_batch(|batch| (0..5000u64).for_each(|row| batch.delete(KeyspaceId(1), &row.to_be_bytes())));
+    for _ in ["in memory", "on disk"] {
+        let snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+        let count_rows = |mode| read_rows(&*snapshot, ALL_ROWS, mode).map(|rows| rows.len());
+        assert_eq!(
+            (count_rows(ReadMode::Blocking), count_rows(ReadMode::NonBlocking)),
+            (Ok(1), Err(ReadError::WouldBlock))
+        );
+        driver.write_checkpoint();
+    }
+}
