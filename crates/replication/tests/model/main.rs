@@ -1,0 +1,100 @@
+//! An exhaustive search of an abstract model of the restart quorum rule together with membership change.
+//!
+//! `HEARTHDB_MODEL_BOUNDS=NODES,VOTERS,CAMPAIGNS,ENTRIES,RESTARTS` replaces the default bounds.
+
+mod state;
+mod transitions;
+
+use rustc_hash::FxHashSet;
+use state::State;
+
+/// The rule that a search breaks on purpose, to show that the model depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mutation {
+    None,
+    /// Plain Raft: a restarted replica counts as recovered.
+    TrustedDisk,
+    /// Any committed entry completes a recovery, even one appended before the restart.
+    RecoveryByOldEntry,
+    /// A leader changes the membership before the previous change is committed.
+    OverlappingChanges,
+    /// A membership may shrink until half of its voters have lost data, as when a voter is replaced by removing it first.
+    HalfOfVotersFaulty,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Model {
+    node_count: usize,
+    initial_voter_count: usize,
+    /// Includes the initial leader's campaign.
+    max_campaigns: usize,
+    max_entries: u8,
+    /// A restart of all nodes at once counts as one.
+    max_restarts: u8,
+    mutation: Mutation,
+}
+
+impl Model {
+    fn parse_bounds(bounds: &str, mutation: Mutation) -> Self {
+        let values: Vec<usize> = bounds.split(',').map(|value| value.parse().expect("a bound is an integer")).collect();
+        let &[node_count, initial_voter_count, max_campaigns, entry_count, restart_count] = &values[..] else {
+            panic!("bounds={bounds} must have the form NODES,VOTERS,CAMPAIGNS,ENTRIES,RESTARTS");
+        };
+        assert!(
+            node_count <= state::MAX_NODES
+                && max_campaigns <= state::MAX_CAMPAIGNS
+                && entry_count <= state::MAX_ENTRIES
+        );
+        Self {
+            node_count,
+            initial_voter_count,
+            max_campaigns,
+            max_entries: entry_count as u8,
+            max_restarts: restart_count as u8,
+            mutation,
+        }
+    }
+
+    /// Returns the number of states, or a violation followed by the actions that lead to it, last first.
+    fn search_states(&self) -> Result<usize, String> {
+        let mut visited = FxHashSet::default();
+        self.visit_successors(&State::new(self), &mut visited)?;
+        Ok(visited.len())
+    }
+
+    fn visit_successors(&self, state: &State, visited: &mut FxHashSet<u64>) -> Result<(), String> {
+        if let Some(violation) = state.find_violation() {
+            return Err(violation.to_owned());
+        }
+        for (node, action, successor) in self.list_successors(state) {
+            if visited.insert(successor.compute_fingerprint()) {
+                self.visit_successors(&successor, visited)
+                    .map_err(|trace| format!("{trace}\nnode {node}: {action:?}"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn exhaust_model_without_violation() {
+    let all_bounds =
+        std::env::var("HEARTHDB_MODEL_BOUNDS").unwrap_or("4,3,2,1,2 4,3,2,2,0 3,3,2,2,2 3,3,3,1,1".to_owned());
+    for bounds in all_bounds.split_whitespace() {
+        let model = Model::parse_bounds(bounds, Mutation::None);
+        let state_count = model.search_states().unwrap_or_else(|trace| panic!("{model:?}: {trace}"));
+        println!("bounds={bounds} state_count={state_count}");
+    }
+}
+
+#[test]
+fn detect_each_mutation() {
+    for (mutation, bounds) in [
+        (Mutation::TrustedDisk, "3,3,2,1,1"),
+        (Mutation::RecoveryByOldEntry, "3,3,2,2,1"),
+        (Mutation::OverlappingChanges, "4,3,2,2,0"),
+        (Mutation::HalfOfVotersFaulty, "3,3,2,1,1"),
+    ] {
+        assert!(Model::parse_bounds(bounds, mutation).search_states().is_err(), "{mutation:?} violates nothing");
+    }
+}

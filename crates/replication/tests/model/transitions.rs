@@ -1,0 +1,241 @@
+//! The model's actions. They allow more than the implementation does: there is no pre-vote, and any node can be
+//! promoted at any time. At most a minority of the initial voter count has lost data and not yet recovered or left a
+//! tombstone, and a membership always has more than twice that many voters.
+
+use crate::state::{Campaign, Disk, INITIAL_DISK, Log, Node, State};
+use crate::{Model, Mutation};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Action {
+    StartCampaign,
+    Vote {
+        campaign: usize,
+    },
+    WinElection,
+    /// Adds or removes `changed_voter`, unless that is the leader itself.
+    Append {
+        changed_voter: usize,
+    },
+    Commit {
+        index: u8,
+    },
+    Replicate {
+        campaign: usize,
+        length: u8,
+    },
+    Recover {
+        campaign: usize,
+    },
+    LeaveTombstone {
+        campaign: usize,
+    },
+    Restart {
+        disk: Disk,
+        is_whole_cluster: bool,
+    },
+}
+
+impl Model {
+    pub fn list_successors(&self, state: &State) -> Vec<(usize, Action, State)> {
+        let mut successors = Vec::new();
+        for node in 0..self.node_count {
+            let mut try_action = |action| {
+                let mut successor = *state;
+                if self.apply_action(&mut successor, node, action).is_some() && successor != *state {
+                    successors.push((node, action, successor));
+                }
+            };
+            try_action(Action::StartCampaign);
+            if state.nodes[node].campaign.is_some() {
+                try_action(Action::WinElection);
+                (0..self.node_count).for_each(|changed_voter| try_action(Action::Append { changed_voter }));
+                (1..=self.max_entries).for_each(|index| try_action(Action::Commit { index }));
+            }
+            for campaign in 0..state.campaign_count {
+                try_action(Action::Vote { campaign });
+                (1..=state.campaigns[campaign].length)
+                    .for_each(|length| try_action(Action::Replicate { campaign, length }));
+                try_action(Action::Recover { campaign });
+                try_action(Action::LeaveTombstone { campaign });
+            }
+            for disk in self.list_restart_disks(state, node) {
+                [false, true]
+                    .into_iter()
+                    .for_each(|is_whole_cluster| try_action(Action::Restart { disk, is_whole_cluster }));
+            }
+        }
+        successors
+    }
+
+    /// Returns the intact disk, and each prefix of its log both with and without the later terms and votes.
+    fn list_restart_disks(&self, state: &State, node: usize) -> Vec<Disk> {
+        if state.restart_count == self.max_restarts {
+            return Vec::new();
+        }
+        let Node { disk, has_lost_data, .. } = state.nodes[node];
+        let mut disks = vec![disk];
+        if has_lost_data || state.get_nodes().iter().filter(|node| node.has_lost_data).count() < self.get_max_faults() {
+            for length in 0..=disk.log.length {
+                let log = state.campaigns[usize::from(disk.log.campaign)].get_prefix(length);
+                disks.extend([Disk { log, ..disk }, Disk { term: state.get_position(log).0, log, ..INITIAL_DISK }]);
+            }
+        }
+        disks
+    }
+
+    fn get_max_faults(&self) -> usize {
+        (self.initial_voter_count - 1) / 2
+    }
+
+    /// Returns `None` if the action is not enabled.
+    fn apply_action(&self, state: &mut State, node: usize, action: Action) -> Option<()> {
+        match action {
+            Action::StartCampaign if state.campaign_count < self.max_campaigns => start_campaign(state, node),
+            Action::StartCampaign => None,
+            Action::Vote { campaign } => handle_vote_request(state, node, campaign),
+            Action::WinElection => win_election(state, node),
+            Action::Append { changed_voter } => self.append_entry(state, node, changed_voter),
+            Action::Commit { index } => commit_entry(state, node, index),
+            Action::Replicate { campaign, length } => replicate_log(state, node, campaign, length),
+            Action::Recover { campaign } => self.complete_recovery(state, node, campaign),
+            Action::LeaveTombstone { campaign } => leave_tombstone(state, node, campaign),
+            Action::Restart { disk, is_whole_cluster } => {
+                state.restart_count += 1;
+                state.nodes[node].has_lost_data |= std::mem::replace(&mut state.nodes[node].disk, disk) != disk;
+                for restarted in (0..self.node_count).filter(|&other| is_whole_cluster || other == node) {
+                    start_incarnation(state, restarted);
+                    state.nodes[restarted].is_recovering = self.mutation != Mutation::TrustedDisk;
+                }
+                Some(())
+            }
+        }
+    }
+
+    fn append_entry(&self, state: &mut State, leader: usize, changed_voter: usize) -> Option<()> {
+        let index = usize::from(state.nodes[leader].campaign?);
+        let campaign = &mut state.campaigns[index];
+        require(campaign.is_elected && campaign.length < self.max_entries)?;
+        campaign.entries[usize::from(campaign.length)] = index as u8;
+        campaign.length += 1;
+        let length = campaign.length;
+        for node in &mut state.nodes {
+            node.voter_bits[index] |= u8::from(node.is_voter(index, length - 1)) << length;
+        }
+        if changed_voter != leader {
+            require(campaign.commit_index? >= campaign.change_index || self.mutation == Mutation::OverlappingChanges)?;
+            campaign.change_index = length;
+            state.nodes[changed_voter].voter_bits[index] ^= 1 << length;
+            let voter_count = state.get_nodes().iter().filter(|node| node.is_voter(index, length)).count();
+            require(
+                voter_count + usize::from(self.mutation == Mutation::HalfOfVotersFaulty) > 2 * self.get_max_faults(),
+            )?;
+        }
+        replicate_log(state, leader, index, length)
+    }
+
+    fn complete_recovery(&self, state: &mut State, index: usize, campaign_index: usize) -> Option<()> {
+        let (node, campaign) = (state.nodes[index], state.campaigns[campaign_index]);
+        let commit_index = campaign.commit_index?;
+        require(commit_index > node.start_lengths[campaign_index] || self.mutation == Mutation::RecoveryByOldEntry)?;
+        require(node.disk.term == campaign.term && state.has_prefix(node.disk.log, campaign.get_prefix(commit_index)))?;
+        state.nodes[index] =
+            Node { is_recovering: false, has_lost_data: false, start_lengths: Default::default(), ..node };
+        state.nodes[index].disk.has_voted = true;
+        require(node.is_recovering)
+    }
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+fn start_campaign(state: &mut State, candidate: usize) -> Option<()> {
+    let Disk { term, log, removal_index, .. } = state.nodes[candidate].disk;
+    let (source, index) = (usize::from(log.campaign), state.campaign_count);
+    require(removal_index == 0 && state.nodes[candidate].is_voter(source, log.length))?;
+    let mut entries = state.campaigns[source].entries;
+    entries[usize::from(log.length)..].fill(0);
+    state.campaigns[index] = Campaign { term: term + 1, entries, length: log.length, ..Campaign::default() };
+    state.campaign_count += 1;
+    for node in &mut state.nodes {
+        node.voter_bits[index] = node.voter_bits[source] & ((2 << log.length) - 1);
+    }
+    handle_vote_request(state, candidate, index)?;
+    state.nodes[candidate].campaign = Some(index as u8);
+    Some(())
+}
+
+fn handle_vote_request(state: &mut State, voter: usize, index: usize) -> Option<()> {
+    let campaign = state.campaigns[index];
+    let is_log_current =
+        state.get_position(campaign.get_prefix(campaign.length)) >= state.get_position(state.nodes[voter].disk.log);
+    let node = &mut state.nodes[voter];
+    require(!campaign.is_elected && campaign.term >= node.disk.term && node.is_voter(index, campaign.length))?;
+    require(node.disk.removal_index == 0 || node.disk.removal_index < campaign.length)?;
+    if campaign.term > node.disk.term {
+        (node.disk.term, node.disk.has_voted, node.campaign) = (campaign.term, false, None);
+    }
+    if !node.disk.has_voted && is_log_current {
+        node.disk.has_voted = true;
+        node.votes[index] = node.votes[index].max(if node.is_recovering { 1 } else { 2 });
+    }
+    Some(())
+}
+
+fn win_election(state: &mut State, candidate: usize) -> Option<()> {
+    let index = usize::from(state.nodes[candidate].campaign?);
+    require(state.has_quorum(index, |node| (node.votes[index] > 0, node.votes[index] == 2)))?;
+    state.campaigns[index].is_elected = true;
+    state.nodes.iter_mut().for_each(|node| node.votes[index] = 0);
+    Some(())
+}
+
+fn replicate_log(state: &mut State, follower: usize, index: usize, length: u8) -> Option<()> {
+    let campaign = state.campaigns[index];
+    let prefix = campaign.get_prefix(length);
+    let disk = state.nodes[follower].disk;
+    require(campaign.is_elected && campaign.term >= disk.term && length > disk.removal_index)?;
+    let log = if state.has_prefix(disk.log, prefix) { disk.log } else { prefix };
+    let node = &mut state.nodes[follower];
+    node.disk = Disk { term: campaign.term, has_voted: true, log, removal_index: 0 };
+    node.campaign = node.campaign.filter(|&own| usize::from(own) == index);
+    // Acknowledgements of earlier terms' entries commit nothing, so recording them would only add states.
+    if usize::from(prefix.campaign) == index {
+        node.acknowledged_lengths[index] = node.acknowledged_lengths[index].max(length);
+        if !node.is_recovering {
+            node.recovered_acknowledged_lengths[index] = node.recovered_acknowledged_lengths[index].max(length);
+        }
+    }
+    Some(())
+}
+
+fn commit_entry(state: &mut State, leader: usize, length: u8) -> Option<()> {
+    let index = usize::from(state.nodes[leader].campaign?);
+    require(Some(length) > state.campaigns[index].commit_index && length <= state.campaigns[index].length)?;
+    require(usize::from(state.campaigns[index].get_prefix(length).campaign) == index)?;
+    state.campaigns[index].commit_index = Some(length);
+    require(state.has_quorum(index, |node| {
+        (node.acknowledged_lengths[index] >= length, node.recovered_acknowledged_lengths[index] >= length)
+    }))
+}
+
+fn leave_tombstone(state: &mut State, index: usize, campaign: usize) -> Option<()> {
+    let (node, removal_index) = (state.nodes[index], state.campaigns[campaign].commit_index?);
+    require(!node.is_voter(campaign, removal_index) && removal_index > node.disk.removal_index)?;
+    // A node that holds its own later promotion ignores the removal.
+    let Log { campaign: source, length } = node.disk.log;
+    let is_promotion = |entry: &u8| node.is_voter(source.into(), *entry) && !node.is_voter(source.into(), entry - 1);
+    let promotion = state.campaigns[usize::from(source)].get_prefix((1..=length).rfind(is_promotion).unwrap_or(0));
+    require(state.get_position(promotion) < state.get_position(state.campaigns[campaign].get_prefix(removal_index)))?;
+    state.nodes[index].disk = Disk { log: Log::default(), removal_index, ..node.disk };
+    // A removal does not repair a node that has been promoted again since.
+    let is_voter_again = |other: usize| node.voter_bits[other] >> removal_index > 1;
+    state.nodes[index].has_lost_data &= (0..state.campaign_count).any(is_voter_again);
+    start_incarnation(state, index);
+    Some(())
+}
+
+fn start_incarnation(state: &mut State, index: usize) {
+    let start_lengths = state.campaigns.map(|campaign| campaign.length);
+    state.nodes[index] = Node { is_recovering: true, campaign: None, start_lengths, ..state.nodes[index] };
+}
