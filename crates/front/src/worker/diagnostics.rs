@@ -12,6 +12,7 @@ use crate::command::Command;
 use crate::fail_point::FailPoint;
 use crate::scram::MECHANISM;
 use crate::sessions::Phase;
+use crate::wire::convert_bson_error;
 use bson::raw::{RawArrayBuf, RawDocumentBuf};
 use bson::{DateTime, rawdoc};
 use hearthdb_document::{CommandError, ErrorCode};
@@ -69,6 +70,13 @@ impl FrontWorker {
             return Err(CommandError::new(ErrorCode::InvalidOptions, "no option found to get"));
         }
         Ok(reply)
+    }
+
+    pub(super) fn run_get_options(&mut self, _: &mut dyn Context, _: &User, _: &Command<'_>) -> ReplyFields {
+        let settings = &self.shared.settings;
+        let front = bson::serialize_to_raw_document_buf(&settings.options).map_err(convert_bson_error)?;
+        let limits = bson::serialize_to_raw_document_buf(&settings.limits).map_err(convert_bson_error)?;
+        Ok(rawdoc! { "parsed": { "security": { "authorization": "enabled" }, "front": front, "limits": limits } })
     }
 
     /// mongosh asks for the startup warnings. The log itself goes to standard error and is not kept in memory.

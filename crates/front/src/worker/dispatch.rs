@@ -68,6 +68,7 @@ fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Han
             "getParameter" => Local(FrontWorker::run_get_parameter),
             "getLog" => Local(FrontWorker::run_get_log),
             "killAllSessions" => LocalRoot(FrontWorker::run_kill_all_sessions),
+            "getCmdLineOpts" => LocalRoot(FrontWorker::run_get_options),
             "serverStatus" => LocalRoot(FrontWorker::run_server_status),
             "currentOp" => LocalRoot(FrontWorker::run_current_op),
             "configureFailPoint" if enable_test_commands => LocalRoot(FrontWorker::run_configure_fail_point),

@@ -1,0 +1,366 @@
+//! A front worker whose directory answers by itself, and whose data requests a test answers one by one.
+
+use bson::{Document, RawDocumentBuf, Uuid, doc};
+use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_client::Credentials;
+use hearthdb_client::scram::{KeyCache, ScramClient};
+use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState, derive_verifier};
+use hearthdb_protocol::catalog::{
+    Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, RevocationProof, Role, RoleGrant,
+    Route, ScramVerifier, User, UserId,
+};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
+use hearthdb_protocol::message::{CallId, Message, Request, Response};
+use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
+use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worker};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+pub const LOCAL_HOME: Home = Home { shard: ShardId { region: RegionId(1), index: 2, worker: 0 }, epoch: 1 };
+pub const REMOTE_HOME: Home = Home { shard: ShardId { region: RegionId(2), index: 2, worker: 0 }, epoch: 2 };
+const HANDLE: TransactionHandle = TransactionHandle { epoch: 1, term: 1, read_version: 7, serial: 9 };
+const PASSWORD: &str = "correct horse";
+/// The name and database pattern of each user, all with the role `readWrite`.
+const USERS: [(&str, &str); 3] = [("alice", "alice_*"), ("bob", "bob_*"), ("support", "*")];
+
+static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASSWORD, b"salt", 4096).unwrap());
+
+pub struct MockContext {
+    now: Instant,
+    random: SmallRng,
+    messages: VecDeque<(Address, Message)>,
+    pub replies: BTreeMap<ConnectionId, VecDeque<Vec<u8>>>,
+    pub paused_connections: BTreeSet<ConnectionId>,
+    pub closed_connections: BTreeSet<ConnectionId>,
+}
+
+impl Environment for MockContext {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        1_800_000_000_000
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.random.next_u64()
+    }
+}
+
+impl Context for MockContext {
+    fn get_address(&self) -> Address {
+        Address { node: NodeId::from_name("front"), worker: 0 }
+    }
+
+    fn register_peer(&mut self, _node: &NodeDescriptor) {}
+
+    fn send_message(&mut self, to: Address, message: &Message) {
+        self.messages.push_back((to, message.clone()));
+    }
+
+    fn spawn_job(&mut self, _job: Job) -> JobId {
+        panic!("only commands of a root user spawn jobs")
+    }
+
+    fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]) {
+        assert!(!self.closed_connections.contains(&connection));
+        self.replies.entry(connection).or_default().push_back(data.into());
+    }
+
+    fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
+        self.paused_connections.remove(&connection);
+        self.paused_connections.extend(is_paused.then_some(connection));
+    }
+
+    fn close_client(&mut self, connection: ConnectionId) {
+        self.closed_connections.insert(connection);
+    }
+}
+
+#[derive(Debug)]
+pub struct StoreCall {
+    store: Address,
+    id: CallId,
+    pub home: Home,
+    pub operation: DataOperation,
+}
+
+pub struct Fixture {
+    shared: Arc<SharedState>,
+    pub worker: FrontWorker,
+    pub context: MockContext,
+    pub store_calls: VecDeque<StoreCall>,
+    /// Each region has one store, with the region's name.
+    pub unreachable_nodes: Vec<&'static str>,
+    pub dropped_users: Vec<&'static str>,
+    connection_count: u64,
+}
+
+impl Fixture {
+    pub fn new(options: FrontOptions) -> Self {
+        let describe_node = |name: &str, role| NodeDescriptor {
+            name: name.into(),
+            role,
+            region: name.into(),
+            zone: String::new(),
+            peer_address: String::new(),
+        };
+        let describe_region = |(id, name): (u16, &str)| RegionDescriptor {
+            id: RegionId(id),
+            name: name.into(),
+            stores: vec![describe_node(name, NodeRole::Store)],
+        };
+        let topology = Topology {
+            version: 0,
+            catalog_nodes: vec![describe_node("catalog", NodeRole::Catalog)],
+            regions: [(1, "local"), (2, "remote")].map(describe_region).into(),
+        };
+        let settings = FrontSettings {
+            node_name: "front".into(),
+            region: RegionId(1),
+            topology,
+            limits: Default::default(),
+            options,
+        };
+        Self::start_worker(SharedState::new(settings), 1)
+    }
+
+    /// Returns another worker of the same front.
+    pub fn start_sibling(&self) -> Self {
+        Self::start_worker(self.shared.clone(), 2)
+    }
+
+    fn start_worker(shared: Arc<SharedState>, seed: u64) -> Self {
+        let mut context = MockContext {
+            now: Instant::from_micros(1_000_000),
+            random: SmallRng::seed_from_u64(seed),
+            messages: VecDeque::new(),
+            replies: BTreeMap::new(),
+            paused_connections: BTreeSet::new(),
+            closed_connections: BTreeSet::new(),
+        };
+        let mut fixture = Self {
+            worker: FrontWorker::new(shared.clone(), &mut context),
+            shared,
+            context,
+            store_calls: VecDeque::new(),
+            unreachable_nodes: Vec::new(),
+            dropped_users: Vec::new(),
+            connection_count: 0,
+        };
+        fixture.advance_time(200);
+        fixture
+    }
+
+    pub fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.context.now = self.context.now + Duration::from_millis(1);
+            self.run_until_idle();
+        }
+    }
+
+    /// Lets time pass as if the process were stopped.
+    pub fn pause_process(&mut self, duration_ms: u64) {
+        self.context.now = self.context.now + Duration::from_millis(duration_ms);
+    }
+
+    pub fn deliver_event(&mut self, event: Event<'_>) {
+        self.worker.handle_event(&mut self.context, event);
+        self.run_until_idle();
+    }
+
+    pub fn open_connection(&mut self) -> ConnectionId {
+        self.connection_count += 1;
+        self.deliver_event(Event::ClientConnected(ConnectionId(self.connection_count)));
+        ConnectionId(self.connection_count)
+    }
+
+    pub fn connect_user(&mut self, user_name: &str) -> ConnectionId {
+        let connection = self.open_connection();
+        let mut client =
+            ScramClient::new(&Credentials { user: user_name.into(), password: PASSWORD.into() }, "nonce".into());
+        let mut exchange_message = |command: RawDocumentBuf| {
+            let mut command = Document::try_from(command).unwrap();
+            command.insert("$db", "admin");
+            RawDocumentBuf::try_from(self.run_command(connection, command)).unwrap()
+        };
+        let challenge = exchange_message(client.build_start_command());
+        let final_reply = exchange_message(client.handle_start_reply(&challenge, &mut KeyCache::default()).unwrap());
+        client.verify_final_reply(&final_reply).unwrap();
+        connection
+    }
+
+    /// Also waits long enough for the router to find a shard's leader.
+    pub fn send_command(&mut self, connection: ConnectionId, command: Document) {
+        self.deliver_event(Event::ClientData { connection, data: &encode_command(&command) });
+        self.advance_time(30);
+    }
+
+    /// Runs a command that needs no data shard.
+    pub fn run_command(&mut self, connection: ConnectionId, command: Document) -> Document {
+        self.send_command(connection, command);
+        self.poll_reply(connection).expect("the front answers by itself")
+    }
+
+    /// Runs a command to which the data shard answers `response`.
+    pub fn forward_command(&mut self, connection: ConnectionId, command: Document, response: DataResponse) -> Document {
+        self.send_command(connection, command);
+        self.answer_call(response);
+        self.poll_reply(connection).expect("the response ends the request")
+    }
+
+    /// Returns the `getMore` command that continues a new cursor.
+    pub fn open_cursor(&mut self, connection: ConnectionId) -> Document {
+        self.send_command(connection, build_find());
+        let call = self.answer_call(build_executed(TransactionState::Closed, Some(1)));
+        let DataOperation::Read { statement, .. } = call.operation else { panic!("expected a read: {call:?}") };
+        assert_success(&self.poll_reply(connection).unwrap());
+        doc! { "getMore": statement.cursor_id, "collection": "entries", "$db": "alice_1" }
+    }
+
+    pub fn poll_reply(&mut self, connection: ConnectionId) -> Option<Document> {
+        Some(Document::from_reader(&self.context.replies.get_mut(&connection)?.pop_front()?[21..]).unwrap())
+    }
+
+    /// Answers the newest data request, and returns it.
+    pub fn answer_call(&mut self, response: DataResponse) -> StoreCall {
+        let call = self.store_calls.pop_back().expect("the front has sent a data request");
+        let message = Message::Response { call: call.id, response: Response::Data(response), claim: None };
+        self.deliver_event(Event::Message { from: call.store, message });
+        self.advance_time(40);
+        call
+    }
+
+    fn run_until_idle(&mut self) {
+        while self.worker.flush(&mut self.context) <= self.context.now || !self.context.messages.is_empty() {
+            while let Some((to, message)) = self.context.messages.pop_front() {
+                if self.unreachable_nodes.iter().all(|name| NodeId::from_name(name) != to.node)
+                    && let Some(message) = self.answer_message(to, message)
+                {
+                    self.worker.handle_event(&mut self.context, Event::Message { from: to, message });
+                }
+            }
+        }
+    }
+
+    fn answer_message(&mut self, store: Address, message: Message) -> Option<Message> {
+        match message {
+            Message::Probe(probe) => {
+                let answer = Some(ProbeAnswer { term: 1, is_recovered: true, leader: Some(store.node) });
+                let reply = ProbeReply { id: probe.id, answers: probe.shards.iter().map(|_| answer).collect() };
+                Some(Message::ProbeReply { shards: probe.shards, reply })
+            }
+            Message::Request { call, shard, request: Request::Data(request) } => {
+                let home = Home { shard, epoch: request.epoch };
+                self.store_calls.push_back(StoreCall { store, id: call, home, operation: request.operation });
+                None
+            }
+            Message::Request { call, request: Request::Directory(request), .. } => Some(Message::Response {
+                call,
+                response: Response::Directory(self.read_directory(request)),
+                claim: None,
+            }),
+            _ => None,
+        }
+    }
+
+    fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {
+        let control_sequence = self.dropped_users.len() as u64;
+        if let DirectoryRequest::Lookup(keys) = request {
+            let entries = keys.iter().map(|key| self.find_entry(key)).collect();
+            return DirectoryResponse::Entries { entries, control_sequence };
+        }
+        let build_change = |&name: &&str| Change { key: EntryKey::User(name.into()), entry: None, names_sequence: 1 };
+        let update = ControlUpdate::Changes(self.dropped_users.iter().map(build_change).collect());
+        DirectoryResponse::Proof(RevocationProof { control_sequence, age_us: Some(0), update, generation: 1 })
+    }
+
+    fn find_entry(&self, key: &EntryKey) -> Option<Entry> {
+        let EntryKey::User(name) = key else {
+            return Some(Entry::Route(Route { database: DatabaseId(1), home: LOCAL_HOME, schema: None }));
+        };
+        let index = USERS.iter().position(|(user, _)| user == name && !self.dropped_users.contains(user))?;
+        Some(Entry::User(Arc::new(User {
+            id: UserId(index as u64),
+            name: name.clone(),
+            revocation_count: 0,
+            verifier: VERIFIER.clone(),
+            roles: vec![RoleGrant { role: Role::ReadWrite, database_pattern: USERS[index].1.into() }],
+            auto_create_region: None,
+        })))
+    }
+}
+
+/// Starts a front with default options, and connects the user `alice`.
+pub fn start_front() -> (Fixture, ConnectionId) {
+    let mut front = Fixture::new(FrontOptions::default());
+    let connection = front.connect_user("alice");
+    (front, connection)
+}
+
+pub fn encode_message(opcode: u32, payload: &[u8]) -> Vec<u8> {
+    [&[payload.len() as u32 + 16, 1, 0, opcode].map(u32::to_le_bytes).concat(), payload].concat()
+}
+
+pub fn encode_command(command: &Document) -> Vec<u8> {
+    encode_message(2013, &[vec![0; 5], command.to_vec().unwrap()].concat())
+}
+
+pub fn build_find() -> Document {
+    doc! { "find": "entries", "$db": "alice_1" }
+}
+
+pub fn build_insert() -> Document {
+    doc! { "insert": "entries", "documents": [{ "_id": 1 }], "$db": "alice_1" }
+}
+
+pub fn build_commit(number: i64) -> Document {
+    continue_transaction(doc! { "commitTransaction": 1, "$db": "admin" }, number)
+}
+
+pub fn add_fields(mut command: Document, fields: Document) -> Document {
+    command.extend(fields);
+    command
+}
+
+pub fn add_transaction_number(command: Document, number: i64) -> Document {
+    add_fields(command, doc! { "lsid": { "id": Uuid::from_bytes([7; 16]) }, "txnNumber": number })
+}
+
+pub fn continue_transaction(command: Document, number: i64) -> Document {
+    add_fields(add_transaction_number(command, number), doc! { "autocommit": false })
+}
+
+pub fn begin_transaction(command: Document, number: i64) -> Document {
+    add_fields(continue_transaction(command, number), doc! { "startTransaction": true })
+}
+
+pub fn build_executed(transaction: TransactionState, cursor_position: Option<u64>) -> DataResponse {
+    let cursor = cursor_position.map(hearthdb_protocol::data::CursorPosition);
+    DataResponse::Executed { reply: doc! { "ok": 1.0 }.to_vec().unwrap().into(), cursor, transaction }
+}
+
+pub fn build_open(has_writes: bool) -> DataResponse {
+    build_executed(TransactionState::Open { handle: HANDLE, has_writes }, None)
+}
+
+pub fn build_closed() -> DataResponse {
+    build_executed(TransactionState::Closed, None)
+}
+
+#[track_caller]
+pub fn assert_success(reply: &Document) {
+    assert_eq!(reply.get_f64("ok").ok(), Some(1.0), "{reply}");
+}
+
+#[track_caller]
+pub fn assert_failure(reply: &Document, expected_code: i32, expected_labels: &[&str]) {
+    let labels: Vec<_> =
+        reply.get_array("errorLabels").into_iter().flatten().flat_map(|label| label.as_str()).collect();
+    assert_eq!((reply.get_i32("code").ok(), &labels[..]), (Some(expected_code), expected_labels), "{reply}");
+}

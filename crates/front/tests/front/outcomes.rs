@@ -1,0 +1,155 @@
+//! What the client is told about writes and transactions when stores redirect, fail or stay silent.
+
+use crate::fixture::*;
+use bson::doc;
+use hearthdb_protocol::data::{DataOperation, DataResponse, TransactionState};
+use hearthdb_protocol::worker::{Event, Worker, WorkerStatus};
+
+const TRANSIENT: &[&str] = &["TransientTransactionError"];
+
+#[test]
+fn commit_read_only_transaction_without_store() {
+    let (mut front, connection) = start_front();
+    front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false));
+    assert_success(&front.run_command(connection, build_commit(1)));
+    assert_success(&front.run_command(connection, build_commit(1)));
+    let operations: Vec<_> = front.store_calls.iter().map(|call| &call.operation).collect();
+    assert!(matches!(operations[..], [DataOperation::Release { .. }]), "{operations:?}");
+    let abort = continue_transaction(doc! { "abortTransaction": 1, "$db": "admin" }, 1);
+    assert_failure(&front.run_command(connection, abort), 256, &[]);
+}
+
+#[test]
+fn continue_transaction_on_another_worker() {
+    let (mut front, connection) = start_front();
+    let mut sibling = front.start_sibling();
+    let sibling_connection = sibling.connect_user("alice");
+    front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false));
+    sibling.forward_command(sibling_connection, continue_transaction(build_insert(), 1), build_open(true));
+    front.send_command(connection, build_commit(1));
+    let call = front.answer_call(DataResponse::Committed);
+    assert!(matches!(call.operation, DataOperation::Commit { statement_count: 2, .. }), "{call:?}");
+    assert_success(&front.poll_reply(connection).unwrap());
+}
+
+#[test]
+fn abort_transaction_whose_commit_overtakes_a_statement() {
+    let (mut front, connection) = start_front();
+    let second_connection = front.connect_user("alice");
+    front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false));
+    front.send_command(connection, continue_transaction(build_insert(), 1));
+    assert_failure(&front.run_command(second_connection, build_commit(1)), 251, TRANSIENT);
+    front.store_calls.retain(|call| matches!(call.operation, DataOperation::Continue { .. }));
+    front.answer_call(build_open(true));
+    assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
+    assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+}
+
+#[test]
+fn enforce_increasing_transaction_numbers() {
+    let (mut front, connection) = start_front();
+    front.forward_command(connection, begin_transaction(build_insert(), 5), build_open(true));
+    assert_failure(&front.run_command(connection, begin_transaction(build_insert(), 5)), 117, &[]);
+    assert_failure(&front.run_command(connection, add_transaction_number(build_insert(), 4)), 225, &[]);
+    assert_failure(&front.run_command(connection, continue_transaction(build_insert(), 6)), 251, TRANSIENT);
+    assert_success(&front.forward_command(connection, build_commit(5), DataResponse::Committed));
+}
+
+#[test]
+fn resend_identical_write_to_new_home() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_insert());
+    let first_call = front.answer_call(DataResponse::Moved(REMOTE_HOME));
+    let second_call = front.answer_call(build_closed());
+    assert_eq!((first_call.home, second_call.home), (LOCAL_HOME, REMOTE_HOME));
+    assert_eq!(format!("{:?}", first_call.operation), format!("{:?}", second_call.operation));
+    assert_eq!(front.poll_reply(connection).unwrap().get_str("homeRegion").unwrap(), "remote");
+}
+
+#[test]
+fn report_no_writes_only_for_a_write_that_was_never_sent() {
+    let (mut front, connection) = start_front();
+    front.unreachable_nodes.push("remote");
+    front.send_command(connection, add_transaction_number(build_insert(), 1));
+    front.answer_call(DataResponse::Moved(REMOTE_HOME));
+    front.advance_time(5000);
+    assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
+    let retry_reply = front.run_command(connection, add_transaction_number(build_insert(), 1));
+    assert_failure(&retry_reply, 133, &["NoWritesPerformed"]);
+    assert_failure(&front.run_command(connection, begin_transaction(build_find(), 2)), 133, &[]);
+}
+
+#[test]
+fn never_report_a_forwarded_write_as_shed() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_insert());
+    front.answer_call(DataResponse::Overloaded);
+    assert_eq!(front.poll_reply(connection), None);
+    front.answer_call(build_closed());
+    assert_success(&front.poll_reply(connection).unwrap());
+}
+
+#[test]
+fn accept_a_shed_first_statement_again() {
+    let (mut front, connection) = start_front();
+    let reply = front.forward_command(connection, begin_transaction(build_find(), 1), DataResponse::Overloaded);
+    assert_failure(&reply, 462, &["SystemOverloadedError", "RetryableError", "TransientTransactionError"]);
+    assert_success(&front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false)));
+}
+
+#[test]
+fn keep_unanswered_commit_undecided() {
+    let (mut front, connection) = start_front();
+    let reply = front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
+    let token = doc! { "recoveryToken": reply.get("recoveryToken") };
+    front.send_command(connection, add_fields(build_commit(1), doc! { "maxTimeMS": 100 }));
+    front.advance_time(200);
+    assert_failure(&front.poll_reply(connection).unwrap(), 50, &[]);
+
+    front.send_command(connection, build_commit(1));
+    front.answer_call(DataResponse::OutcomeUnknown);
+    assert_eq!(front.poll_reply(connection), None, "the reply is delayed, because the driver has no backoff");
+    front.advance_time(250);
+    assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
+
+    let abort = add_fields(continue_transaction(doc! { "abortTransaction": 1, "$db": "admin" }, 1), token);
+    assert_failure(&front.forward_command(connection, abort, DataResponse::Committed), 256, &[]);
+}
+
+#[test]
+fn recover_outcome_on_another_front() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    let DataOperation::Begin { id: expected_id, .. } = front.answer_call(build_open(true)).operation else { panic!() };
+    let token = doc! { "recoveryToken": front.poll_reply(connection).unwrap().get("recoveryToken") };
+
+    let (mut other_front, connection) = start_front();
+    assert_failure(&other_front.run_command(connection, build_commit(1)), 50940, &[]);
+    other_front.send_command(connection, add_fields(build_commit(1), token));
+    let call = other_front.answer_call(DataResponse::Aborted { code: 251, message: "aborted".into() });
+    assert!(matches!(call.operation, DataOperation::Recover { id, .. } if id == expected_id), "{call:?}");
+    assert_failure(&other_front.poll_reply(connection).unwrap(), 251, TRANSIENT);
+}
+
+#[test]
+fn close_cursor_whose_batch_was_not_delivered() {
+    let (mut front, connection) = start_front();
+    let get_more = front.open_cursor(connection);
+    assert_failure(&front.run_command(connection, add_fields(get_more.clone(), doc! { "maxTimeMS": 29 })), 50, &[]);
+    front.store_calls.retain(|call| matches!(call.operation, DataOperation::GetMore { .. }));
+    front.answer_call(build_executed(TransactionState::Closed, Some(2)));
+    assert_failure(&front.run_command(connection, get_more), 43, &[]);
+}
+
+#[test]
+fn finish_open_transactions_before_shutdown() {
+    let (mut front, connection) = start_front();
+    let second_connection = front.connect_user("alice");
+    front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
+    front.deliver_event(Event::ShutdownRequested);
+    front.send_command(second_connection, build_insert());
+    assert_eq!(front.poll_reply(second_connection), None);
+    assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
+    assert_failure(&front.poll_reply(second_connection).unwrap(), 91, &["NoWritesPerformed"]);
+    assert_eq!(front.worker.get_status(), WorkerStatus::Stopped);
+}
