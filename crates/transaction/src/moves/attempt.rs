@@ -1,0 +1,218 @@
+//! One attempt of the source to bring the target's copy to the prepared state.
+
+use super::extend_checksum;
+use crate::resources::Charge;
+use crate::serving::ServingCopy;
+use crate::shard::{JobContinuation, Shard};
+use bytes::Bytes;
+use hearthdb_base::{Instant, Job, JobClass, ShardId};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::transfer::{AttemptId, TransferPart, TransferRequest, TransferResponse, TransferSeal};
+use hearthdb_storage::{ExportChunk, ReadError, Snapshot};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The longest write pause that a slow or failed target can cause.
+const FREEZE_TIMEOUT: Duration = Duration::from_secs(1);
+const PART_TIMEOUT: Duration = Duration::from_secs(20);
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How often an attempt checks whether the worker has bandwidth for it.
+const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
+const PART_BYTES: usize = 256 << 10;
+const MAX_PARTS_IN_FLIGHT: usize = 16;
+/// Limits the rate of all moves from one worker to this much per round trip.
+const MAX_WORKER_BYTES_IN_FLIGHT: usize = 32 << 20;
+/// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_SEAL_BYTES: usize = 16 << 20;
+/// An attempt fails if its unsent changes grow beyond this.
+const MAX_CHANGE_BYTES: usize = 256 << 20;
+
+pub(super) type ExportResult = Result<ExportChunk, ReadError>;
+
+enum Phase {
+    /// `reservation` is present while a job exports the chunk at `position`.
+    Snapshot {
+        snapshot: Arc<dyn Snapshot>,
+        position: Option<Bytes>,
+        reservation: Option<Charge>,
+    },
+    Changes {
+        started_at: Instant,
+    },
+    Frozen {
+        deadline: Instant,
+    },
+}
+
+enum Delivery {
+    Sent(CallId),
+    RetryAt(Instant),
+}
+
+struct UnconfirmedPart {
+    request: TransferRequest,
+    delivery: Delivery,
+    expires_at: Instant,
+    _bandwidth: Charge,
+}
+
+pub(super) enum AttemptStatus {
+    /// `deadline` is when the attempt must advance even without a response.
+    Running {
+        deadline: Option<Instant>,
+    },
+    Prepared,
+}
+
+pub(super) struct Attempt {
+    pub id: AttemptId,
+    target: ShardId,
+    phase: Phase,
+    unconfirmed_parts: Vec<UnconfirmedPart>,
+    next_part_index: u32,
+    checksum: u32,
+    failure: Option<String>,
+    _count: Charge,
+}
+
+impl Attempt {
+    pub fn start(shard: &mut Shard<'_>, copy: &mut ServingCopy, id: AttemptId, target: ShardId) -> Self {
+        Self {
+            id,
+            target,
+            phase: Phase::Snapshot { snapshot: copy.start_change_capture(shard), position: None, reservation: None },
+            unconfirmed_parts: Vec::new(),
+            next_part_index: 0,
+            checksum: 0,
+            failure: None,
+            _count: shard.resources.move_attempts.add_charge(1),
+        }
+    }
+
+    pub fn handle_export(&mut self, shard: &mut Shard<'_>, result: ExportResult) {
+        let chunk = match result {
+            Ok(chunk) => chunk,
+            Err(error) => return self.failure = Some(error.to_string()),
+        };
+        match (&mut self.phase, chunk.next_position) {
+            (Phase::Snapshot { position, reservation, .. }, next_position @ Some(_)) => {
+                (*position, *reservation) = (next_position, None);
+            }
+            _ => self.phase = Phase::Changes { started_at: shard.now },
+        }
+        self.add_part(shard, chunk.data.len(), TransferPart { chunk: Some(chunk.data), ..TransferPart::default() });
+    }
+
+    pub fn handle_response(&mut self, call: CallId, result: Result<Response, CallError>, now: Instant) {
+        let is_match = |part: &UnconfirmedPart| matches!(part.delivery, Delivery::Sent(sent) if sent == call);
+        let Some(index) = self.unconfirmed_parts.iter().position(is_match) else { return };
+        match result {
+            Ok(Response::Transfer(TransferResponse::Stored)) => drop(self.unconfirmed_parts.remove(index)),
+            Ok(Response::Transfer(TransferResponse::Busy)) if now < self.unconfirmed_parts[index].expires_at => {
+                self.unconfirmed_parts[index].delivery = Delivery::RetryAt(now + BUSY_RETRY_DELAY);
+            }
+            Ok(Response::Transfer(TransferResponse::Busy)) => {
+                self.failure = Some("the target is overloaded or its disk is full".into());
+            }
+            Ok(_) => self.failure = Some("the target rejected the copy, for example after a leader change".into()),
+            Err(_) => self.failure = Some("the target is unreachable".into()),
+        }
+    }
+
+    /// Sends what is due. An error ends the attempt.
+    pub fn advance(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) -> Result<AttemptStatus, String> {
+        if let Some(failure) = self.failure.take() {
+            return Err(failure);
+        }
+        if copy.get_captured_changes().get_size_bytes() > MAX_CHANGE_BYTES {
+            return Err("the database is written faster than it can be copied".into());
+        }
+        let mut deadline = None;
+        match &mut self.phase {
+            Phase::Snapshot { snapshot, position, reservation: reservation @ None }
+                if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
+            {
+                if shard.resources.transfer_bytes.get_total() < MAX_WORKER_BYTES_IN_FLIGHT {
+                    *reservation = Some(shard.resources.transfer_bytes.add_charge(PART_BYTES));
+                    let (snapshot, position) = (snapshot.clone(), position.take());
+                    let export = move || -> ExportResult { snapshot.export_chunk(position, PART_BYTES) };
+                    shard.spawn_job(Job::new(JobClass::Background, export), JobContinuation::Export(self.id));
+                } else {
+                    deadline = Some(shard.now + BANDWIDTH_POLL_INTERVAL);
+                }
+            }
+            Phase::Snapshot { .. } => {}
+            &mut Phase::Changes { started_at } => self.send_changes(shard, copy, started_at),
+            Phase::Frozen { .. } if self.unconfirmed_parts.is_empty() => return Ok(AttemptStatus::Prepared),
+            Phase::Frozen { deadline } if shard.now >= *deadline => {
+                return Err(format!("the target did not prepare its copy within {FREEZE_TIMEOUT:?}"));
+            }
+            Phase::Frozen { .. } => {}
+        }
+        if let Phase::Frozen { deadline: freeze_deadline } = self.phase {
+            deadline = Some(freeze_deadline);
+        }
+        Ok(AttemptStatus::Running { deadline: deadline.into_iter().chain(self.send_parts(shard)).min() })
+    }
+
+    /// Sends the captured changes in rounds. Writes freeze only after the target has confirmed every earlier part, so
+    /// an unreachable target never pauses them.
+    fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy, started_at: Instant) {
+        if !self.unconfirmed_parts.is_empty() {
+            return;
+        }
+        let max_seal_bytes = if shard.now - started_at < CATCH_UP_TIMEOUT { PART_BYTES } else { MAX_SEAL_BYTES };
+        let changes = copy.get_captured_changes();
+        let change_bytes = changes.get_size_bytes();
+        if change_bytes > max_seal_bytes {
+            while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_WORKER_BYTES_IN_FLIGHT / PART_BYTES {
+                let part = TransferPart { changes: changes.remove_first(PART_BYTES), ..TransferPart::default() };
+                self.add_part(shard, PART_BYTES, part);
+            }
+            return;
+        }
+        let mut part = TransferPart { changes: changes.remove_first(change_bytes), ..TransferPart::default() };
+        let checksum = extend_checksum(self.checksum, &part);
+        part.seal =
+            Some(Box::new(TransferSeal { name: copy.get_name().to_owned(), epoch: copy.get_epoch() + 1, checksum }));
+        copy.freeze_writes();
+        self.phase = Phase::Frozen { deadline: shard.now + FREEZE_TIMEOUT };
+        self.add_part(shard, change_bytes, part);
+    }
+
+    fn add_part(&mut self, shard: &mut Shard<'_>, size_bytes: usize, part: TransferPart) {
+        self.checksum = extend_checksum(self.checksum, &part);
+        self.unconfirmed_parts.push(UnconfirmedPart {
+            request: TransferRequest {
+                database: shard.database,
+                attempt: self.id,
+                part_index: self.next_part_index,
+                part,
+            },
+            delivery: Delivery::RetryAt(shard.now),
+            expires_at: shard.now + PART_TIMEOUT,
+            _bandwidth: shard.resources.transfer_bytes.add_charge(size_bytes),
+        });
+        self.next_part_index += 1;
+    }
+
+    /// Sends parts in order, up to the first one that is not due, and returns when that one is.
+    fn send_parts(&mut self, shard: &mut Shard<'_>) -> Option<Instant> {
+        for part in &mut self.unconfirmed_parts {
+            match part.delivery {
+                Delivery::Sent(_) => {}
+                Delivery::RetryAt(time) if shard.now < time => return Some(time),
+                Delivery::RetryAt(_) => {
+                    let call =
+                        shard.context.start_call(self.target, Request::Transfer(part.request.clone()), PART_TIMEOUT);
+                    shard.state.calls.insert(call, shard.database);
+                    part.delivery = Delivery::Sent(call);
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,29 @@
+//! Moves a database between the leaders of two shards, while it serves.
+//!
+//! 1. The source sends a snapshot in chunks, then the changes since.
+//! 2. When few changes remain, it freezes writes and sends the rest with a seal.
+//! 3. The target stores that on a quorum and answers "prepared".
+//! 4. The source proposes the record "moved". That log entry is the decision.
+//! 5. The target serves once a request names its new epoch, which only the applied decision reveals.
+//!
+//! # Invariants
+//! - The leader that froze writes proposes the decision, in the same term, with no commit in between. So the freeze
+//!   needs no log entry: a later leader either has the decision, or knows that the attempt can never be decided.
+//! - An attempt that is not prepared within `FREEZE_TIMEOUT` is forgotten, and therefore never decided.
+//! - Each attempt writes to a keyspace of its own at the target, and a higher attempt deletes the lower one's.
+
+mod attempt;
+mod source;
+mod target;
+
+use hearthdb_protocol::transfer::TransferPart;
+pub(crate) use source::OutgoingMove;
+pub(crate) use target::IncomingMove;
+
+fn extend_checksum(checksum: u32, part: &TransferPart) -> u32 {
+    let changes = part.changes.iter().flat_map(|(key, value)| [Some(key), value.as_ref()]);
+    std::iter::once(part.chunk.as_ref()).chain(changes).fold(checksum, |checksum, field| {
+        let length = field.map_or(u64::MAX, |bytes| bytes.len() as u64);
+        crc32c::crc32c_append(crc32c::crc32c_append(checksum, &length.to_le_bytes()), field.map_or(&[], |bytes| bytes))
+    })
+}

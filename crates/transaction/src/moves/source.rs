@@ -1,0 +1,200 @@
+//! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
+
+use super::attempt::{Attempt, AttemptStatus, ExportResult};
+use crate::database::Database;
+use crate::record::{DatabaseRecord, Residence};
+use crate::shard::{Shard, Validity};
+use hearthdb_base::{Instant, JobOutput, ShardId};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{CallError, Caller};
+use hearthdb_protocol::transfer::AttemptId;
+use std::time::Duration;
+
+/// An undecided `Move` request is answered with `Moving` after this long.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// No new attempt starts if the catalog has not asked for this long.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Writes run at least this long between two attempts. The delay doubles up to `MAX_BACKOFF`.
+const MIN_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
+const MAX_WORKER_ATTEMPT_COUNT: usize = 256;
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct OutgoingMove {
+    move_id: MoveId,
+    source_epoch: u64,
+    target: ShardId,
+    /// The catalog's unanswered request.
+    caller: Option<Caller>,
+    requested_at: Instant,
+    attempt: Option<Attempt>,
+    /// When the attempt must advance, or the next one may start.
+    deadline: Instant,
+    backoff: Duration,
+    last_failure: Option<String>,
+}
+
+impl OutgoingMove {
+    pub fn get_caller(&self) -> Option<Caller> {
+        self.caller
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        if self.caller.is_some() { self.deadline.min(self.requested_at + POLL_TIMEOUT) } else { self.deadline }
+    }
+
+    fn send_response(&mut self, shard: &mut Shard<'_>, response: LifecycleResponse) {
+        if let Some(caller) = self.caller.take() {
+            shard.send_response(caller, Response::Lifecycle(response), Validity::Permanent);
+        }
+    }
+
+    fn report_progress(&mut self, shard: &mut Shard<'_>) {
+        let reason = match (&self.last_failure, &self.attempt) {
+            (Some(failure), _) => format!("retrying, because {failure}"),
+            (None, Some(_)) => "copying".into(),
+            (None, None) => "queued behind other moves at the source".into(),
+        };
+        self.send_response(shard, LifecycleResponse::Moving { reason });
+    }
+}
+
+impl Database {
+    /// Starts or renews a move of the epoch that the shard serves.
+    pub fn request_move(
+        &mut self,
+        shard: &mut Shard<'_>,
+        caller: Caller,
+        move_id: MoveId,
+        source_epoch: u64,
+        target: ShardId,
+    ) {
+        let running_move = self.outgoing.as_ref().map(|outgoing| outgoing.move_id);
+        if move_id <= self.record.last_cancelled_move || Some(move_id) < running_move {
+            let response = LifecycleResponse::Moving { reason: "cancelled".into() };
+            return shard.send_response(caller, Response::Lifecycle(response), Validity::Permanent);
+        }
+        if Some(move_id) != running_move {
+            self.end_move(shard);
+        }
+        let outgoing = self.outgoing.get_or_insert_with(|| {
+            Box::new(OutgoingMove {
+                move_id,
+                source_epoch,
+                target,
+                caller: None,
+                requested_at: shard.now,
+                attempt: None,
+                deadline: shard.now,
+                backoff: MIN_BACKOFF,
+                last_failure: None,
+            })
+        });
+        if outgoing.caller != Some(caller) {
+            outgoing.report_progress(shard);
+            (outgoing.caller, outgoing.requested_at) = (Some(caller), shard.now);
+        }
+        self.advance_move(shard);
+    }
+
+    pub fn handle_export(&mut self, shard: &mut Shard<'_>, id: AttemptId, output: JobOutput) {
+        if let Some(attempt) = self.get_attempt().filter(|attempt| attempt.id == id) {
+            attempt.handle_export(shard, *output.downcast::<ExportResult>().expect("an export job returns a chunk"));
+            self.advance_move(shard);
+        }
+    }
+
+    pub fn handle_transfer_response(
+        &mut self,
+        shard: &mut Shard<'_>,
+        call: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        if let Some(attempt) = self.get_attempt() {
+            attempt.handle_response(call, result, shard.now);
+            self.advance_move(shard);
+        }
+    }
+
+    pub fn advance_move(&mut self, shard: &mut Shard<'_>) {
+        let outcome = self.outgoing.as_ref().and_then(|outgoing| self.get_move_outcome(outgoing.source_epoch));
+        let Some(outgoing) = &mut self.outgoing else { return };
+        if shard.now - outgoing.requested_at >= POLL_TIMEOUT {
+            outgoing.report_progress(shard);
+        }
+        if self.record_proposal.is_some() {
+            // `handle_applied` continues the move.
+            outgoing.deadline = outgoing.deadline.max(shard.now + QUEUE_POLL_INTERVAL);
+        } else if let Some(outcome) = outcome {
+            if let LifecycleResponse::Moved(home) = outcome {
+                shard.resources.moves.increment(1);
+                let operation = LifecycleOperation::Activate { epoch: home.epoch };
+                let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
+                shard.context.start_call(home.shard, request, ACTIVATION_TIMEOUT);
+            }
+            outgoing.send_response(shard, outcome);
+            self.outgoing = None;
+        } else if outgoing.move_id <= self.record.last_cancelled_move
+            || (outgoing.attempt.is_none() && shard.now - outgoing.requested_at >= REQUEST_TIMEOUT)
+        {
+            self.end_move(shard);
+        } else {
+            self.advance_attempt(shard);
+        }
+    }
+
+    fn advance_attempt(&mut self, shard: &mut Shard<'_>) {
+        let (Some(outgoing), Some(copy)) = (&mut self.outgoing, &mut self.copy) else { return };
+        let attempt = match &mut outgoing.attempt {
+            Some(attempt) => attempt,
+            None if shard.now < outgoing.deadline => return,
+            None if shard.state.is_draining
+                || shard.resources.move_attempts.get_total() >= MAX_WORKER_ATTEMPT_COUNT =>
+            {
+                outgoing.deadline = shard.now + QUEUE_POLL_INTERVAL;
+                return;
+            }
+            attempt @ None => {
+                let (source_term, serial) = (shard.context.get_term(), shard.allocate_serial());
+                let id = AttemptId { move_id: outgoing.move_id, source_term, serial };
+                attempt.insert(Attempt::start(shard, copy, id, outgoing.target))
+            }
+        };
+        match attempt.advance(shard, copy) {
+            Ok(AttemptStatus::Running { deadline }) => outgoing.deadline = deadline.unwrap_or(shard.now + POLL_TIMEOUT),
+            Ok(AttemptStatus::Prepared) => {
+                outgoing.attempt = None;
+                let record = DatabaseRecord {
+                    name: String::new(),
+                    residence: Residence::Moved(Home { shard: outgoing.target, epoch: outgoing.source_epoch + 1 }),
+                    retired: self.record.get_serving_copy(),
+                    ..self.record.clone()
+                };
+                self.propose_record(shard, record);
+            }
+            Err(failure) => {
+                tracing::debug!(database = shard.database.0, failure, "move attempt failed");
+                shard.resources.failed_move_attempts.increment(1);
+                copy.stop_change_capture();
+                (outgoing.attempt, outgoing.last_failure) = (None, Some(failure));
+                outgoing.deadline = shard.now + outgoing.backoff;
+                outgoing.backoff = (outgoing.backoff * 2).min(MAX_BACKOFF);
+            }
+        }
+    }
+
+    fn get_attempt(&mut self) -> Option<&mut Attempt> {
+        self.outgoing.as_mut()?.attempt.as_mut()
+    }
+
+    /// Gives up an undecided move.
+    fn end_move(&mut self, shard: &mut Shard<'_>) {
+        if let (Some(mut outgoing), Some(copy)) = (self.outgoing.take(), &mut self.copy) {
+            outgoing.report_progress(shard);
+            copy.stop_change_capture();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Stores the parts of a moving database at the target shard.
+
+use super::extend_checksum;
+use crate::database::Database;
+use crate::record::{DatabaseRecord, IncomingCopy, Residence};
+use crate::shard::{Shard, Validity};
+use crate::task::Blocked;
+use hearthdb_base::Instant;
+use hearthdb_protocol::message::Response;
+use hearthdb_protocol::service::{Caller, WritePressure};
+use hearthdb_protocol::transfer::{TransferRequest, TransferResponse};
+use std::time::Duration;
+
+/// After this long without a part, the progress may be forgotten, and the source starts another attempt.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The progress of the record's `last_attempt`. It ends with the term.
+pub(crate) struct IncomingMove {
+    next_part_index: u32,
+    checksum: u32,
+    last_part_at: Instant,
+}
+
+impl IncomingMove {
+    pub fn is_abandoned(&self, now: Instant) -> bool {
+        now - self.last_part_at >= ABANDON_TIMEOUT
+    }
+}
+
+impl Database {
+    pub fn handle_transfer(
+        &mut self,
+        shard: &mut Shard<'_>,
+        caller: Caller,
+        request: &TransferRequest,
+    ) -> Result<(), Blocked> {
+        let response = self.store_part(shard, request);
+        shard.send_response_when_applied(caller, Response::Transfer(response), Validity::Permanent);
+        Ok(())
+    }
+
+    fn store_part(&mut self, shard: &mut Shard<'_>, request: &TransferRequest) -> TransferResponse {
+        let TransferRequest { attempt, part_index, ref part, .. } = *request;
+        if !matches!(self.record.residence, Residence::Absent | Residence::Moved(_))
+            || attempt.move_id <= self.record.last_cancelled_move
+            || Some(attempt) < self.record.last_attempt
+            || part.chunk.as_ref().is_some_and(|chunk| hearthdb_storage::validate_chunk(chunk).is_err())
+        {
+            return TransferResponse::Rejected;
+        }
+        if part.seal.is_none() && shard.context.get_write_pressure() != WritePressure::None {
+            return TransferResponse::Busy;
+        }
+        if Some(attempt) > self.record.last_attempt {
+            if part_index > 0 {
+                return TransferResponse::Busy;
+            }
+            let incoming = Some(IncomingCopy { keyspace: shard.allocate_keyspace(), prepared_epoch: None });
+            self.propose_record(shard, DatabaseRecord { incoming, last_attempt: Some(attempt), ..self.record.clone() });
+            self.incoming = Some(IncomingMove { next_part_index: 0, checksum: 0, last_part_at: shard.now });
+        }
+        let (keyspace, progress) = match (self.record.incoming, &mut self.incoming) {
+            (Some(IncomingCopy { prepared_epoch: Some(_), .. }), _) => return TransferResponse::Stored,
+            (Some(_), Some(progress)) if part_index < progress.next_part_index => return TransferResponse::Stored,
+            (Some(_), Some(progress)) if part_index > progress.next_part_index => return TransferResponse::Busy,
+            (Some(copy), Some(progress)) => (copy.keyspace, progress),
+            _ => return TransferResponse::Rejected,
+        };
+        let checksum = extend_checksum(progress.checksum, part);
+        *progress = IncomingMove { next_part_index: part_index + 1, checksum, last_part_at: shard.now };
+        if part.chunk.is_some() || !part.changes.is_empty() {
+            shard.propose(|batch| {
+                if let Some(chunk) = &part.chunk {
+                    batch.ingest_chunk(keyspace, chunk);
+                }
+                for (key, value) in &part.changes {
+                    crate::view::append_write(batch, keyspace, key, value.as_ref());
+                }
+            });
+        }
+        if let Some(seal) = &part.seal {
+            self.incoming = None;
+            if seal.checksum != checksum {
+                tracing::error!(database = shard.database.0, checksum, seal.checksum, "transfer checksum mismatch");
+                return TransferResponse::Rejected;
+            }
+            let incoming = Some(IncomingCopy { keyspace, prepared_epoch: Some(seal.epoch) });
+            self.propose_record(shard, DatabaseRecord { name: seal.name.clone(), incoming, ..self.record.clone() });
+        }
+        TransferResponse::Stored
+    }
+}

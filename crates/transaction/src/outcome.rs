@@ -1,0 +1,176 @@
+//! Outcome records, which make commits and retryable writes take effect exactly once.
+//!
+//! A database keeps the latest outcome of each session, written in the same log entry as the session's writes.
+//! Records are packed into buckets, and a bucket drops its expired records whenever it is rewritten, so expiry needs
+//! no scan and leaves no tombstones.
+//!
+//! # Format
+//! - `00 01 PREFIX`: a postcard `Bucket`, where `PREFIX` is the first byte of the session key. A full bucket overflows
+//!   into buckets whose prefixes are one byte longer.
+//! - `00 02 SESSION`: a reply that is too large for its bucket.
+//!
+//! # Invariants
+//! - Age is measured in log positions, never by a wall clock.
+//! - A transaction without a record has not committed, unless a bucket on its path has dropped a record that was
+//!   written at or after the transaction's read version.
+
+use crate::record::{decode_value, encode_value};
+use crate::view::{View, WriteSet};
+use bytes::Bytes;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_protocol::data::{SessionKey, TransactionId};
+use hearthdb_storage::{ReadError, ReadMode};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+const BUCKET_PREFIX: [u8; 2] = [0, 1];
+const REPLY_PREFIX: [u8; 2] = [0, 2];
+const MAX_BUCKET_RECORD_COUNT: usize = 8;
+const MAX_INLINE_REPLY_BYTES: usize = 96;
+
+/// Orders the states of one database across its moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub epoch: u64,
+    /// An applied index of the shard that served `epoch`.
+    pub index: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredReply {
+    /// The record is a transaction's.
+    None,
+    Inline(Bytes),
+    Separate,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    id: TransactionId,
+    written_at: LogPosition,
+    reply: StoredReply,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Bucket {
+    /// The position of the newest record that has expired.
+    horizon: LogPosition,
+    has_overflow: bool,
+    records: Vec<Record>,
+}
+
+/// The buckets on the path of one session, from the shortest prefix to the one with its record.
+pub(crate) struct SessionOutcome {
+    session: SessionKey,
+    buckets: SmallVec<[Bucket; 2]>,
+}
+
+fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
+    let mut key = SmallVec::from_slice(&prefix);
+    key.extend_from_slice(suffix);
+    key
+}
+
+fn build_reply_key(session: SessionKey) -> Bytes {
+    Bytes::copy_from_slice(&build_key(REPLY_PREFIX, &session.0))
+}
+
+impl SessionOutcome {
+    pub fn load(view: &View, session: SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
+        let mut outcome = Self { session, buckets: SmallVec::new() };
+        for prefix_length in 1..=session.0.len() {
+            let bucket: Bucket = decode_value(view.get(&build_key(BUCKET_PREFIX, &session.0[..prefix_length]), mode)?);
+            let has_overflow = bucket.has_overflow;
+            outcome.buckets.push(bucket);
+            if !has_overflow || outcome.find_record().is_some() {
+                break;
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// Returns the `txnNumber` of the session's latest commit or write.
+    pub fn get_number(&self) -> Option<u64> {
+        self.find_record().map(|record| record.id.number)
+    }
+
+    /// Returns the reply of the latest write, or `None` if the latest outcome is a transaction's.
+    pub fn load_reply(&self, view: &View, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.find_record().map(|record| &record.reply) {
+            None | Some(StoredReply::None) => Ok(None),
+            Some(StoredReply::Inline(reply)) => Ok(Some(reply.clone())),
+            Some(StoredReply::Separate) => view.get(&build_reply_key(self.session), mode),
+        }
+    }
+
+    pub fn is_transaction(&self) -> bool {
+        self.find_record().is_some_and(|record| matches!(record.reply, StoredReply::None))
+    }
+
+    /// Returns whether the record of a transaction that started at `read_position` could have expired.
+    pub fn may_have_expired(&self, read_position: LogPosition) -> bool {
+        self.buckets.iter().any(|bucket| bucket.horizon >= read_position)
+    }
+
+    /// Adds to `writes` what records this outcome, and drops the records written before `expiry` from its bucket.
+    pub fn write_record(
+        mut self,
+        number: u64,
+        reply: Option<&Bytes>,
+        written_at: LogPosition,
+        expiry: LogPosition,
+        writes: &mut WriteSet,
+    ) {
+        if is_planted(PlantedBug::NoOutcomeRecord) {
+            return;
+        }
+        let session = self.session;
+        let bucket_index = self.select_bucket(expiry, writes);
+        let bucket = &mut self.buckets[bucket_index];
+        for record in bucket.records.extract_if(.., |record| record.id.session == session || record.written_at < expiry)
+        {
+            if record.id.session != session {
+                bucket.horizon = bucket.horizon.max(record.written_at);
+            }
+            if matches!(record.reply, StoredReply::Separate) {
+                writes.insert(build_reply_key(record.id.session), None);
+            }
+        }
+        let reply = match reply {
+            None => StoredReply::None,
+            Some(reply) if reply.len() <= MAX_INLINE_REPLY_BYTES => StoredReply::Inline(reply.clone()),
+            Some(reply) => {
+                writes.insert(build_reply_key(session), Some(reply.clone()));
+                StoredReply::Separate
+            }
+        };
+        bucket.records.push(Record { id: TransactionId { session, number }, written_at, reply });
+        self.write_bucket(bucket_index, writes);
+    }
+
+    fn find_record(&self) -> Option<&Record> {
+        self.buckets.last()?.records.iter().find(|record| record.id.session == self.session)
+    }
+
+    /// Returns the index of the bucket that has the session's record, or else of the first one with room for it.
+    fn select_bucket(&mut self, expiry: LogPosition, writes: &mut WriteSet) -> usize {
+        let last_index = self.buckets.len() - 1;
+        if self.find_record().is_some() {
+            return last_index;
+        }
+        let has_room = |bucket: &Bucket| {
+            bucket.records.iter().filter(|record| record.written_at >= expiry).count() < MAX_BUCKET_RECORD_COUNT
+        };
+        self.buckets.iter().position(has_room).unwrap_or_else(|| {
+            self.buckets[last_index].has_overflow = true;
+            self.write_bucket(last_index, writes);
+            self.buckets.push(Bucket::default());
+            last_index + 1
+        })
+    }
+
+    fn write_bucket(&self, bucket_index: usize, writes: &mut WriteSet) {
+        let key = Bytes::copy_from_slice(&build_key(BUCKET_PREFIX, &self.session.0[..=bucket_index]));
+        writes.insert(key, Some(encode_value(&self.buckets[bucket_index])));
+    }
+}

@@ -1,0 +1,89 @@
+//! The keys and key ranges that a transaction has read.
+
+use std::ops::Range;
+
+/// Above this count, neighbouring ranges are merged. That bounds memory and validation time, and can only add
+/// conflicts, never hide one.
+const MAX_RANGE_COUNT: usize = 4096;
+const MERGE_FACTOR: usize = 4;
+
+/// Half-open key ranges in the order of their reads. All keys share one buffer.
+#[derive(Debug, Default)]
+pub(crate) struct ReadSet {
+    keys: Vec<u8>,
+    ranges: Vec<(Range<usize>, Range<usize>)>,
+}
+
+impl ReadSet {
+    pub fn add_key(&mut self, key: &[u8]) {
+        let end = self.append_key(key, true);
+        self.push_range(end.start..end.end - 1, end);
+    }
+
+    pub fn add_range(&mut self, start: &[u8], end: &[u8], includes_end: bool) {
+        let (start, end) = (self.append_key(start, false), self.append_key(end, includes_end));
+        self.push_range(start, end);
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
+        self.ranges.iter().map(|(start, end)| (&self.keys[start.clone()], &self.keys[end.clone()]))
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.keys.capacity() + self.ranges.capacity() * size_of::<(Range<usize>, Range<usize>)>()
+    }
+
+    /// With `is_successor`, appends the smallest key above `key`.
+    fn append_key(&mut self, key: &[u8], is_successor: bool) -> Range<usize> {
+        let offset = self.keys.len();
+        if offset == 0 {
+            self.keys.reserve(256);
+            self.ranges.reserve(16);
+        }
+        self.keys.extend_from_slice(key);
+        self.keys.extend(is_successor.then_some(0));
+        offset..self.keys.len()
+    }
+
+    fn push_range(&mut self, start: Range<usize>, end: Range<usize>) {
+        self.ranges.push((start, end));
+        if self.ranges.len() > MAX_RANGE_COUNT {
+            *self = self.merge_ranges();
+        }
+    }
+
+    #[cold]
+    fn merge_ranges(&self) -> Self {
+        let mut ranges: Vec<_> = self.iter().collect();
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, previous| {
+            let is_overlapping = next.0 <= previous.1;
+            if is_overlapping {
+                previous.1 = previous.1.max(next.1);
+            }
+            is_overlapping
+        });
+        let group_size = if ranges.len() > MAX_RANGE_COUNT / 2 { MERGE_FACTOR } else { 1 };
+        let mut merged = Self::default();
+        for group in ranges.chunks(group_size) {
+            merged.add_range(group[0].0, group[group.len() - 1].1, false);
+        }
+        merged
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cover_every_key_after_merging() {
+        let keys: Vec<_> = (0..20_000u32).map(|index| index.wrapping_mul(2_654_435_761).to_be_bytes()).collect();
+        let mut reads = ReadSet::default();
+        keys.iter().for_each(|key| reads.add_key(key));
+        assert!(reads.iter().len() <= MAX_RANGE_COUNT);
+        for key in keys.iter().step_by(7) {
+            assert!(reads.iter().any(|(start, end)| (start..end).contains(&&key[..])), "key={key:?}");
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a shard durably knows about one database, and the encoding of this crate's stored values.
+//!
+//! A record is never deleted. After a move or a drop it stays as a tombstone, which redirects stale routes and makes
+//! a delayed `Create` or transfer harmless.
+
+use bytes::Bytes;
+use hearthdb_base::DatabaseId;
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::MoveId;
+use hearthdb_protocol::transfer::AttemptId;
+use hearthdb_storage::KeyspaceId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of every value that this crate stores. The remainder is postcard.
+const FORMAT_VERSION: u8 = 1;
+
+pub(crate) const RECORD_KEYSPACE: KeyspaceId = KeyspaceId(0);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Residence {
+    #[default]
+    Absent,
+    Serving(ActivatedCopy),
+    Moved(Home),
+    Dropped,
+}
+
+/// The copy that serves, or served, one epoch of a database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ActivatedCopy {
+    pub epoch: u64,
+    pub keyspace: KeyspaceId,
+    /// The shard's applied index when the epoch began.
+    pub start_index: u64,
+}
+
+/// A copy that a move is writing to this shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IncomingCopy {
+    pub keyspace: KeyspaceId,
+    /// Set once the copy is complete: the epoch at which it will serve if the source decides so.
+    pub prepared_epoch: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DatabaseRecord {
+    /// Empty in a tombstone.
+    pub name: String,
+    pub residence: Residence,
+    /// The copy that served before the latest move away, until the catalog releases it.
+    pub retired: Option<ActivatedCopy>,
+    /// The copy of `last_attempt`.
+    pub incoming: Option<IncomingCopy>,
+    /// The highest attempt to move the database to this shard.
+    pub last_attempt: Option<AttemptId>,
+    /// Moves up to this one, from or to this shard, make no further progress.
+    pub last_cancelled_move: MoveId,
+}
+
+impl DatabaseRecord {
+    pub fn build_key(database: DatabaseId) -> [u8; 8] {
+        database.0.to_be_bytes()
+    }
+
+    pub fn get_serving_copy(&self) -> Option<ActivatedCopy> {
+        match self.residence {
+            Residence::Serving(copy) => Some(copy),
+            _ => None,
+        }
+    }
+
+    /// Returns the keyspaces that the record keeps alive.
+    pub fn list_keyspaces(&self) -> impl Iterator<Item = KeyspaceId> {
+        let copies = self.get_serving_copy().into_iter().chain(self.retired);
+        copies.map(|copy| copy.keyspace).chain(self.incoming.map(|copy| copy.keyspace))
+    }
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    let buffer = postcard::to_extend(&(FORMAT_VERSION, value), Vec::with_capacity(256));
+    buffer.expect("postcard encodes every stored type").into()
+}
+
+/// Returns the default for a missing value. Storage has verified the checksum, so a failure is a bug.
+pub(crate) fn decode_value<T: DeserializeOwned + Default>(value: Option<Bytes>) -> T {
+    let Some(value) = value else { return T::default() };
+    assert_eq!(value.first(), Some(&FORMAT_VERSION), "unsupported format version of {}", std::any::type_name::<T>());
+    postcard::from_bytes(&value[1..]).expect("a stored value matches its format version")
+}

@@ -1,0 +1,146 @@
+//! What the data shards of one worker thread share: limits, the query cache, memory accounting and metrics.
+
+use hearthdb_base::Instant;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_query::QueryCache;
+use metrics::{Counter, Gauge, counter, gauge};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// Above the memory limit, snapshots older than this are aborted first.
+const INITIAL_EVICTION_AGE: Duration = Duration::from_secs(64);
+const MIN_EVICTION_AGE: Duration = Duration::from_millis(250);
+/// The eviction age halves once per this interval, until memory use is below the limit.
+const EVICTION_STEP: Duration = Duration::from_millis(100);
+
+/// A shared handle. Create one per worker thread.
+#[derive(Clone)]
+pub struct WorkerResources(pub(crate) Rc<Resources>);
+
+impl WorkerResources {
+    pub fn new(limits: Limits) -> Self {
+        Self(Rc::new(Resources {
+            limits,
+            query_cache: RefCell::default(),
+            transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
+            version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
+            transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
+            move_attempts: Account::new(gauge!("hearthdb_move_attempts")),
+            open_transactions: Account::new(gauge!("hearthdb_open_transactions")),
+            open_cursors: Account::new(gauge!("hearthdb_open_cursors")),
+            active_databases: Account::new(gauge!("hearthdb_active_databases")),
+            memory_exceeded_at: Cell::new(None),
+            commits: counter!("hearthdb_commits_total"),
+            conflicts: counter!("hearthdb_conflicts_total"),
+            repairs: counter!("hearthdb_repairs_total"),
+            expired_snapshots: counter!("hearthdb_expired_snapshots_total"),
+            background_statements: counter!("hearthdb_background_statements_total"),
+            schema_failures: counter!("hearthdb_schema_adoption_failures_total"),
+            moves: counter!("hearthdb_moves_total"),
+            failed_move_attempts: counter!("hearthdb_failed_move_attempts_total"),
+        }))
+    }
+}
+
+pub(crate) struct Resources {
+    pub limits: Limits,
+    pub query_cache: RefCell<QueryCache>,
+    pub transaction_bytes: Rc<Account>,
+    pub version_bytes: Rc<Account>,
+    pub transfer_bytes: Rc<Account>,
+    pub move_attempts: Rc<Account>,
+    pub open_transactions: Rc<Account>,
+    pub open_cursors: Rc<Account>,
+    pub active_databases: Rc<Account>,
+    memory_exceeded_at: Cell<Option<Instant>>,
+    pub commits: Counter,
+    pub conflicts: Counter,
+    pub repairs: Counter,
+    pub expired_snapshots: Counter,
+    pub background_statements: Counter,
+    pub schema_failures: Counter,
+    pub moves: Counter,
+    pub failed_move_attempts: Counter,
+}
+
+impl Resources {
+    fn get_memory_bytes(&self) -> usize {
+        self.transaction_bytes.get_total() + self.version_bytes.get_total()
+    }
+
+    /// Returns whether eviction has fallen so far behind that no transaction may start or grow.
+    pub fn is_memory_exhausted(&self) -> bool {
+        self.get_memory_bytes() > self.limits.max_worker_transaction_bytes / 4 * 5
+    }
+
+    /// Returns the age above which snapshots must be aborted, while memory use exceeds its limit.
+    pub fn update_eviction_age(&self, now: Instant) -> Option<Duration> {
+        let is_exceeded = self.get_memory_bytes() > self.limits.max_worker_transaction_bytes;
+        let exceeded_at = is_exceeded.then(|| self.memory_exceeded_at.get().unwrap_or(now));
+        self.memory_exceeded_at.set(exceeded_at);
+        let step_count = ((now - exceeded_at?).as_millis() / EVICTION_STEP.as_millis()).min(16);
+        Some((INITIAL_EVICTION_AGE / (1 << step_count)).max(MIN_EVICTION_AGE))
+    }
+
+    pub fn publish_gauges(&self) {
+        for account in [
+            &self.transaction_bytes,
+            &self.version_bytes,
+            &self.transfer_bytes,
+            &self.move_attempts,
+            &self.open_transactions,
+            &self.open_cursors,
+            &self.active_databases,
+        ] {
+            // The workers of a node share each gauge, so each adds its own change.
+            let total = account.get_total();
+            account.gauge.increment(total as f64 - account.published_total.replace(total) as f64);
+        }
+    }
+}
+
+/// The sum of all live `Charge`s.
+pub(crate) struct Account {
+    total: Cell<usize>,
+    published_total: Cell<usize>,
+    gauge: Gauge,
+}
+
+impl Account {
+    pub fn new(gauge: Gauge) -> Rc<Self> {
+        Rc::new(Self { total: Cell::new(0), published_total: Cell::new(0), gauge })
+    }
+
+    pub fn get_total(&self) -> usize {
+        self.total.get()
+    }
+
+    pub fn add_charge(self: &Rc<Self>, amount: usize) -> Charge {
+        self.total.set(self.total.get() + amount);
+        Charge { account: self.clone(), amount }
+    }
+}
+
+/// An amount that counts toward an `Account` until it is dropped.
+pub(crate) struct Charge {
+    account: Rc<Account>,
+    amount: usize,
+}
+
+impl Charge {
+    pub fn get_amount(&self) -> usize {
+        self.amount
+    }
+
+    pub fn set_amount(&mut self, amount: usize) {
+        self.account.total.set(self.account.total.get() + amount - self.amount);
+        self.amount = amount;
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set_amount(0);
+    }
+}

@@ -1,0 +1,199 @@
+//! Dispatches a data shard's events to its active databases, and evicts the idle ones.
+
+use crate::database::Database;
+use crate::resources::WorkerResources;
+use crate::shard::{AppliedAction, JobContinuation, Shard, ShardState, send_response};
+use crate::task::{Task, TaskKind};
+use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
+use hearthdb_protocol::data::DatabaseContention;
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
+use rustc_hash::FxHashMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+/// How often a shard with active databases checks the worker's memory and publishes its gauges.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+/// A leader transfer does not wait for transactions that have been open for longer than this.
+const MAX_DRAINED_TRANSACTION_AGE: Duration = Duration::from_secs(1);
+const MAX_CONTENTION_REPORT_LENGTH: usize = 100;
+
+/// The leader of one data shard, for one term.
+pub struct DataService {
+    resources: WorkerResources,
+    state: ShardState,
+    databases: FxHashMap<DatabaseId, Box<Database>>,
+    /// An entry is stale unless it equals its database's `scheduled_at`.
+    timers: BinaryHeap<Reverse<(Instant, DatabaseId)>>,
+    next_maintenance_at: Instant,
+    has_recent_transactions: bool,
+}
+
+impl DataService {
+    pub fn new(resources: WorkerResources) -> Self {
+        Self {
+            resources,
+            state: ShardState::default(),
+            databases: FxHashMap::default(),
+            timers: BinaryHeap::new(),
+            next_maintenance_at: Instant::default(),
+            has_recent_transactions: false,
+        }
+    }
+
+    /// Runs `handle` on the database, activating it if necessary, and then schedules its timer.
+    fn dispatch_event(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        id: DatabaseId,
+        handle: impl FnOnce(&mut Database, &mut Shard<'_>),
+    ) {
+        let now = context.get_time();
+        let mut shard = Shard { context, resources: &self.resources.0, state: &mut self.state, database: id, now };
+        let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(&shard)));
+        handle(database, &mut shard);
+        database.resume_tasks(&mut shard);
+        let deadline = database.get_deadline();
+        if database.scheduled_at.is_none_or(|scheduled_at| deadline < scheduled_at) {
+            database.scheduled_at = Some(deadline);
+            self.timers.push(Reverse((deadline, id)));
+            context.set_timer(deadline.min(now + MAINTENANCE_INTERVAL));
+        }
+    }
+
+    fn dispatch_to_matching(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        is_match: impl Fn(&Database) -> bool,
+        handle: impl Fn(&mut Database, &mut Shard<'_>),
+    ) {
+        let ids: Vec<_> = self.databases.iter().filter(|(_, database)| is_match(database)).map(|(id, _)| *id).collect();
+        for id in ids {
+            self.dispatch_event(context, id, &handle);
+        }
+    }
+
+    fn fire_database_timers(&mut self, context: &mut dyn LeaderContext, now: Instant) {
+        while let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
+        {
+            self.timers.pop();
+            match self.databases.get_mut(&id).filter(|database| database.scheduled_at == Some(deadline)) {
+                Some(database) if database.is_idle(now) => drop(self.databases.remove(&id)),
+                Some(database) => {
+                    database.scheduled_at = None;
+                    self.dispatch_event(context, id, Database::handle_timer);
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn run_maintenance(&mut self, context: &mut dyn LeaderContext, now: Instant) {
+        self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+        self.state.sample_applied_index(now, context.get_applied_index());
+        if let Some(max_age) = self.resources.0.update_eviction_age(now) {
+            self.dispatch_to_matching(
+                context,
+                |database| database.get_copy().is_some_and(|copy| copy.has_snapshots()),
+                |database, shard| database.evict_snapshots(shard, max_age),
+            );
+        }
+        self.resources.0.publish_gauges();
+    }
+
+    fn check_drain(&mut self, context: &mut dyn LeaderContext) {
+        let now = context.get_time();
+        let mut copies = self.databases.values().filter_map(|database| database.get_copy());
+        self.has_recent_transactions = copies.any(|copy| copy.has_transaction_within(MAX_DRAINED_TRANSACTION_AGE, now));
+        context.set_timer(now + DRAIN_CHECK_INTERVAL);
+    }
+
+    fn list_contention(&self) -> Vec<DatabaseContention> {
+        let mut report: Vec<_> =
+            self.databases.values().filter_map(|database| database.get_copy()?.get_contention()).collect();
+        report.sort_by_key(|contention| Reverse((contention.conflict_count, contention.repair_count)));
+        report.truncate(MAX_CONTENTION_REPORT_LENGTH);
+        report
+    }
+}
+
+impl ShardService for DataService {
+    fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
+        let (id, kind) = match request {
+            Request::Data(request) => (request.database, TaskKind::Data(caller, request)),
+            Request::Lifecycle(request) => (request.database, TaskKind::Lifecycle(caller, request.operation)),
+            Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
+            Request::ListContention => {
+                return context.send_response(caller, Response::Contention(self.list_contention()));
+            }
+            _ => return tracing::warn!(shard = %context.get_shard(), "a data shard received another service's request"),
+        };
+        self.dispatch_event(context, id, |database, shard| database.handle_task(shard, Task::new(kind)));
+    }
+
+    fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId) {
+        self.state.applied_proposal = proposal;
+        while let Some((_, action)) = self.state.applied_actions.pop_front_if(|(required, _)| *required <= proposal) {
+            match action {
+                AppliedAction::Respond(caller, response, validity) => {
+                    send_response(context, caller, response, validity)
+                }
+                AppliedAction::Notify(id) => self.dispatch_event(context, id, Database::handle_applied),
+            }
+        }
+    }
+
+    fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
+        if let Some(id) = self.state.calls.remove(&call) {
+            self.dispatch_event(context, id, |database, shard| database.handle_transfer_response(shard, call, result));
+        }
+    }
+
+    fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
+        if let Some((id, continuation)) = self.state.jobs.remove(&job) {
+            self.dispatch_event(context, id, |database, shard| database.handle_job(shard, continuation, output));
+        }
+    }
+
+    fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
+        let now = context.get_time();
+        self.fire_database_timers(context, now);
+        if now >= self.next_maintenance_at || self.databases.is_empty() {
+            self.run_maintenance(context, now);
+        }
+        if self.state.is_draining {
+            self.check_drain(context);
+        }
+        if let Some(Reverse((deadline, _))) = self.timers.peek() {
+            context.set_timer(self.next_maintenance_at.min(*deadline));
+        }
+    }
+
+    fn set_draining(&mut self, context: &mut dyn LeaderContext, is_draining: bool) {
+        self.state.is_draining = is_draining;
+        if is_draining {
+            self.check_drain(context);
+        }
+    }
+
+    fn is_drained(&self) -> bool {
+        !self.has_recent_transactions && self.state.applied_actions.is_empty()
+    }
+
+    fn stop(self: Box<Self>) -> Vec<Caller> {
+        let Self { resources, state, databases, .. } = *self;
+        let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
+        callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
+            AppliedAction::Respond(caller, ..) => Some(caller),
+            AppliedAction::Notify(_) => None,
+        }));
+        callers.extend(state.jobs.into_values().filter_map(|(_, continuation)| match continuation {
+            JobContinuation::Prefetch(task) | JobContinuation::Execute { task, .. } => task.get_caller(),
+            JobContinuation::Export(_) => None,
+        }));
+        resources.0.publish_gauges();
+        callers
+    }
+}

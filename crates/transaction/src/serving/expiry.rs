@@ -1,0 +1,52 @@
+//! Reclaims abandoned transactions and cursors, and aborts the oldest snapshots at the memory limits.
+
+use super::ServingCopy;
+use crate::shard::Shard;
+use hearthdb_base::Instant;
+use std::time::Duration;
+
+impl ServingCopy {
+    pub fn has_snapshots(&self) -> bool {
+        !self.transactions.is_empty() || !self.cursors.is_empty()
+    }
+
+    pub fn has_transaction_within(&self, max_age: Duration, now: Instant) -> bool {
+        self.transactions.values().any(|open| now - open.started_at < max_age)
+    }
+
+    pub fn remove_expired(&mut self, shard: &Shard<'_>) {
+        let (limits, now) = (&shard.resources.limits, shard.now);
+        let cursor_idle_timeout = Duration::from_millis(limits.cursor_idle_timeout_ms);
+        self.cursors.retain(|_, open| now - open.last_used_at < cursor_idle_timeout);
+        self.retry_queues.remove_expired(now);
+        self.abort_transactions(shard, Duration::from_millis(limits.max_transaction_duration_ms));
+    }
+
+    /// Ends the transactions and cursors that are at least `max_age` old.
+    pub fn evict_snapshots(&mut self, shard: &Shard<'_>, max_age: Duration) {
+        self.cursors.retain(|_, open| shard.now - open.opened_at < max_age);
+        self.abort_transactions(shard, max_age);
+    }
+
+    pub(super) fn enforce_version_limit(&mut self, shard: &Shard<'_>) {
+        let limit_bytes = shard.resources.limits.max_database_version_bytes;
+        if self.versions.get_version_bytes() <= limit_bytes {
+            return;
+        }
+        self.versions.prune_history();
+        // Going well below the limit, and in steps of several snapshots, amortizes the cost of pruning.
+        while self.versions.get_version_bytes() > limit_bytes / 8 * 7 {
+            let transaction_starts = self.transactions.values().map(|open| open.started_at);
+            let Some(oldest) = transaction_starts.chain(self.cursors.values().map(|open| open.opened_at)).min() else {
+                return;
+            };
+            self.evict_snapshots(shard, (shard.now - oldest) / 8 * 7);
+        }
+    }
+
+    fn abort_transactions(&mut self, shard: &Shard<'_>, max_age: Duration) {
+        let aborted_count = self.transactions.extract_if(|_, open| shard.now - open.started_at >= max_age).count();
+        shard.resources.expired_snapshots.increment(aborted_count as u64);
+        self.versions.prune_history();
+    }
+}

@@ -1,0 +1,236 @@
+//! The state of a database while this shard serves it, and the dispatch of its data operations.
+
+mod commit;
+mod expiry;
+mod read;
+mod repair;
+mod schema;
+mod statement;
+mod transaction;
+mod write;
+
+use crate::execution::DatabaseSettings;
+use crate::record::ActivatedCopy;
+use crate::retry_queue::RetryQueues;
+use crate::shard::{Shard, Validity};
+use crate::task::{Blocked, Progress, Task};
+use crate::versions::Versions;
+use crate::view::{View, WriteSet};
+use hearthdb_base::Instant;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::data::{DataOperation, DataResponse, DatabaseContention, SchemaHint, SessionKey};
+use hearthdb_protocol::message::Response;
+use hearthdb_protocol::service::Caller;
+use hearthdb_storage::{KeyspaceId, Snapshot};
+use rustc_hash::FxHashMap;
+use std::rc::Weak;
+use std::sync::Arc;
+
+pub(crate) struct ServingCopy {
+    identity: ActivatedCopy,
+    versions: Versions,
+    executor: statement::Executor,
+    /// A session has at most one open transaction.
+    transactions: FxHashMap<SessionKey, Box<transaction::Transaction>>,
+    /// The cursors opened outside transactions.
+    cursors: FxHashMap<i64, read::OpenCursor>,
+    pub retry_queues: RetryQueues,
+    schema: schema::SchemaAdoption,
+    /// The writes that a running move has not sent yet.
+    captured_changes: Option<WriteSet>,
+    is_frozen: bool,
+    /// Alive while a job repeats a single write that lost to a concurrent commit.
+    write_priority: Weak<()>,
+    /// A lower bound on the bytes that can be written before the database reaches its size limit.
+    size_headroom_bytes: u64,
+    should_resume: bool,
+    conflict_count: u64,
+    repair_count: u64,
+}
+
+/// What a handler answers, and when.
+enum Answer {
+    None,
+    Now(DataResponse, Validity),
+    /// The response reflects commits that may still be replicating.
+    WhenApplied(DataResponse, Validity),
+}
+
+/// Returns `Some` for the operations that start new work, as opposed to continuing a transaction or a cursor.
+pub(crate) fn get_schema_hint(operation: &DataOperation) -> Option<&SchemaHint> {
+    match operation {
+        DataOperation::Read { schema, .. }
+        | DataOperation::Write { schema, .. }
+        | DataOperation::Begin { schema, .. } => Some(schema),
+        _ => None,
+    }
+}
+
+pub(crate) fn build_no_such_transaction(cause: &str) -> DataResponse {
+    let message = format!("the transaction was aborted: {cause}");
+    DataResponse::Aborted { code: ErrorCode::NoSuchTransaction.get_number(), message }
+}
+
+fn build_refusal(error: CommandError) -> DataResponse {
+    DataResponse::Refused { code: error.code.get_number(), message: error.message }
+}
+
+fn refuse_old_number(number: u64, latest_number: u64) -> Answer {
+    let message = format!("txnNumber {number} is not above {latest_number}, which the session has already used");
+    Answer::WhenApplied(build_refusal(CommandError::new(ErrorCode::TransactionTooOld, message)), Validity::Permanent)
+}
+
+impl ServingCopy {
+    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: String) -> Self {
+        let settings = DatabaseSettings { name, limits: shard.resources.limits.clone() };
+        Self {
+            identity,
+            versions: Versions::new(shard.resources.version_bytes.add_charge(0)),
+            executor: statement::Executor::new(settings, shard.now),
+            transactions: FxHashMap::default(),
+            cursors: FxHashMap::default(),
+            retry_queues: RetryQueues::default(),
+            schema: schema::SchemaAdoption::default(),
+            captured_changes: None,
+            is_frozen: false,
+            write_priority: Weak::new(),
+            size_headroom_bytes: 0,
+            should_resume: false,
+            conflict_count: 0,
+            repair_count: 0,
+        }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.executor.settings.name
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.identity.epoch
+    }
+
+    pub fn get_keyspace(&self) -> KeyspaceId {
+        self.identity.keyspace
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.has_snapshots() && !self.versions.has_pending_commits() && self.retry_queues.is_empty()
+    }
+
+    pub fn get_contention(&self) -> Option<DatabaseContention> {
+        (self.conflict_count + self.repair_count > 0).then(|| DatabaseContention {
+            name: self.get_name().to_owned(),
+            conflict_count: self.conflict_count,
+            repair_count: self.repair_count,
+            queued_transaction_count: self.retry_queues.list_tasks().count() as u64,
+        })
+    }
+
+    pub fn handle_operation(
+        &mut self,
+        shard: &mut Shard<'_>,
+        caller: Caller,
+        operation: &DataOperation,
+        progress: &mut Progress,
+    ) -> Result<(), Blocked> {
+        match self.run_operation(shard, operation, progress)? {
+            Answer::None => {}
+            Answer::WhenApplied(response, validity) if self.versions.has_pending_commits() => {
+                shard.send_response_when_applied(caller, Response::Data(response), validity);
+            }
+            Answer::Now(response, validity) | Answer::WhenApplied(response, validity) => {
+                shard.send_response(caller, Response::Data(response), validity);
+            }
+        }
+        Ok(())
+    }
+
+    fn run_operation(
+        &mut self,
+        shard: &mut Shard<'_>,
+        operation: &DataOperation,
+        progress: &mut Progress,
+    ) -> Result<Answer, Blocked> {
+        if let Some(hint) = get_schema_hint(operation).filter(|_| progress.finished.is_none()) {
+            // A transaction or cursor that started now would be lost to the move or the leader transfer.
+            if self.is_frozen || shard.state.is_draining {
+                return Err(Blocked::Wait);
+            }
+            if shard.resources.is_memory_exhausted() {
+                return Ok(Answer::Now(DataResponse::Overloaded, Validity::Permanent));
+            }
+            if self.is_schema_required(shard, hint)? {
+                return Ok(Answer::Now(DataResponse::SchemaRequired, Validity::Permanent));
+            }
+        }
+        match *operation {
+            DataOperation::Read { ref statement, .. } => self.run_read(shard, statement, progress),
+            DataOperation::GetMore { ref statement, position } => {
+                self.run_get_more(shard, statement, position, progress)
+            }
+            DataOperation::Write { id, has_driver_id, ref statement, .. } => {
+                self.run_write(shard, id, has_driver_id, statement, progress)
+            }
+            DataOperation::Begin { id, ref statement, .. } => self.begin_transaction(shard, id, statement, progress),
+            DataOperation::Continue { id, handle, statement_index, ref statement } => {
+                self.run_statement(shard, id, handle, statement_index, statement, progress)
+            }
+            DataOperation::Commit { id, handle, statement_count } => {
+                self.commit_transaction(shard, id, handle, statement_count, progress)
+            }
+            DataOperation::Recover { id, handle } => self.recover_outcome(shard, id, handle),
+            DataOperation::Release { id, handle } => {
+                self.close_transaction(id, handle);
+                Ok(Answer::None)
+            }
+            DataOperation::KillCursor { cursor_id } => {
+                self.cursors.remove(&cursor_id);
+                Ok(Answer::None)
+            }
+        }
+    }
+
+    pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {
+        self.versions.handle_applied(shard.state.applied_proposal);
+        self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
+        self.enforce_version_limit(shard);
+    }
+
+    /// Returns whether something that a task may wait for has ended since the last call.
+    pub fn take_resume_signal(&mut self, now: Instant) -> bool {
+        std::mem::take(&mut self.should_resume) | self.retry_queues.take_turn_end_signal(now)
+    }
+
+    /// Returns a task that this copy has made ready: a schema adoption, or a retry whose turn has come.
+    pub fn take_ready_task(&mut self, shard: &Shard<'_>) -> Option<Task> {
+        self.schema.take_task().or_else(|| self.retry_queues.start_turn(shard.state.applied_proposal, shard.now))
+    }
+
+    /// Returns the applied state, and collects every write that it lacks until `stop_change_capture`.
+    pub fn start_change_capture(&mut self, shard: &mut Shard<'_>) -> Arc<dyn Snapshot> {
+        let view = self.get_newest_view(shard);
+        self.captured_changes = Some(view.pending_writes.as_deref().cloned().unwrap_or_default());
+        view.snapshot
+    }
+
+    pub fn get_captured_changes(&mut self) -> &mut WriteSet {
+        self.captured_changes.as_mut().expect("a move attempt captures changes while it runs")
+    }
+
+    pub fn freeze_writes(&mut self) {
+        self.is_frozen = !is_planted(PlantedBug::NoMoveFence);
+    }
+
+    pub fn stop_change_capture(&mut self) {
+        (self.captured_changes, self.is_frozen, self.should_resume) = (None, false, true);
+    }
+
+    fn get_applied_view(&self, shard: &mut Shard<'_>) -> View {
+        View { snapshot: shard.context.get_snapshot(self.identity.keyspace), pending_writes: None }
+    }
+
+    fn get_newest_view(&mut self, shard: &mut Shard<'_>) -> View {
+        View { pending_writes: self.versions.get_pending_writes(), ..self.get_applied_view(shard) }
+    }
+}

@@ -1,0 +1,126 @@
+//! Reads outside transactions, and their cursors. All batches of a cursor come from one snapshot.
+
+use super::statement::{build_program, take_finished_statement};
+use super::{Answer, ServingCopy, build_refusal};
+use crate::execution::{Footprint, ProgramKind};
+use crate::resources::Charge;
+use crate::shard::{Shard, Validity};
+use crate::task::{Blocked, Progress, Reservation};
+use crate::versions::Pin;
+use crate::view::View;
+use bytes::Bytes;
+use hearthdb_base::Instant;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::data::{CursorPosition, DataResponse, Statement, TransactionState};
+use hearthdb_query::Cursor;
+
+pub(super) struct OpenCursor {
+    view: View,
+    pin: Pin,
+    cursor: Cursor,
+    position: CursorPosition,
+    /// The position that `last_reply` answered. `None` if that is the first batch.
+    previous_position: Option<CursorPosition>,
+    last_reply: Bytes,
+    pub opened_at: Instant,
+    pub last_used_at: Instant,
+    memory: Charge,
+    _count: Charge,
+}
+
+impl OpenCursor {
+    fn repeat_last_batch(&self) -> DataResponse {
+        build_response(self.last_reply.clone(), Some(self.position))
+    }
+}
+
+fn build_response(reply: Bytes, cursor: Option<CursorPosition>) -> DataResponse {
+    DataResponse::Executed { reply, cursor, transaction: TransactionState::Closed }
+}
+
+pub(super) fn build_cursor_not_found_error(cursor_id: i64) -> CommandError {
+    let message = format!("cursor id {cursor_id} not found: it has expired, or its database has moved or failed over");
+    CommandError::new(ErrorCode::CursorNotFound, message)
+}
+
+impl ServingCopy {
+    pub(super) fn run_read(
+        &mut self,
+        shard: &mut Shard<'_>,
+        statement: &Statement,
+        progress: &mut Progress,
+    ) -> Result<Answer, Blocked> {
+        match self.cursors.get(&statement.cursor_id) {
+            Some(open) if open.previous_position.is_some() => return Ok(Answer::None),
+            Some(open) => return Ok(Answer::Now(open.repeat_last_batch(), Validity::CurrentTerm)),
+            None => {}
+        }
+        let (view, pin, output) = match take_finished_statement(progress)? {
+            Some(finished) => (finished.view, Some(finished.reservation.pin), finished.output),
+            None => {
+                let (view, keyspace) = (self.get_applied_view(shard), self.identity.keyspace);
+                let program = build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id);
+                let reserve = || Reservation { keyspace, pin: self.versions.pin_applied_state(), write_priority: None };
+                let output = self.executor.run_program(shard, &view, &program, &mut Footprint::default(), reserve)?;
+                (view, None, output)
+            }
+        };
+        let reply = Bytes::from(output.reply);
+        let position = output.cursor.map(|cursor| {
+            let position = CursorPosition(shard.context.generate_random());
+            let open = OpenCursor {
+                view,
+                pin: pin.unwrap_or_else(|| self.versions.pin_applied_state()),
+                position,
+                previous_position: None,
+                last_reply: reply.clone(),
+                opened_at: shard.now,
+                last_used_at: shard.now,
+                memory: shard.resources.transaction_bytes.add_charge(cursor.get_memory_bytes() + reply.len()),
+                _count: shard.resources.open_cursors.add_charge(1),
+                cursor,
+            };
+            self.cursors.insert(statement.cursor_id, open);
+            position
+        });
+        Ok(Answer::Now(build_response(reply, position), Validity::CurrentTerm))
+    }
+
+    pub(super) fn run_get_more(
+        &mut self,
+        shard: &mut Shard<'_>,
+        statement: &Statement,
+        position: CursorPosition,
+        progress: &mut Progress,
+    ) -> Result<Answer, Blocked> {
+        let open = match self.cursors.get_mut(&statement.cursor_id) {
+            Some(open) if open.position == position => open,
+            Some(open) if open.previous_position == Some(position) => {
+                return Ok(Answer::Now(open.repeat_last_batch(), Validity::Permanent));
+            }
+            _ => {
+                let response = build_refusal(build_cursor_not_found_error(statement.cursor_id));
+                return Ok(Answer::Now(response, Validity::CurrentTerm));
+            }
+        };
+        open.last_used_at = shard.now;
+        let output = match take_finished_statement(progress)? {
+            Some(finished) => finished.output,
+            None => {
+                let kind = ProgramKind::GetMore(Box::new(open.cursor.clone()));
+                let program = build_program(shard, kind, &statement.command, statement.cursor_id);
+                let keyspace = self.identity.keyspace;
+                let reserve = || Reservation { keyspace, pin: open.pin.clone(), write_priority: None };
+                self.executor.run_program(shard, &open.view, &program, &mut Footprint::default(), reserve)?
+            }
+        };
+        let Some(cursor) = output.cursor else {
+            self.cursors.remove(&statement.cursor_id);
+            return Ok(Answer::Now(build_response(output.reply.into(), None), Validity::Permanent));
+        };
+        open.memory.set_amount(cursor.get_memory_bytes() + output.reply.len());
+        (open.cursor, open.last_reply) = (cursor, output.reply.into());
+        (open.previous_position, open.position) = (Some(position), CursorPosition(shard.context.generate_random()));
+        Ok(Answer::Now(open.repeat_last_batch(), Validity::Permanent))
+    }
+}

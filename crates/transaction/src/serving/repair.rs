@@ -1,0 +1,116 @@
+//! Handles a transaction whose reads were overwritten: repair by re-execution, or else an abort.
+//!
+//! Repair runs the transaction's statements again on the newest state. If every reply equals the one that the client
+//! received, the client cannot tell the two executions apart, so committing the second one is serializable. Updates
+//! such as `$inc`, and reads of fields that did not change, then never abort.
+
+use super::ServingCopy;
+use super::statement::MAX_INLINE_WORK_UNITS;
+use super::transaction::ExecutedStatement;
+use crate::execution::{Access, Budget, DatabaseSettings, Footprint, Interruption};
+use crate::shard::Shard;
+use crate::task::{Blocked, Progress};
+use crate::versions::Conflict;
+use crate::view::{View, WriteSet};
+use hearthdb_base::{Job, JobClass};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::data::{DataResponse, SessionKey};
+use hearthdb_query::QueryCache;
+use hearthdb_storage::ReadMode;
+
+/// How often one commit may wait for the disk in order to repair.
+const MAX_PREFETCH_COUNT: u8 = 3;
+
+pub(super) enum Repair {
+    NotNeeded,
+    Succeeded(WriteSet),
+    Failed(Conflict),
+}
+
+enum ReplayError {
+    Interrupted(Interruption),
+    ReplyChanged { first_read_index: usize },
+}
+
+fn replay_transcript(
+    settings: &DatabaseSettings,
+    view: &View,
+    transcript: &[ExecutedStatement],
+    cache: &mut QueryCache,
+    mode: ReadMode,
+) -> Result<WriteSet, ReplayError> {
+    let mut footprint = Footprint::default();
+    let mut access = Access::new(settings, view, &mut footprint, Budget { mode, work_units: MAX_INLINE_WORK_UNITS });
+    for statement in transcript {
+        if access.run_program(&statement.program, cache).map_err(ReplayError::Interrupted)?.reply != statement.reply {
+            return Err(ReplayError::ReplyChanged { first_read_index: statement.first_read_index });
+        }
+    }
+    Ok(footprint.writes)
+}
+
+impl ServingCopy {
+    /// Checks the session's open transaction against `view`, the newest state.
+    pub(super) fn validate_or_repair(
+        &mut self,
+        shard: &Shard<'_>,
+        session: SessionKey,
+        view: &View,
+        progress: &mut Progress,
+    ) -> Result<Repair, Blocked> {
+        let open = &self.transactions[&session];
+        let Some(conflict) = self.versions.find_conflict(&open.footprint.reads, 0, &open.pin) else {
+            return Ok(Repair::NotNeeded);
+        };
+        let Some(transcript) = &open.transcript else { return Ok(Repair::Failed(conflict)) };
+        let (settings, cache) = (&self.executor.settings, &mut shard.resources.query_cache.borrow_mut());
+        match replay_transcript(settings, view, transcript, cache, ReadMode::NonBlocking) {
+            Ok(writes) => {
+                self.repair_count += 1;
+                shard.resources.repairs.increment(1);
+                Ok(Repair::Succeeded(writes))
+            }
+            Err(ReplayError::Interrupted(Interruption::WouldBlock)) if progress.retry_count < MAX_PREFETCH_COUNT => {
+                progress.retry_count += 1;
+                let (settings, view, transcript) = (settings.clone(), view.clone(), transcript.clone());
+                Err(Blocked::Prefetch(Job::new(JobClass::Read, move || {
+                    replay_transcript(&settings, &view, &transcript, &mut QueryCache::default(), ReadMode::Blocking)
+                        .is_ok()
+                })))
+            }
+            Err(ReplayError::Interrupted(_)) => Ok(Repair::Failed(conflict)),
+            Err(ReplayError::ReplyChanged { first_read_index }) => {
+                let cause = self.versions.find_conflict(&open.footprint.reads, first_read_index, &open.pin);
+                Ok(Repair::Failed(cause.unwrap_or(conflict)))
+            }
+        }
+    }
+
+    /// Schedules the retry of an aborted transaction, and returns its error.
+    pub(super) fn report_conflict(
+        &mut self,
+        shard: &Shard<'_>,
+        session: SessionKey,
+        view: &View,
+        conflict: Conflict,
+    ) -> DataResponse {
+        self.conflict_count += 1;
+        shard.resources.conflicts.increment(1);
+        let (mut footprint, budget) =
+            (Footprint::default(), Budget { mode: ReadMode::NonBlocking, work_units: MAX_INLINE_WORK_UNITS });
+        let mut access = Access::new(&self.executor.settings, view, &mut footprint, budget);
+        let subject =
+            hearthdb_query::KeyValueAccess::get(&mut access, &conflict.key).map(|_| format!("key={:?}", conflict.key));
+        let message = format!(
+            "write conflict: a concurrent commit changed what this transaction read: database={:?} {}",
+            self.get_name(),
+            subject.unwrap_or_default()
+        );
+        if shard.resources.limits.enable_retry_scheduling {
+            let pending_proposal = self.versions.has_pending_commits().then_some(shard.state.last_proposal);
+            self.retry_queues.end_turn(session);
+            self.retry_queues.record_conflict(session, conflict, pending_proposal, shard.now);
+        }
+        DataResponse::Aborted { code: ErrorCode::WriteConflict.get_number(), message }
+    }
+}

@@ -1,0 +1,260 @@
+//! Open transactions and their statements.
+//!
+//! A transaction exists only in this leader's memory, and its handle names this term. Once it is removed, nothing
+//! can commit it: a delayed duplicate of its first statement opens a transaction with another handle.
+
+use super::read::build_cursor_not_found_error;
+use super::statement::{build_program, get_command_name, take_finished_statement};
+use super::{Answer, ServingCopy, build_no_such_transaction, refuse_old_number};
+use crate::execution::{Footprint, Program, ProgramKind, build_error_output};
+use crate::outcome::SessionOutcome;
+use crate::resources::Charge;
+use crate::shard::{Shard, Validity};
+use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
+use crate::versions::Pin;
+use crate::view::View;
+use bytes::Bytes;
+use hearthdb_base::Instant;
+use hearthdb_protocol::data::{
+    CursorPosition, DataResponse, SessionKey, Statement, TransactionHandle, TransactionId, TransactionState,
+};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_query::{Cursor, StatementOutput};
+use rustc_hash::FxHashMap;
+
+/// A transaction whose commands and replies exceed this is not kept for repair.
+const MAX_TRANSCRIPT_BYTES: usize = 256 << 10;
+
+/// A statement and the reply that its client has seen.
+#[derive(Clone)]
+pub(super) struct ExecutedStatement {
+    pub program: Program,
+    pub reply: Bytes,
+    /// The length of the read set before the statement.
+    pub first_read_index: usize,
+}
+
+pub(super) struct Transaction {
+    number: u64,
+    pub handle: TransactionHandle,
+    pub view: View,
+    pub pin: Pin,
+    pub footprint: Footprint,
+    /// The session's outcome record in `view`.
+    pub outcome: SessionOutcome,
+    pub statement_count: u32,
+    /// `None` once it has outgrown `MAX_TRANSCRIPT_BYTES`, or the transaction has used a cursor.
+    pub transcript: Option<Vec<ExecutedStatement>>,
+    transcript_bytes: usize,
+    read_count: usize,
+    last_reply: Bytes,
+    cursors: FxHashMap<i64, Cursor>,
+    cursor_bytes: usize,
+    /// A job runs the next statement, and has the footprint.
+    pub is_running: bool,
+    pub started_at: Instant,
+    snapshot_time_ms: Option<i64>,
+    memory: Charge,
+    _count: Charge,
+}
+
+impl Transaction {
+    fn record_statement(&mut self, program: Program, output: StatementOutput) {
+        self.statement_count += 1;
+        self.last_reply = output.reply.into();
+        self.transcript_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
+        let uses_cursor = output.cursor.is_some() || matches!(program.kind, ProgramKind::GetMore(_));
+        if uses_cursor {
+            self.cursor_bytes -= self.cursors.remove(&program.cursor_id).map_or(0, |cursor| cursor.get_memory_bytes());
+            self.cursor_bytes += output.cursor.as_ref().map_or(0, Cursor::get_memory_bytes);
+            self.cursors.extend(output.cursor.map(|cursor| (program.cursor_id, cursor)));
+        }
+        if uses_cursor || self.transcript_bytes > MAX_TRANSCRIPT_BYTES {
+            self.transcript = None;
+        }
+        let first_read_index = std::mem::replace(&mut self.read_count, self.footprint.reads.iter().len());
+        match &mut self.transcript {
+            Some(transcript) => {
+                transcript.push(ExecutedStatement { program, reply: self.last_reply.clone(), first_read_index })
+            }
+            None => self.transcript_bytes = self.last_reply.len(),
+        }
+        let footprint_bytes = self.footprint.reads.get_size_bytes() + self.footprint.writes.get_memory_bytes();
+        self.memory.set_amount(size_of::<Self>() + self.transcript_bytes + self.cursor_bytes + footprint_bytes);
+    }
+
+    /// Answers the latest statement. Only the first one needs a probe, which confirms the snapshot of all.
+    fn build_answer(&self, cursor_id: i64) -> Answer {
+        let response = DataResponse::Executed {
+            reply: self.last_reply.clone(),
+            cursor: self.cursors.contains_key(&cursor_id).then_some(CursorPosition(self.statement_count.into())),
+            transaction: TransactionState::Open { handle: self.handle, has_writes: !self.footprint.writes.is_empty() },
+        };
+        Answer::Now(response, self.get_reply_validity())
+    }
+
+    fn get_reply_validity(&self) -> Validity {
+        if self.statement_count == 1 { Validity::CurrentTerm } else { Validity::Permanent }
+    }
+}
+
+pub(super) fn build_lost_transaction_response(limits: &Limits) -> DataResponse {
+    build_no_such_transaction(&format!(
+        "a statement failed, its database moved or failed over, or it exceeded max_transaction_duration_ms={}, \
+         max_database_version_bytes={} or max_worker_transaction_bytes={}",
+        limits.max_transaction_duration_ms, limits.max_database_version_bytes, limits.max_worker_transaction_bytes
+    ))
+}
+
+pub(super) fn load_outcome(view: &View, session: SessionKey) -> Result<SessionOutcome, Blocked> {
+    read_or_prefetch(view, move |view, mode| SessionOutcome::load(view, session, mode))
+}
+
+impl ServingCopy {
+    pub(super) fn begin_transaction(
+        &mut self,
+        shard: &mut Shard<'_>,
+        id: TransactionId,
+        statement: &Statement,
+        progress: &mut Progress,
+    ) -> Result<Answer, Blocked> {
+        if let Some(open) = self.transactions.get(&id.session).filter(|open| open.number == id.number) {
+            return self.run_statement(shard, id, open.handle, 0, statement, progress);
+        }
+        if progress.finished.is_some() {
+            return Ok(Answer::Now(build_lost_transaction_response(&shard.resources.limits), Validity::Permanent));
+        }
+        let view = self.get_applied_view(shard);
+        let outcome = load_outcome(&view, id.session)?;
+        if let Some(latest_number) = self.claim_number(id, &outcome) {
+            return Ok(refuse_old_number(id.number, latest_number));
+        }
+        if let Some(queue_id) = self.retry_queues.find_queue(id.session, shard.now) {
+            return Err(Blocked::Turn { queue_id, session: id.session });
+        }
+        let handle = TransactionHandle {
+            epoch: self.identity.epoch,
+            term: shard.context.get_term(),
+            read_version: shard.context.get_applied_index(),
+            serial: shard.allocate_serial(),
+        };
+        let transaction = Box::new(Transaction {
+            number: id.number,
+            handle,
+            view,
+            pin: self.versions.pin_applied_state(),
+            footprint: Footprint::default(),
+            outcome,
+            statement_count: 0,
+            transcript: shard.resources.limits.enable_repair.then(Vec::new),
+            transcript_bytes: 0,
+            read_count: 0,
+            last_reply: Bytes::new(),
+            cursors: FxHashMap::default(),
+            cursor_bytes: 0,
+            is_running: false,
+            started_at: shard.now,
+            snapshot_time_ms: None,
+            memory: shard.resources.transaction_bytes.add_charge(0),
+            _count: shard.resources.open_transactions.add_charge(1),
+        });
+        self.transactions.insert(id.session, transaction);
+        self.run_statement(shard, id, handle, 0, statement, progress)
+    }
+
+    pub(super) fn run_statement(
+        &mut self,
+        shard: &mut Shard<'_>,
+        id: TransactionId,
+        handle: TransactionHandle,
+        statement_index: u32,
+        statement: &Statement,
+        progress: &mut Progress,
+    ) -> Result<Answer, Blocked> {
+        let finished = take_finished_statement(progress)?;
+        let is_match = |open: &&mut Box<Transaction>| {
+            (open.number, open.handle) == (id.number, handle)
+                && finished.as_ref().is_none_or(|finished| finished.reservation.pin.is_clone_of(&open.pin))
+        };
+        let Some(open) = self.transactions.get_mut(&id.session).filter(is_match) else {
+            // A replaced leader does not know its successor's transactions.
+            return Ok(Answer::Now(build_lost_transaction_response(&shard.resources.limits), Validity::CurrentTerm));
+        };
+        let (program, output) = match finished {
+            Some(finished) => {
+                (open.footprint, open.is_running) = (finished.footprint, false);
+                (finished.program, finished.output)
+            }
+            None if statement_index.checked_add(1) == Some(open.statement_count) && !open.is_running => {
+                return Ok(open.build_answer(statement.cursor_id));
+            }
+            None if statement_index == open.statement_count && open.is_running => return Err(Blocked::Wait),
+            None if statement_index != open.statement_count => {
+                let response = build_no_such_transaction("its statements did not all pass through one front");
+                return Ok(Answer::Now(response, Validity::Permanent));
+            }
+            None => {
+                let is_get_more = get_command_name(&statement.command) == b"getMore";
+                let cursor = open.cursors.get(&statement.cursor_id).filter(|_| is_get_more);
+                let kind = cursor.map_or(ProgramKind::Command, |cursor| ProgramKind::GetMore(cursor.clone().into()));
+                let program = build_program(shard, kind, &statement.command, statement.cursor_id);
+                let snapshot_time_ms = *open.snapshot_time_ms.get_or_insert(program.now_ms);
+                let program = Program { in_transaction: true, snapshot_time_ms, ..program };
+                let output = if is_get_more && cursor.is_none() {
+                    build_error_output(&build_cursor_not_found_error(statement.cursor_id))
+                } else {
+                    let reserve = || {
+                        open.is_running = true;
+                        Reservation { keyspace: self.identity.keyspace, pin: open.pin.clone(), write_priority: None }
+                    };
+                    self.executor.run_program(shard, &open.view, &program, &mut open.footprint, reserve)?
+                };
+                (program, output)
+            }
+        };
+        let has_failed = output.failed;
+        open.record_statement(program, output);
+        let response = if has_failed {
+            DataResponse::Executed {
+                reply: open.last_reply.clone(),
+                cursor: None,
+                transaction: TransactionState::Closed,
+            }
+        } else if shard.resources.is_memory_exhausted() && open.memory.get_amount() > MAX_TRANSCRIPT_BYTES {
+            build_lost_transaction_response(&shard.resources.limits)
+        } else {
+            return Ok(open.build_answer(statement.cursor_id));
+        };
+        let validity = open.get_reply_validity();
+        self.close_transaction(id, handle);
+        Ok(Answer::Now(response, validity))
+    }
+
+    pub(super) fn find_transaction(&self, id: TransactionId, handle: TransactionHandle) -> Option<&Transaction> {
+        self.transactions
+            .get(&id.session)
+            .map(Box::as_ref)
+            .filter(|open| (open.number, open.handle) == (id.number, handle))
+    }
+
+    /// Ends a transaction without committing it, if it is open.
+    pub(super) fn close_transaction(&mut self, id: TransactionId, handle: TransactionHandle) {
+        if self.find_transaction(id, handle).is_some() {
+            self.transactions.remove(&id.session);
+            self.retry_queues.remove_session(id.session);
+        }
+    }
+
+    /// Aborts the session's earlier transaction. If `id.number` is not new, returns the session's latest number.
+    pub(super) fn claim_number(&mut self, id: TransactionId, outcome: &SessionOutcome) -> Option<u64> {
+        let open = self.transactions.get(&id.session).map(|open| (open.number, open.handle));
+        let latest_number = outcome.get_number().max(open.map(|(number, _)| number));
+        if latest_number >= Some(id.number) {
+            return latest_number;
+        }
+        if let Some((number, handle)) = open {
+            self.close_transaction(TransactionId { number, ..id }, handle);
+        }
+        None
+    }
+}

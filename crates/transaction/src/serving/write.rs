@@ -1,0 +1,97 @@
+//! Writes outside transactions. They run on the newest state, so their clients never see a conflict.
+
+use super::statement::{build_program, get_command_name, take_finished_statement};
+use super::{Answer, ServingCopy, build_refusal, refuse_old_number};
+use crate::execution::{Footprint, Program, ProgramKind, build_error_output, build_too_large_error};
+use crate::outcome::SessionOutcome;
+use crate::shard::{Shard, Validity};
+use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
+use crate::view::{View, WriteSet};
+use bytes::Bytes;
+use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
+use hearthdb_protocol::service::WritePressure;
+use hearthdb_query::StatementOutput;
+use std::rc::Rc;
+
+fn build_response(reply: Bytes) -> DataResponse {
+    DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
+}
+
+impl ServingCopy {
+    pub(super) fn run_write(
+        &mut self,
+        shard: &mut Shard<'_>,
+        id: TransactionId,
+        has_driver_id: bool,
+        statement: &Statement,
+        progress: &mut Progress,
+    ) -> Result<Answer, Blocked> {
+        self.wait_until_writable(shard, progress)?;
+        let view = self.get_newest_view(shard);
+        let (outcome, recorded_reply) = read_or_prefetch(&view, move |view, mode| {
+            let outcome = SessionOutcome::load(view, id.session, mode)?;
+            let reply = if outcome.get_number() == Some(id.number) { outcome.load_reply(view, mode)? } else { None };
+            Ok((outcome, reply))
+        })?;
+        if let Some(reply) = recorded_reply {
+            return Ok(Answer::WhenApplied(build_response(reply), Validity::Permanent));
+        }
+        if let Some(latest_number) = self.claim_number(id, &outcome) {
+            return Ok(refuse_old_number(id.number, latest_number));
+        }
+        self.refresh_size_headroom(shard, &view)?;
+
+        let program = Program {
+            is_retryable_write: has_driver_id,
+            ..build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id)
+        };
+        let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
+        // Applications repeat these at every start, and they are idempotent. Any other command gets a record even if
+        // it wrote nothing, so that a delayed duplicate cannot write later.
+        if writes.is_empty() && matches!(get_command_name(&statement.command), b"create" | b"createIndexes") {
+            return Ok(Answer::WhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
+        }
+        let limits = &shard.resources.limits;
+        let admission = match writes.get_size_bytes() + output.reply.len() > limits.max_transaction_write_bytes {
+            true => Err(build_too_large_error(limits)),
+            false => self.check_capacity(shard, &writes),
+        };
+        if let Err(error) = admission {
+            if shard.context.get_write_pressure() == WritePressure::DiskFull {
+                return Ok(Answer::WhenApplied(build_refusal(error), Validity::CurrentTerm));
+            }
+            (output, writes) = (build_error_output(&error), WriteSet::default());
+        }
+        let reply = Bytes::from(output.reply);
+        self.propose_outcome(shard, id, outcome, Some(&reply), writes);
+        Ok(Answer::WhenApplied(build_response(reply), Validity::Permanent))
+    }
+
+    /// Returns a result that is valid on the newest state, which `view` must be.
+    ///
+    /// While a job runs the program, other commits continue. If one of them conflicts, the program runs again, this
+    /// time ahead of other commits, so that it finishes however busy the database is.
+    pub(super) fn run_on_newest_state(
+        &mut self,
+        shard: &mut Shard<'_>,
+        view: View,
+        program: &Program,
+        progress: &mut Progress,
+    ) -> Result<(StatementOutput, WriteSet), Blocked> {
+        if let Some(finished) = take_finished_statement(progress)? {
+            self.should_resume |= finished.reservation.write_priority.is_some();
+            if self.versions.find_conflict(&finished.footprint.reads, 0, &finished.reservation.pin).is_none() {
+                return Ok((finished.output, finished.footprint.writes));
+            }
+            progress.retry_count = progress.retry_count.saturating_add(1);
+        }
+        let reserve = || {
+            let write_priority = (progress.retry_count > 0).then(|| Rc::new(()));
+            self.write_priority = write_priority.as_ref().map(Rc::downgrade).unwrap_or_default();
+            Reservation { keyspace: self.identity.keyspace, pin: self.versions.pin_newest_state(), write_priority }
+        };
+        let mut footprint = Footprint::default();
+        let output = self.executor.run_program(shard, &view, program, &mut footprint, reserve)?;
+        Ok((output, footprint.writes))
+    }
+}

@@ -1,0 +1,125 @@
+//! The state that the databases of one shard share, and their access to the log, jobs, calls and timers.
+
+use crate::resources::Resources;
+use crate::task::{Reservation, Task};
+use hearthdb_base::{DatabaseId, Instant, Job, JobId};
+use hearthdb_protocol::message::{CallId, Response};
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
+use hearthdb_protocol::transfer::AttemptId;
+use hearthdb_storage::{KeyspaceId, WriteBatch};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Outcome records last at least this long. Drivers stop retrying after 120 s.
+const OUTCOME_RETENTION: Duration = Duration::from_secs(600);
+const INDEX_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+/// A keyspace id is the term followed by a counter of this many bits, so no leader reuses another's ids.
+const KEYSPACE_SERIAL_BITS: u32 = 36;
+
+/// Whether a response needs a term probe.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Validity {
+    /// True whoever leads now.
+    Permanent,
+    /// Describes the newest state, so it is true only if this leader has not been replaced.
+    CurrentTerm,
+}
+
+pub(crate) enum AppliedAction {
+    Respond(Caller, Response, Validity),
+    Notify(DatabaseId),
+}
+
+pub(crate) enum JobContinuation {
+    Prefetch(Task),
+    Execute { task: Task, reservation: Reservation, is_expensive: bool },
+    Export(AttemptId),
+}
+
+#[derive(Default)]
+pub(crate) struct ShardState {
+    pub last_proposal: ProposalId,
+    pub applied_proposal: ProposalId,
+    pub applied_actions: VecDeque<(ProposalId, AppliedAction)>,
+    pub jobs: FxHashMap<JobId, (DatabaseId, JobContinuation)>,
+    pub calls: FxHashMap<CallId, DatabaseId>,
+    pub is_draining: bool,
+    last_serial: u64,
+    last_keyspace_serial: u64,
+    index_samples: VecDeque<(Instant, u64)>,
+    /// An index that was already applied `OUTCOME_RETENTION` ago.
+    pub expired_index: u64,
+}
+
+impl ShardState {
+    pub fn sample_applied_index(&mut self, now: Instant, applied_index: u64) {
+        if self.index_samples.back().is_none_or(|(time, _)| now - *time >= INDEX_SAMPLE_INTERVAL) {
+            self.index_samples.push_back((now, applied_index));
+        }
+        while let Some((_, index)) = self.index_samples.pop_front_if(|(time, _)| now - *time >= OUTCOME_RETENTION) {
+            self.expired_index = index;
+        }
+    }
+}
+
+/// The shard as one database sees it while it handles one event.
+pub(crate) struct Shard<'a> {
+    pub context: &'a mut dyn LeaderContext,
+    pub resources: &'a Resources,
+    pub state: &'a mut ShardState,
+    pub database: DatabaseId,
+    pub now: Instant,
+}
+
+impl Shard<'_> {
+    /// Returns a number that is unique within this term.
+    pub fn allocate_serial(&mut self) -> u64 {
+        self.state.last_serial += 1;
+        self.state.last_serial
+    }
+
+    pub fn allocate_keyspace(&mut self) -> KeyspaceId {
+        self.state.last_keyspace_serial += 1;
+        let (term, serial) = (self.context.get_term(), self.state.last_keyspace_serial);
+        assert!(
+            term >> (64 - KEYSPACE_SERIAL_BITS) == 0 && serial >> KEYSPACE_SERIAL_BITS == 0,
+            "keyspace id overflow: term={term} serial={serial}"
+        );
+        KeyspaceId(term << KEYSPACE_SERIAL_BITS | serial)
+    }
+
+    /// Proposes what `write` adds, atomically. The database's `handle_applied` follows once it is applied.
+    pub fn propose(&mut self, write: impl FnOnce(&mut WriteBatch)) -> ProposalId {
+        let (proposal, batch) = self.context.extend_proposal();
+        write(batch);
+        self.state.last_proposal = proposal;
+        self.state.applied_actions.push_back((proposal, AppliedAction::Notify(self.database)));
+        proposal
+    }
+
+    pub fn send_response(&mut self, caller: Caller, response: Response, validity: Validity) {
+        send_response(self.context, caller, response, validity);
+    }
+
+    /// Responds once everything proposed so far is applied.
+    pub fn send_response_when_applied(&mut self, caller: Caller, response: Response, validity: Validity) {
+        if self.state.applied_proposal >= self.state.last_proposal {
+            return self.send_response(caller, response, validity);
+        }
+        let action = AppliedAction::Respond(caller, response, validity);
+        self.state.applied_actions.push_back((self.state.last_proposal, action));
+    }
+
+    pub fn spawn_job(&mut self, job: Job, continuation: JobContinuation) {
+        let job = self.context.spawn_job(job);
+        self.state.jobs.insert(job, (self.database, continuation));
+    }
+}
+
+pub(crate) fn send_response(context: &mut dyn LeaderContext, caller: Caller, response: Response, validity: Validity) {
+    match validity {
+        Validity::Permanent => context.send_response(caller, response),
+        Validity::CurrentTerm => context.send_unconfirmed_response(caller, response),
+    }
+}

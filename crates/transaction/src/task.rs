@@ -1,0 +1,83 @@
+//! Units of work for one database, and the reasons for which one cannot finish at once.
+//!
+//! A handler runs a task from its start each time. When it returns `Blocked`, the database keeps the task and runs it
+//! again later, so every check (the home, the freeze, the outcome record) is repeated after each wait.
+
+use crate::execution::Execution;
+use crate::versions::Pin;
+use bytes::Bytes;
+use hearthdb_base::{Job, JobClass};
+use hearthdb_protocol::data::{DataRequest, SessionKey};
+use hearthdb_protocol::lifecycle::LifecycleOperation;
+use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::transfer::TransferRequest;
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode};
+use std::rc::Rc;
+
+pub(crate) enum TaskKind {
+    Data(Caller, DataRequest),
+    Lifecycle(Caller, LifecycleOperation),
+    Transfer(Caller, TransferRequest),
+    AdoptSchema { version: u64, collections: Bytes },
+}
+
+pub(crate) struct Task {
+    pub kind: TaskKind,
+    pub progress: Progress,
+}
+
+impl Task {
+    pub fn new(kind: TaskKind) -> Self {
+        Self { kind, progress: Progress::default() }
+    }
+
+    pub fn get_caller(&self) -> Option<Caller> {
+        match self.kind {
+            TaskKind::Data(caller, _) | TaskKind::Lifecycle(caller, _) | TaskKind::Transfer(caller, _) => Some(caller),
+            TaskKind::AdoptSchema { .. } => None,
+        }
+    }
+}
+
+/// What a task remembers from its earlier runs.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// A statement that a job has finished.
+    pub finished: Option<(Box<Execution>, Reservation)>,
+    /// How often a job's result was lost to a concurrent commit or to the cache.
+    pub retry_count: u8,
+}
+
+/// What a statement holds while a job runs it.
+pub(crate) struct Reservation {
+    pub keyspace: KeyspaceId,
+    pub pin: Pin,
+    /// While this is alive, the database's other commits wait.
+    pub write_priority: Option<Rc<()>>,
+}
+
+pub(crate) enum Blocked {
+    /// Until the state of the database changes.
+    Wait,
+    /// Until a job has brought data into the cache.
+    Prefetch(Job),
+    /// Until a job has run the statement.
+    Execute(Box<Execution>, Reservation),
+    /// Until a retry queue gives the transaction its turn.
+    Turn { queue_id: u64, session: SessionKey },
+}
+
+/// Runs `read` without blocking. If it needs the disk, a job repeats it, which fills the cache for the task's next run.
+pub(crate) fn read_or_prefetch<S: Clone + Send + 'static, T>(
+    source: &S,
+    read: impl Fn(&S, ReadMode) -> Result<T, ReadError> + Send + 'static,
+) -> Result<T, Blocked> {
+    read(source, ReadMode::NonBlocking).map_err(|error| match error {
+        ReadError::WouldBlock => {
+            let source = source.clone();
+            Blocked::Prefetch(Job::new(JobClass::Read, move || drop(read(&source, ReadMode::Blocking))))
+        }
+        // The store ends this term and rebuilds the replica; the caller then resends to the next leader.
+        ReadError::Damaged(_) => Blocked::Wait,
+    })
+}

@@ -1,0 +1,239 @@
+//! A data shard whose replication, jobs, calls and clock the test controls.
+
+use bytes::Bytes;
+use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, MemoryFileSystem, NodeId, RegionId, ShardId};
+use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, ShardService, WritePressure};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::Environment;
+use hearthdb_storage::{Engine, EngineKind, EngineOptions, KeyspaceId, Snapshot, StorageSettings, WriteBatch};
+use hearthdb_transaction::{DataService, WorkerResources};
+use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+const DATABASE: DatabaseId = DatabaseId(42);
+
+pub struct TestContext {
+    pub shard: ShardId,
+    pub pressure: WritePressure,
+    pub now: Instant,
+    pub calls: VecDeque<(CallId, Request)>,
+    pub unapplied: Vec<WriteBatch>,
+    pub applied_bytes: usize,
+    pub jobs: VecDeque<(JobId, Job)>,
+    /// Each response, and whether it needs a term probe.
+    pub responses: BTreeMap<Caller, (Response, bool)>,
+    engine: Box<dyn Engine>,
+    term: u64,
+    applied_index: u64,
+    last_id: u64,
+    timer: Option<Instant>,
+    random: SmallRng,
+    topology: Topology,
+}
+
+impl TestContext {
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+impl Environment for TestContext {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        1_800_000_000_000 + self.now.as_micros() as i64 / 1000
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.random.next_u64()
+    }
+}
+
+impl LeaderContext for TestContext {
+    fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
+    fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    fn get_write_pressure(&self) -> WritePressure {
+        self.pressure
+    }
+
+    fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
+        self.engine.get_snapshot(self.shard, keyspace)
+    }
+
+    fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {
+        self.unapplied.push(WriteBatch::default());
+        (ProposalId(self.applied_index + self.unapplied.len() as u64), self.unapplied.last_mut().unwrap())
+    }
+
+    fn send_response(&mut self, caller: Caller, response: Response) {
+        self.responses.insert(caller, (response, false));
+    }
+
+    fn send_unconfirmed_response(&mut self, caller: Caller, response: Response) {
+        self.responses.insert(caller, (response, true));
+    }
+
+    fn start_call(&mut self, _shard: ShardId, request: Request, _timeout: Duration) -> CallId {
+        let call = CallId(self.allocate_id());
+        self.calls.push_back((call, request));
+        call
+    }
+
+    fn spawn_job(&mut self, job: Job) -> JobId {
+        let id = JobId(self.allocate_id());
+        self.jobs.push_back((id, job));
+        id
+    }
+
+    fn set_timer(&mut self, deadline: Instant) {
+        self.timer = Some(self.timer.map_or(deadline, |timer| timer.min(deadline)));
+    }
+
+    fn get_topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    fn update_topology(&mut self, topology: &Topology) {
+        self.topology = topology.clone();
+    }
+}
+
+pub struct TestShard {
+    pub context: TestContext,
+    pub service: Box<DataService>,
+    /// The epoch that data requests name.
+    pub route_epoch: u64,
+    resources: WorkerResources,
+}
+
+impl TestShard {
+    pub fn new(region: u16, limits: Limits) -> Self {
+        let shard = ShardId { region: RegionId(region), index: ShardId::FIRST_DATA_INDEX, worker: 0 };
+        let mut engine = hearthdb_storage::open_engine(EngineOptions {
+            settings: StorageSettings { engine: EngineKind::Image, ..StorageSettings::default() },
+            worker_count: 1,
+            file_system: Arc::new(MemoryFileSystem::new(1)),
+            directory: "engine".into(),
+            root_path: None,
+        })
+        .unwrap();
+        engine.create_shard(shard);
+        let context = TestContext {
+            shard,
+            pressure: WritePressure::None,
+            now: Instant::default(),
+            calls: VecDeque::new(),
+            unapplied: Vec::new(),
+            applied_bytes: 0,
+            jobs: VecDeque::new(),
+            responses: BTreeMap::new(),
+            engine,
+            term: 1,
+            applied_index: 1,
+            last_id: 0,
+            timer: Some(Instant::default()),
+            random: SmallRng::seed_from_u64(region.into()),
+            topology: Topology::default(),
+        };
+        let resources = WorkerResources::new(limits);
+        Self { context, service: Box::new(DataService::new(resources.clone())), route_epoch: 1, resources }
+    }
+
+    pub fn with_database(limits: Limits) -> Self {
+        let mut shard = Self::new(1, limits);
+        shard.send_lifecycle(LifecycleOperation::Create { name: "user_42".into() });
+        shard.run_until_idle();
+        shard
+    }
+
+    pub fn send_request(&mut self, request: Request) -> Caller {
+        let caller =
+            Caller { address: Address { node: NodeId(1), worker: 0 }, call: CallId(self.context.allocate_id()) };
+        self.service.handle_request(&mut self.context, caller, request);
+        caller
+    }
+
+    pub fn send_lifecycle(&mut self, operation: LifecycleOperation) -> Caller {
+        self.send_request(Request::Lifecycle(LifecycleRequest { database: DATABASE, operation }))
+    }
+
+    pub fn send_operation(&mut self, operation: DataOperation) -> Caller {
+        self.send_request(Request::Data(DataRequest { database: DATABASE, epoch: self.route_epoch, operation }))
+    }
+
+    pub fn get_response(&self, caller: Caller) -> Option<DataResponse> {
+        self.context.responses.get(&caller).map(|(response, _)| match response {
+            Response::Data(response) => response.clone(),
+            other => panic!("expected a data response: {other:?}"),
+        })
+    }
+
+    pub fn run_operation(&mut self, operation: DataOperation) -> DataResponse {
+        let caller = self.send_operation(operation);
+        self.run_until_idle();
+        self.get_response(caller).expect("the operation is answered")
+    }
+
+    pub fn apply_proposals(&mut self) {
+        let context = &mut self.context;
+        for batch in std::mem::take(&mut context.unapplied) {
+            let batch: Bytes = batch.into_bytes();
+            context.applied_index += 1;
+            context.applied_bytes += batch.len();
+            context.engine.apply(context.shard, context.applied_index, &batch).unwrap();
+        }
+        let proposal = ProposalId(context.applied_index);
+        self.service.handle_applied(context, proposal);
+    }
+
+    pub fn run_next_job(&mut self) {
+        let (id, job) = self.context.jobs.pop_front().expect("a job is queued");
+        self.service.handle_job(&mut self.context, id, job.run());
+    }
+
+    pub fn run_until_idle(&mut self) {
+        while !self.context.unapplied.is_empty() || !self.context.jobs.is_empty() {
+            self.apply_proposals();
+            if !self.context.jobs.is_empty() {
+                self.run_next_job();
+            }
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.context.now + duration;
+        while let Some(deadline) = self.context.timer.take_if(|deadline| *deadline <= end) {
+            self.context.now = self.context.now.max(deadline);
+            self.service.handle_timer(&mut self.context);
+            self.run_until_idle();
+        }
+        self.context.now = end;
+    }
+
+    /// Starts a new term, which loses the unapplied proposals.
+    pub fn replace_leader(&mut self) {
+        std::mem::replace(&mut self.service, Box::new(DataService::new(self.resources.clone()))).stop();
+        self.context.term += 1;
+        self.context.unapplied.clear();
+        self.context.jobs.clear();
+    }
+}

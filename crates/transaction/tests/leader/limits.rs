@@ -1,0 +1,60 @@
+//! Limits on time, memory and size.
+
+use crate::session::*;
+use bson::doc;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::WritePressure;
+use std::time::Duration;
+
+#[test]
+fn abort_a_transaction_at_its_time_limit() {
+    for (seconds, expected) in [(58, None), (62, Some(251))] {
+        let shard = &mut create_habits(Limits::default(), 1);
+        let mut session = Session::new(1);
+        session.begin_transaction(shard, &build_increment(0));
+        shard.advance_time(Duration::from_secs(seconds));
+        assert_eq!(session.commit_transaction(shard), expected);
+    }
+}
+
+#[test]
+fn retain_one_version_per_key_up_to_the_limit() {
+    let shard = &mut create_habits(Limits { max_database_version_bytes: 5000, ..Limits::default() }, 100);
+    let (mut slow, mut writer) = (Session::new(1), Session::new(2));
+    slow.begin_transaction(shard, &build_find(doc! {"_id": 0}));
+    for (key_count, expected) in [(3, None), (100, Some(251))] {
+        for index in 0..1000 {
+            writer.run_write(shard, &build_increment(index % key_count));
+        }
+        assert_eq!(get_error_code(&slow.run_statement(shard, &build_find(doc! {"_id": 0}))), expected);
+    }
+}
+
+#[test]
+fn abort_the_oldest_transaction_at_the_memory_limit() {
+    let shard = &mut create_habits(Limits { max_worker_transaction_bytes: 1_000_000, ..Limits::default() }, 1);
+    let mut sessions = [Session::new(1), Session::new(2)];
+    for (id, session) in (1..).zip(&mut sessions) {
+        session.begin_transaction(shard, &build_insert([doc! {"_id": id, "text": "x".repeat(550_000)}]));
+        shard.advance_time(Duration::from_secs(5));
+    }
+    assert_eq!(sessions.map(|session| session.commit_transaction(shard)), [Some(251), None]);
+}
+
+#[test]
+fn refuse_oversized_writes_and_accept_deletes() {
+    let cases = [
+        (Limits { max_transaction_write_bytes: 10_000, ..Limits::default() }, WritePressure::None, 257),
+        (Limits { max_database_bytes: 10_000, ..Limits::default() }, WritePressure::None, 14031),
+        (Limits::default(), WritePressure::DiskFull, 14031),
+    ];
+    for (limits, pressure, expected_code) in cases {
+        let shard = &mut create_habits(limits, 1);
+        shard.context.pressure = pressure;
+        let mut session = Session::new(1);
+        let insert = build_insert([doc! {"_id": 1}, doc! {"_id": 2, "text": "x".repeat(20_000)}]);
+        assert_eq!(get_error_code(&session.run_write(shard, &insert)), Some(expected_code));
+        let response = session.run_write(shard, &doc! {"delete": "habits", "deletes": [{"q": {}, "limit": 0}]});
+        assert_eq!(decode_reply(&response).get_i32("n").unwrap(), 1);
+    }
+}

@@ -1,0 +1,134 @@
+//! Moves between two shards.
+
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::doc;
+use hearthdb_protocol::data::{DataResponse, Home};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, MoveId};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::ShardService;
+use std::time::Duration;
+
+fn start_move(source: &mut TestShard, target: &TestShard, move_id: u64) {
+    let (move_id, source_epoch) = (MoveId(move_id), source.route_epoch);
+    source.send_lifecycle(LifecycleOperation::Move { move_id, source_epoch, target: target.context.shard });
+    source.run_until_idle();
+}
+
+/// Delivers transfers until the target has prepared its copy, and returns that response without delivering it.
+/// `after_part` runs while each earlier part is in flight.
+fn transfer_until_prepared(
+    source: &mut TestShard,
+    target: &mut TestShard,
+    sent_requests: &mut Vec<Request>,
+    mut after_part: impl FnMut(&mut TestShard),
+) -> (CallId, Response) {
+    loop {
+        let (call, request) = source.context.calls.pop_front().expect("the attempt sends another part");
+        let Request::Transfer(transfer) = &request else { continue };
+        sent_requests.push(request.clone());
+        let caller = target.send_request(request.clone());
+        target.run_until_idle();
+        let response = target.context.responses[&caller].0.clone();
+        if transfer.part.seal.is_some() {
+            return (call, response);
+        }
+        after_part(source);
+        deliver_response(source, (call, response));
+    }
+}
+
+fn deliver_response(source: &mut TestShard, (call, response): (CallId, Response)) {
+    source.service.handle_response(&mut source.context, call, Ok(response));
+    source.run_until_idle();
+}
+
+fn read_any(shard: &mut TestShard) -> DataResponse {
+    shard.run_operation(build_read(&build_find(doc! {"_id": 0})))
+}
+
+#[test]
+fn move_back_and_forth_with_writes_and_delayed_duplicates() {
+    let mut shards = [create_habits(Limits::default(), 30_000), TestShard::new(2, Limits::default())];
+    let mut sent_requests = [Vec::new(), Vec::new()];
+    let (mut writer, mut committed, mut expected_count) = (Session::new(1), Session::new(2), 1);
+    committed.begin_transaction(&mut shards[0], &build_increment(0));
+    assert_eq!(committed.commit_transaction(&mut shards[0]), None);
+    for epoch in 1..5 {
+        let [source, target] = &mut shards;
+        start_move(source, target, epoch);
+        let prepared = transfer_until_prepared(source, target, &mut sent_requests[0], |source| {
+            assert_eq!(get_error_code(&writer.run_write(source, &build_increment(0))), None);
+            expected_count += 1;
+        });
+        let frozen_write = source.send_operation(writer.build_write(&build_increment(0), Default::default()));
+        assert!(matches!(read_any(target), DataResponse::NotHere | DataResponse::Moved(_)));
+        deliver_response(source, prepared);
+        let home = Home { shard: target.context.shard, epoch: epoch + 1 };
+        for response in [source.get_response(frozen_write).unwrap(), read_any(source)] {
+            assert!(matches!(response, DataResponse::Moved(actual) if actual == home), "{response:?}");
+        }
+        for request in &sent_requests[0] {
+            target.send_request(request.clone());
+        }
+        target.send_lifecycle(LifecycleOperation::Create { name: "user_42".into() });
+        target.send_lifecycle(LifecycleOperation::Release { source_epoch: epoch - 1 });
+        target.run_until_idle();
+        target.replace_leader();
+        target.route_epoch = home.epoch;
+        assert_eq!((read_count(target, 0), read_count(target, 29_999)), (expected_count, 0));
+        assert_eq!(committed.commit_transaction(target), None);
+        shards.reverse();
+        sent_requests.reverse();
+    }
+}
+
+#[test]
+fn resume_writes_and_replace_the_copy_of_an_undecided_attempt() {
+    for does_leader_change in [false, true] {
+        let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
+        start_move(source, target, 1);
+        let mut first_requests = Vec::new();
+        let late_response = transfer_until_prepared(source, target, &mut first_requests, |_| {});
+        if does_leader_change {
+            source.replace_leader();
+        }
+        let write = source.send_operation(Session::new(1).build_write(&build_increment(0), Default::default()));
+        source.advance_time(Duration::from_secs(1));
+        assert_eq!(get_error_code(&source.get_response(write).unwrap()), None);
+        deliver_response(source, late_response);
+        assert_eq!(read_count(source, 0), 1);
+
+        start_move(source, target, 1);
+        source.advance_time(Duration::from_secs(1));
+        let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        deliver_response(source, prepared);
+        for request in first_requests {
+            target.send_request(request);
+        }
+        target.route_epoch = 2;
+        assert_eq!(read_count(target, 0), 1);
+    }
+}
+
+#[test]
+fn never_decide_a_cancelled_move() {
+    let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
+    start_move(source, target, 1);
+    let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    source.send_lifecycle(LifecycleOperation::CancelMove { move_id: MoveId(1), source_epoch: 1 });
+    deliver_response(source, prepared);
+    assert_eq!(get_error_code(&Session::new(1).run_write(source, &build_increment(0))), None);
+    source.replace_leader();
+    start_move(source, target, 1);
+    assert!(source.context.calls.is_empty());
+}
+
+#[test]
+fn never_recreate_a_dropped_database() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    shard.send_lifecycle(LifecycleOperation::Drop);
+    shard.send_lifecycle(LifecycleOperation::Create { name: "user_42".into() });
+    assert!(matches!(read_any(shard), DataResponse::NotHere));
+}

@@ -1,0 +1,98 @@
+//! Commits and writes take effect exactly once.
+
+use crate::session::*;
+use bson::doc;
+use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::limits::Limits;
+use std::time::Duration;
+
+#[test]
+fn recover_the_true_outcome_after_a_leader_change() {
+    for is_replicated in [true, false] {
+        let shard = &mut create_habits(Limits::default(), 1);
+        let mut session = Session::new(1);
+        session.begin_transaction(shard, &build_increment(0));
+        shard.send_operation(session.build_commit());
+        if is_replicated {
+            shard.apply_proposals();
+        }
+        shard.replace_leader();
+        assert_eq!(session.commit_transaction(shard), (!is_replicated).then_some(251));
+        assert_eq!(read_count(shard, 0), i32::from(is_replicated));
+    }
+}
+
+#[test]
+fn never_commit_after_reporting_an_abort() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    let begin = session.build_begin(&build_increment(0));
+    session.accept_response(shard.run_operation(begin.clone()));
+    assert_eq!(get_error_code(&shard.run_operation(session.build_recover())), Some(251));
+    shard.run_operation(begin);
+    assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 0));
+}
+
+#[test]
+fn run_a_resent_statement_once() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    session.begin_transaction(shard, &build_increment(0));
+    shard.run_operation(session.build_continue(&build_increment(0)));
+    session.run_statement(shard, &build_increment(0));
+    assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (None, 2));
+}
+
+#[test]
+fn refuse_a_commit_that_missed_a_statement() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    session.begin_transaction(shard, &build_increment(0));
+    shard.run_operation(session.build_continue(&build_increment(0)));
+    assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 0));
+}
+
+#[test]
+fn repeat_the_first_reply_for_thousands_of_sessions() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let modify = doc! {"findAndModify": "habits", "query": {"_id": 0}, "update": {"$inc": {"count": 1}}};
+    let commands = [modify, build_increment(0)];
+    let operations: Vec<_> = (0..4000)
+        .map(|seed| Session::new(seed).build_write(&commands[seed as usize % 2], Default::default()))
+        .collect();
+    let mut run_all = || -> Vec<_> {
+        shard.replace_leader();
+        operations.iter().map(|operation| decode_reply(&shard.run_operation(operation.clone()))).collect()
+    };
+    assert_eq!(run_all(), run_all());
+    assert_eq!(read_count(shard, 0), 4000);
+    assert!(shard.context.applied_bytes / 4000 < 500, "applied_bytes={}", shard.context.applied_bytes);
+}
+
+#[test]
+fn refuse_an_old_transaction_number() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    let delayed =
+        [session.build_write(&build_increment(0), Default::default()), session.build_begin(&build_increment(0))];
+    session.run_write(shard, &build_increment(0));
+    assert_eq!(delayed.map(|operation| get_error_code(&shard.run_operation(operation))), [Some(225); 2]);
+}
+
+#[test]
+fn report_an_expired_outcome_as_unknown() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let (mut session, mut neighbour) = (Session::new(1), Session::new(2));
+    neighbour.id.session.0[0] = session.id.session.0[0];
+    session.begin_transaction(shard, &build_increment(0));
+    assert_eq!(session.commit_transaction(shard), None);
+    for minute in 0..15 {
+        neighbour.run_write(shard, &build_increment(0));
+        match shard.run_operation(session.build_recover()) {
+            DataResponse::Committed => assert!(minute < 14),
+            DataResponse::OutcomeUnknown => assert!(minute >= 10),
+            other => panic!("minute={minute} response={other:?}"),
+        }
+        shard.advance_time(Duration::from_secs(60));
+    }
+}

@@ -1,0 +1,55 @@
+//! Retries on a contended key.
+
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::doc;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::Caller;
+use std::time::Duration;
+
+/// Makes `session_count` sessions lose a conflict, and sends the first statements of their retries in reverse order.
+fn start_retries(shard: &mut TestShard, session_count: u64) -> Vec<(Session, Caller)> {
+    let mut sessions: Vec<_> = (0..session_count).map(Session::new).collect();
+    for session in &mut sessions {
+        session.begin_transaction(shard, &build_find(doc! {"_id": 0}));
+        session.run_statement(shard, &build_increment(0));
+    }
+    shard.send_operation(Session::new(99).build_write(&build_increment(0), Default::default()));
+    for session in &sessions {
+        let caller = shard.send_operation(session.build_commit());
+        assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), Some(112));
+    }
+    let find = build_find(doc! {"_id": 0});
+    let callers: Vec<_> =
+        sessions.iter_mut().rev().map(|session| shard.send_operation(session.build_begin(&find))).collect();
+    shard.run_until_idle();
+    sessions.into_iter().zip(callers.into_iter().rev()).collect()
+}
+
+#[test]
+fn commit_every_retry_in_order_of_its_conflict() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    for (index, (mut session, caller)) in (1..).zip(start_retries(shard, 10)) {
+        let response = session.accept_response(shard.get_response(caller).unwrap());
+        assert_eq!(decode_documents(&response)[0].get_i32("count").unwrap(), index);
+        // A first attempt reads at once, but its commit does not overtake the turn.
+        let mut newcomer = Session::new(100 + index as u64);
+        newcomer.begin_transaction(shard, &build_find(doc! {"_id": 0}));
+        newcomer.run_statement(shard, &build_increment(0));
+        shard.send_operation(newcomer.build_commit());
+        session.run_statement(shard, &build_increment(0));
+        assert_eq!(session.commit_transaction(shard), None);
+    }
+    assert_eq!(read_count(shard, 0), 11);
+}
+
+#[test]
+fn pass_the_turn_of_a_stalled_client_within_milliseconds() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let (mut session, caller) = start_retries(shard, 2).pop().unwrap();
+    assert!(shard.get_response(caller).is_none());
+    shard.advance_time(Duration::from_millis(15));
+    session.accept_response(shard.get_response(caller).unwrap());
+    session.run_statement(shard, &build_increment(0));
+    assert_eq!(session.commit_transaction(shard), None);
+}
