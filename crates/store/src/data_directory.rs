@@ -1,0 +1,169 @@
+//! The files of a worker's directory other than the log and the engine's.
+//!
+//! - `identity.0` and `identity.1` are equal and say whose data this is. Peers cannot restore them, hence two copies.
+//! - `cluster-view` caches the topology and the region's map, so that a restarted region finds stores that no
+//!   configuration lists. If it is damaged, it is fetched again.
+//!
+//! A file is the little-endian CRC-32C of the rest, the little-endian `FORMAT_VERSION`, and a postcard value.
+
+use crate::host::{Host, JobOwner};
+use crate::settings::StoreSettings;
+use hearthdb_base::file_system::{FileSystem, OpenOptions};
+use hearthdb_base::{Instant, Job, JobClass, JobOutput};
+use hearthdb_protocol::region_map::{DiskId, RegionMap, RegionMapDelta};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::Context;
+use hearthdb_storage::EngineKind;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+const FORMAT_VERSION: u32 = 1;
+const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
+const VIEW_FILE_NAME: &str = "cluster-view";
+const MIN_VIEW_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    node_name: String,
+    region_name: String,
+    cluster_id: String,
+    engine: EngineKind,
+    disk: DiskId,
+}
+
+impl Identity {
+    fn format_owner(&self) -> String {
+        let Self { node_name, region_name, cluster_id, engine, .. } = self;
+        format!("node={node_name:?} region={region_name:?} cluster={cluster_id:?} engine={engine:?}")
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct WorkerDirectory {
+    file_system: Arc<dyn FileSystem>,
+    path: String,
+}
+
+impl WorkerDirectory {
+    pub fn open(file_system: Arc<dyn FileSystem>, worker: u8) -> io::Result<Self> {
+        let path = format!("worker-{worker}");
+        file_system.create_directory(&path)?;
+        file_system.sync_directory("")?;
+        Ok(Self { file_system, path })
+    }
+
+    pub fn join_path(&self, name: &str) -> String {
+        format!("{}/{name}", self.path)
+    }
+
+    /// Claims a new directory with `new_disk`, or checks that an existing one belongs to this node.
+    pub fn verify_identity(&self, settings: &StoreSettings, new_disk: DiskId) -> io::Result<DiskId> {
+        let mut identity = Identity {
+            node_name: settings.node.name.clone(),
+            region_name: settings.node.region.clone(),
+            cluster_id: settings.cluster_id.clone(),
+            engine: settings.storage.engine,
+            disk: new_disk,
+        };
+        let copies = IDENTITY_FILE_NAMES.map(|name| self.read_value::<Identity>(name));
+        if let Some(stored) = copies.iter().flatten().next() {
+            let (stored_owner, configured_owner) = (stored.format_owner(), identity.format_owner());
+            if stored_owner != configured_owner {
+                let message = format!("the data directory belongs to {stored_owner}, not to {configured_owner}");
+                return Err(io::Error::new(ErrorKind::InvalidInput, message));
+            }
+            identity.disk = stored.disk;
+        } else if let Some(error) =
+            copies.iter().filter_map(|copy| copy.as_ref().err()).find(|error| error.kind() != ErrorKind::NotFound)
+        {
+            return Err(io::Error::new(error.kind(), format!("cannot identify the data directory: {error}")));
+        }
+        for (name, _) in IDENTITY_FILE_NAMES.iter().zip(&copies).filter(|(_, copy)| copy.is_err()) {
+            self.write_value(name, &identity)?;
+        }
+        Ok(identity.disk)
+    }
+
+    fn read_value<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
+        let path = self.join_path(name);
+        let file = self.file_system.open_file(&path, OpenOptions::default())?;
+        let mut contents = vec![0; file.get_length()? as usize];
+        file.read_exact_at(&mut contents, 0)?;
+        decode_value(&contents).map_err(|reason| {
+            tracing::warn!(path, reason, "file is unreadable");
+            io::Error::new(ErrorKind::InvalidData, format!("{path}: {reason}"))
+        })
+    }
+
+    /// Replaces the file atomically and durably.
+    fn write_value(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let body = postcard::to_extend(value, FORMAT_VERSION.to_le_bytes().to_vec()).map_err(io::Error::other)?;
+        let contents = [&crc32c::crc32c(&body).to_le_bytes(), &body[..]].concat();
+        let temporary_path = self.join_path(&format!("{name}.tmp"));
+        let file =
+            self.file_system.open_file(&temporary_path, OpenOptions { should_create: true, is_direct: false })?;
+        file.set_length(0)?;
+        file.write_all_at(&contents, 0)?;
+        file.sync_data()?;
+        self.file_system.rename_file(&temporary_path, &self.join_path(name))?;
+        self.file_system.sync_directory(&self.path)
+    }
+}
+
+fn decode_value<T: DeserializeOwned>(contents: &[u8]) -> Result<T, String> {
+    let (checksum, body) = contents.split_first_chunk().ok_or("the file is truncated")?;
+    let (version, value) = body.split_first_chunk().ok_or("the file is truncated")?;
+    if u32::from_le_bytes(*checksum) != crc32c::crc32c(body) {
+        return Err("checksum mismatch".to_owned());
+    }
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => postcard::from_bytes(value).map_err(|error| error.to_string()),
+        version => Err(format!("the format version is {version}, but this release reads {FORMAT_VERSION}")),
+    }
+}
+
+/// Keeps the `cluster-view` file current.
+pub(crate) struct ViewCache {
+    directory: WorkerDirectory,
+    /// The versions of the topology and of the map in the file.
+    stored_versions: (u64, u64),
+    /// `None` while a write is in progress.
+    next_write_time: Option<Instant>,
+}
+
+impl ViewCache {
+    /// Passes the cached view, if it is readable, to the host's router.
+    pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> Self {
+        if let Ok((topology, changes)) = directory.read_value::<(Topology, RegionMap)>(VIEW_FILE_NAME) {
+            host.router.update_topology(context, &topology);
+            host.router.update_region_map(context, host.region, RegionMapDelta { base_version: 0, changes });
+        }
+        Self { directory, stored_versions: get_versions(host), next_write_time: Some(context.get_time()) }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+        let versions = get_versions(host);
+        if versions != self.stored_versions && self.next_write_time.take_if(|time| *time <= now).is_some() {
+            let (directory, view) =
+                (self.directory.clone(), (host.router.get_topology().clone(), host.get_map().clone()));
+            let job =
+                Job::new(JobClass::Background, move || directory.write_value(VIEW_FILE_NAME, &view).map(|()| versions));
+            host.spawn_job(context, job, JobOwner::ViewCache);
+        }
+    }
+
+    pub fn handle_job(&mut self, output: JobOutput, now: Instant) {
+        self.next_write_time = Some(now + MIN_VIEW_WRITE_INTERVAL);
+        match *output.downcast::<io::Result<(u64, u64)>>().expect("the job writes the view") {
+            Ok(versions) => self.stored_versions = versions,
+            Err(error) => tracing::warn!(%error, "cannot write {VIEW_FILE_NAME}"),
+        }
+    }
+}
+
+fn get_versions(host: &Host) -> (u64, u64) {
+    (host.router.get_topology().version, host.get_map().version)
+}

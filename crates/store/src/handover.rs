@@ -1,0 +1,180 @@
+//! Planned leader transfers. The service is drained first, so that the transfer aborts no transaction.
+//!
+//! New transactions wait during a drain. A transfer that only restores balance therefore drains briefly, one shard at a
+//! time, and gives up if a slow transaction stays open. A transfer that cannot wait, because this replica is about to
+//! stop or is unusable, drains for longer and then aborts the remaining transactions with a retryable error.
+
+use crate::host::Host;
+use crate::leaders::Leaders;
+use crate::membership::is_target_voting;
+use crate::rebuild::RebuildArbiter;
+use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::region_map::NodeList;
+use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::worker::Context;
+use hearthdb_replication::GroupStatus;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const FORCED_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// The drain timeout and the delay before a balancing attempt. Both double with each failed attempt.
+const BALANCING_DRAIN_TIMEOUT: Duration = Duration::from_millis(15);
+const BALANCING_DELAY: Duration = Duration::from_millis(1500);
+const MAX_DOUBLING_COUNT: u32 = 4;
+const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
+const REFUSAL_LIFETIME: Duration = Duration::from_millis(1200);
+
+/// How fit this worker is to lead, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    #[default]
+    Healthy,
+    /// Committed entries wait to be applied.
+    Lagging,
+    DiskFull,
+    Stopping,
+}
+
+struct Plan {
+    /// In order of preference.
+    successors: NodeList,
+    is_forced: bool,
+}
+
+struct Drain {
+    shard: ShardId,
+    plan: Plan,
+    deadline: Instant,
+}
+
+struct Backoff {
+    start_time: Instant,
+    failure_count: u32,
+}
+
+struct Refusal {
+    time: Instant,
+    is_stopping: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    condition: Condition,
+    drains: Vec<Drain>,
+    /// The led shards that should be led elsewhere.
+    backoffs: BTreeMap<ShardId, Backoff>,
+    refusals: BTreeMap<NodeId, Refusal>,
+    next_refusal_time: Instant,
+}
+
+impl Handover {
+    pub fn record_refusal(&mut self, node: NodeId, is_stopping: bool, now: Instant) {
+        self.refusals.insert(node, Refusal { time: now, is_stopping });
+    }
+
+    /// Asks the other members of this worker's groups not to hand it leadership, unless it is healthy.
+    pub fn announce_condition(&mut self, context: &mut dyn Context, host: &Host, condition: Condition) {
+        let now = context.get_time();
+        self.refusals.retain(|_, refusal| now - refusal.time < REFUSAL_LIFETIME);
+        if condition != Condition::Healthy && (condition > self.condition || now >= self.next_refusal_time) {
+            self.next_refusal_time = now + REFUSAL_INTERVAL;
+            let statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
+            let peers: BTreeSet<_> = statuses.flat_map(|status| status.membership.voters).collect();
+            let is_stopping = condition == Condition::Stopping;
+            for peer in peers.into_iter().filter(|peer| *peer != host.address.node) {
+                host.send_to_peer(context, peer, StoreMessage::LeadershipRefusal { is_stopping });
+            }
+        }
+        self.condition = condition;
+    }
+
+    /// Starts to drain a led shard if another replica should lead it. `target` is from the region's map.
+    pub fn review_shard(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        leaders: &mut Leaders,
+        arbiter: &RebuildArbiter,
+        shard: ShardId,
+        target: &[NodeId],
+    ) {
+        let now = context.get_time();
+        let status = host.replication.get_status(shard);
+        let Some(plan) = status.and_then(|status| self.create_plan(host, arbiter, shard, &status, target)) else {
+            self.backoffs.remove(&shard);
+            if self.drains.extract_if(.., |drain| drain.shard == shard).count() > 0 {
+                leaders.call_service(context, host, shard, |service, context| service.set_draining(context, false));
+            }
+            return;
+        };
+        let is_idle = self.drains.is_empty();
+        if let Some(drain) = self.drains.iter_mut().find(|drain| drain.shard == shard) {
+            drain.plan.successors = plan.successors;
+            return;
+        }
+        let backoff = self.backoffs.entry(shard).or_insert(Backoff { start_time: now, failure_count: 0 });
+        let factor = if plan.is_forced { 1 } else { 1 << backoff.failure_count.min(MAX_DOUBLING_COUNT) };
+        let is_urgent =
+            self.condition == Condition::Stopping || (host.is_damaged(shard) && arbiter.is_damage_recent(now));
+        if is_urgent || (now - backoff.start_time >= BALANCING_DELAY * factor && (plan.is_forced || is_idle)) {
+            *backoff = Backoff { start_time: now, failure_count: backoff.failure_count + 1 };
+            let deadline = now + if plan.is_forced { FORCED_DRAIN_TIMEOUT } else { BALANCING_DRAIN_TIMEOUT * factor };
+            self.drains.push(Drain { shard, plan, deadline });
+            leaders.call_service(context, host, shard, |service, context| service.set_draining(context, true));
+        }
+    }
+
+    /// Transfers the leadership of drained shards, and ends the drains that have timed out.
+    pub fn advance_drains(&mut self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders, now: Instant) {
+        self.drains.retain(|&Drain { shard, ref plan, deadline }| {
+            if leaders.is_drained(shard) || (plan.is_forced && now >= deadline) {
+                leaders.propose_open_batches(host);
+                if plan.successors.iter().any(|node| host.replication.transfer_leadership(shard, *node).is_ok()) {
+                    return false;
+                }
+            }
+            if now >= deadline {
+                leaders.call_service(context, host, shard, |service, context| service.set_draining(context, false));
+            }
+            now < deadline
+        });
+    }
+
+    /// Returns `None` if no shard is draining.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.drains.iter().map(|drain| drain.deadline).min()
+    }
+
+    pub fn handle_leadership_ended(&mut self, shard: ShardId) {
+        self.drains.retain(|drain| drain.shard != shard);
+        self.backoffs.remove(&shard);
+    }
+
+    fn create_plan(
+        &self,
+        host: &Host,
+        arbiter: &RebuildArbiter,
+        shard: ShardId,
+        status: &GroupStatus,
+        target: &[NodeId],
+    ) -> Option<Plan> {
+        let is_stopping = self.condition == Condition::Stopping;
+        let mut successors: NodeList = (status.followers.iter())
+            .filter(|follower| follower.is_caught_up && status.membership.voters.contains(&follower.node))
+            .map(|follower| follower.node)
+            .filter(|node| self.refusals.get(node).is_none_or(|refusal| is_stopping && !refusal.is_stopping))
+            .filter(|node| !arbiter.is_replica_damaged(shard, *node))
+            .collect();
+        successors.sort_by_key(|node| target.iter().position(|other| other == node).unwrap_or(usize::MAX));
+        let is_unusable = self.condition >= Condition::DiskFull || host.is_damaged(shard);
+        let is_replaced = !target.contains(&host.address.node) && is_target_voting(&status.membership, target);
+        if !is_unusable {
+            successors.retain(|node| if is_replaced { target.contains(node) } else { target.first() == Some(node) });
+        } else if successors.first() != target.first() && !successors.is_empty() {
+            // Spreads this worker's shards over their followers.
+            let offset = self.drains.len() % successors.len();
+            successors.rotate_left(offset);
+        }
+        (!successors.is_empty()).then_some(Plan { successors, is_forced: is_unusable || is_replaced })
+    }
+}

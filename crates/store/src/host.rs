@@ -1,0 +1,235 @@
+//! The resources that all shards of one worker share, and the creation and deletion of replicas.
+//!
+//! # Invariants
+//! - A shard is in `replicas` exactly if both the log and the engine hold it.
+//! - Data is deleted only when a committed membership or the shard's leader shows that it is not needed.
+
+use crate::data_directory::WorkerDirectory;
+use crate::settings::StoreSettings;
+use hearthdb_base::file_system::FileSystem;
+use hearthdb_base::{Address, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::region_map::RegionMap;
+use hearthdb_protocol::replication::SnapshotMetadata;
+use hearthdb_protocol::service::{Caller, WritePressure};
+use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::topology::NodeRole;
+use hearthdb_protocol::worker::Context;
+use hearthdb_replication::Replication;
+use hearthdb_routing::Router;
+use hearthdb_storage::{Checkpoint, Engine, EngineEvent, EngineOptions, Pressure, open_engine};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+/// Identifies one run of a shard's service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ServiceId {
+    pub shard: ShardId,
+    pub term: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CallOwner {
+    Service(ServiceId),
+    Heartbeat,
+}
+
+pub(crate) enum JobOwner {
+    Engine,
+    Service(ServiceId),
+    SnapshotExport { transfer_id: u64 },
+    ViewCache,
+}
+
+pub(crate) struct Replica {
+    pub applied_index: u64,
+    /// The replica awaits permission to discard its data. Until then it replicates, and serves what is readable.
+    pub is_damaged: bool,
+}
+
+pub(crate) struct Host {
+    pub settings: StoreSettings,
+    pub address: Address,
+    /// 0 on a catalog node.
+    pub region: RegionId,
+    pub engine: Box<dyn Engine>,
+    pub replication: Replication,
+    pub router: Router<CallOwner>,
+    pub replicas: BTreeMap<ShardId, Replica>,
+    /// Engine shards that are unreadable or have no log. They may be the last copy, so they stay until a snapshot
+    /// replaces them or the region's map places the shard elsewhere.
+    pub orphaned_shards: BTreeSet<ShardId>,
+    pub jobs: FxHashMap<JobId, JobOwner>,
+    /// Why the process must exit.
+    pub failure: Option<String>,
+    empty_map: RegionMap,
+}
+
+impl Host {
+    pub fn open(
+        context: &mut dyn Context,
+        settings: StoreSettings,
+        file_system: Arc<dyn FileSystem>,
+        directory: &WorkerDirectory,
+    ) -> io::Result<Self> {
+        let region =
+            find_own_region(&settings).map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
+        let mut router = Router::new(settings.topology.clone());
+        router.update_topology(context, &settings.topology);
+        let mut engine = open_engine(EngineOptions {
+            settings: settings.storage.clone(),
+            worker_count: settings.worker_count.into(),
+            file_system: Arc::clone(&file_system),
+            directory: directory.join_path("engine"),
+            root_path: settings.data_path.clone(),
+        })?;
+        let mut checkpoints = BTreeMap::from_iter(engine.list_shards());
+        let orphaned_shards = checkpoints.keys().copied().collect();
+        while let Some(event) = engine.poll_event() {
+            if let EngineEvent::Damaged { shard, reason } = event {
+                tracing::error!(%shard, reason, "replica is damaged and will be rebuilt");
+                checkpoints.remove(&shard);
+            }
+        }
+        let applied_indexes: Vec<_> =
+            checkpoints.iter().map(|(shard, checkpoint)| (*shard, checkpoint.applied_index)).collect();
+        let config = settings.create_replication_config(directory.join_path("log"));
+        let replication = Replication::open(context, config, file_system, &applied_indexes)?;
+        let mut host = Self {
+            settings,
+            address: context.get_address(),
+            region,
+            engine,
+            replication,
+            router,
+            replicas: BTreeMap::new(),
+            orphaned_shards,
+            jobs: FxHashMap::default(),
+            failure: None,
+            empty_map: RegionMap::default(),
+        };
+        // A checkpoint that the log does not continue, after log corruption or a crash during an import, restarts the log.
+        for (shard, checkpoint) in &checkpoints {
+            if let Ok(mut metadata) = postcard::from_bytes::<SnapshotMetadata>(&checkpoint.metadata) {
+                metadata.position.index = checkpoint.applied_index;
+                host.replication.install_snapshot(*shard, metadata);
+            }
+        }
+        for shard in host.replication.list_shards() {
+            match checkpoints.get(&shard) {
+                Some(checkpoint) => host.register_replica(shard, checkpoint.applied_index),
+                None => host.create_empty_replica(shard),
+            }
+        }
+        Ok(host)
+    }
+
+    /// Creates this node's replica of a new group, unless the node already knows the group.
+    pub fn create_group(&mut self, shard: ShardId, voters: &[NodeId]) {
+        if !self.orphaned_shards.contains(&shard) && self.replication.create_group(shard, voters) {
+            self.create_empty_replica(shard);
+        }
+    }
+
+    pub fn register_replica(&mut self, shard: ShardId, applied_index: u64) {
+        self.orphaned_shards.remove(&shard);
+        self.replicas.insert(shard, Replica { applied_index, is_damaged: false });
+    }
+
+    fn create_empty_replica(&mut self, shard: ShardId) {
+        self.delete_shard_data(shard);
+        self.engine.create_shard(shard);
+        self.register_replica(shard, 0);
+        self.update_checkpoint_metadata(shard);
+    }
+
+    /// Makes later checkpoints record the term and the membership of the last applied entry.
+    pub fn update_checkpoint_metadata(&mut self, shard: ShardId) {
+        if let Some(metadata) = self.replication.get_snapshot_metadata(shard) {
+            self.engine.set_metadata(shard, create_checkpoint(&metadata).metadata);
+        }
+    }
+
+    pub fn delete_shard_data(&mut self, shard: ShardId) {
+        if self.replicas.remove(&shard).is_some() || self.orphaned_shards.remove(&shard) {
+            self.engine.remove_shard(shard);
+        }
+    }
+
+    pub fn is_leader(&self, shard: ShardId) -> bool {
+        self.replication.get_leader(shard) == Some(self.address.node)
+    }
+
+    pub fn is_damaged(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.is_damaged)
+    }
+
+    pub fn get_write_pressure(&self, shard: ShardId) -> WritePressure {
+        self.replication.get_write_pressure(shard).max(match self.engine.get_pressure() {
+            Pressure::None => WritePressure::None,
+            Pressure::Elevated => WritePressure::Elevated,
+            Pressure::Overloaded => WritePressure::Overloaded,
+            Pressure::DiskFull => WritePressure::DiskFull,
+        })
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        // All shards share the log, so any one of them shows its state.
+        self.engine.get_pressure() == Pressure::DiskFull
+            || self
+                .replicas
+                .keys()
+                .next()
+                .is_some_and(|shard| self.get_write_pressure(*shard) == WritePressure::DiskFull)
+    }
+
+    /// Returns this worker's copy of its region's map.
+    pub fn get_map(&self) -> &RegionMap {
+        self.router.get_region_map(self.region).unwrap_or(&self.empty_map)
+    }
+
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        let topology = self.router.get_topology();
+        let configured_nodes = topology.regions.iter().flat_map(|region| &region.stores).chain(&topology.catalog_nodes);
+        let mut known_nodes =
+            self.get_map().get_store(node).map(|store| &store.node).into_iter().chain(configured_nodes);
+        known_nodes.find(|known| known.get_id() == node).map_or_else(|| format!("{node:?}"), |known| known.name.clone())
+    }
+
+    pub fn spawn_job(&mut self, context: &mut dyn Context, job: Job, owner: JobOwner) -> JobId {
+        let id = context.spawn_job(job);
+        self.jobs.insert(id, owner);
+        id
+    }
+
+    /// Sends `message` to the worker of `node` that hosts the same shards as this one.
+    pub fn send_to_peer(&self, context: &mut dyn Context, node: NodeId, message: StoreMessage) {
+        context.send_message(Address { node, ..self.address }, &Message::Store(message));
+    }
+
+    pub fn send_not_leader(&self, context: &mut dyn Context, shard: ShardId, caller: Caller) {
+        let leader = self.replication.get_leader(shard).or_else(|| {
+            let record = self.get_map().get_shard(shard).filter(|_| !self.replicas.contains_key(&shard))?;
+            record.target.first().copied()
+        });
+        context.send_message(caller.address, &Message::NotLeader { call: caller.call, leader });
+    }
+}
+
+pub(crate) fn create_checkpoint(metadata: &SnapshotMetadata) -> Checkpoint {
+    let encoded = postcard::to_stdvec(metadata).expect("snapshot metadata is serializable");
+    Checkpoint { applied_index: metadata.position.index, metadata: encoded.into() }
+}
+
+fn find_own_region(settings: &StoreSettings) -> Result<RegionId, String> {
+    let node = &settings.node;
+    settings.placement.validate()?;
+    match (node.role, settings.topology.find_region(&node.region)) {
+        (NodeRole::Store, Some(region)) => Ok(region.id),
+        (NodeRole::Store, None) => Err(format!("the topology lacks region {:?} of store {:?}", node.region, node.name)),
+        (NodeRole::Catalog, _) if settings.catalog.is_some() => Ok(ShardId::CATALOG.region),
+        _ => Err(format!("node {:?} is neither a store nor a catalog node with a root user", node.name)),
+    }
+}

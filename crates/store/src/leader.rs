@@ -1,0 +1,153 @@
+//! One term of leadership of one shard: its service, and the `LeaderContext` that the service sees.
+
+use crate::host::{CallOwner, Host, JobOwner, ServiceId};
+use hearthdb_base::{Instant, Job, JobId, ShardId};
+use hearthdb_protocol::message::{CallId, Message, Request, Response};
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::{Context, Environment};
+use hearthdb_routing::CallOptions;
+use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// An entry of this size takes no further writes.
+const MAX_OPEN_PROPOSAL_BYTES: usize = 256 << 10;
+
+/// The work that the services of one worker have requested, so that a flush visits only those with any.
+#[derive(Default)]
+pub(crate) struct PendingWork {
+    pub proposing_shards: Vec<ShardId>,
+    pub earliest_timer: Option<Instant>,
+}
+
+pub(crate) struct LeaderState {
+    pub id: ServiceId,
+    pub timer: Option<Instant>,
+    last_proposal: ProposalId,
+    /// The entry of `last_proposal`, until it is handed to the log.
+    open_batch: Option<WriteBatch>,
+    /// Log indexes of the proposals that are being replicated.
+    unapplied_proposals: VecDeque<(u64, ProposalId)>,
+}
+
+impl LeaderState {
+    pub fn new(id: ServiceId) -> Self {
+        Self { id, timer: None, last_proposal: ProposalId(0), open_batch: None, unapplied_proposals: VecDeque::new() }
+    }
+
+    pub fn propose_open_batch(&mut self, host: &mut Host) {
+        // A proposal fails only once the term has ended, and then so do all later ones.
+        if let Some(batch) = self.open_batch.take()
+            && let Ok(index) = host.replication.propose(self.id.shard, self.id.term, batch.into_bytes())
+        {
+            self.unapplied_proposals.push_back((index, self.last_proposal));
+        }
+    }
+
+    /// Removes the proposals up to `applied_index`, and returns the last of them.
+    pub fn take_applied_proposal(&mut self, applied_index: u64) -> Option<ProposalId> {
+        let applied =
+            std::iter::from_fn(|| self.unapplied_proposals.pop_front_if(|(index, _)| *index <= applied_index));
+        applied.last().map(|(_, proposal)| proposal)
+    }
+}
+
+/// Moves `timer` to `deadline` unless it is due earlier.
+pub(crate) fn advance_timer(timer: &mut Option<Instant>, deadline: Instant) {
+    *timer = Some(timer.map_or(deadline, |current| current.min(deadline)));
+}
+
+pub(crate) struct ServiceContext<'a> {
+    pub context: &'a mut dyn Context,
+    pub host: &'a mut Host,
+    pub state: &'a mut LeaderState,
+    pub pending_work: &'a mut PendingWork,
+}
+
+impl Environment for ServiceContext<'_> {
+    fn get_time(&self) -> Instant {
+        self.context.get_time()
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        self.context.get_unix_time_ms()
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.context.generate_random()
+    }
+}
+
+impl LeaderContext for ServiceContext<'_> {
+    fn get_shard(&self) -> ShardId {
+        self.state.id.shard
+    }
+
+    fn get_term(&self) -> u64 {
+        self.state.id.term
+    }
+
+    fn get_applied_index(&self) -> u64 {
+        self.host.replicas[&self.state.id.shard].applied_index
+    }
+
+    fn get_write_pressure(&self) -> WritePressure {
+        self.host.get_write_pressure(self.state.id.shard)
+    }
+
+    fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
+        self.host.engine.get_snapshot(self.state.id.shard, keyspace)
+    }
+
+    fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {
+        match &self.state.open_batch {
+            Some(batch) if batch.get_size_bytes() < MAX_OPEN_PROPOSAL_BYTES => {}
+            _ => {
+                self.state.propose_open_batch(self.host);
+                self.state.last_proposal.0 += 1;
+                self.pending_work.proposing_shards.push(self.state.id.shard);
+            }
+        }
+        (self.state.last_proposal, self.state.open_batch.get_or_insert_default())
+    }
+
+    fn send_response(&mut self, caller: Caller, response: Response) {
+        self.context.send_message(caller.address, &Message::Response { call: caller.call, response, claim: None });
+    }
+
+    fn send_unconfirmed_response(&mut self, caller: Caller, response: Response) {
+        let ServiceId { shard, term } = self.state.id;
+        match self.host.replication.get_term_claim(shard, term) {
+            None => self.host.send_not_leader(self.context, shard, caller),
+            claim => {
+                self.context.send_message(caller.address, &Message::Response { call: caller.call, response, claim })
+            }
+        }
+    }
+
+    fn start_call(&mut self, shard: ShardId, request: Request, timeout: Duration) -> CallId {
+        // Probing after the response would add a round trip between regions to the age of each revocation proof.
+        let expects_claim = matches!(request, Request::Directory(_) | Request::Catalog(_));
+        let options = CallOptions { timeout, expects_claim };
+        self.host.router.start_call(self.context, shard, request, options, CallOwner::Service(self.state.id))
+    }
+
+    fn spawn_job(&mut self, job: Job) -> JobId {
+        self.host.spawn_job(self.context, job, JobOwner::Service(self.state.id))
+    }
+
+    fn set_timer(&mut self, deadline: Instant) {
+        advance_timer(&mut self.state.timer, deadline);
+        advance_timer(&mut self.pending_work.earliest_timer, deadline);
+    }
+
+    fn get_topology(&self) -> &Topology {
+        self.host.router.get_topology()
+    }
+
+    fn update_topology(&mut self, topology: &Topology) {
+        self.host.router.update_topology(self.context, topology);
+    }
+}

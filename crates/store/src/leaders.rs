@@ -1,0 +1,169 @@
+//! Starts, drives and stops the services of the shards that one worker leads.
+
+use crate::host::{CallOwner, Host, ServiceId};
+use crate::leader::{LeaderState, PendingWork, ServiceContext, advance_timer};
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_catalog::{CatalogService, DirectoryService};
+use hearthdb_placement::PlacementService;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::message::Request;
+use hearthdb_protocol::service::{Caller, LeaderContext, ShardService};
+use hearthdb_protocol::worker::Context;
+use hearthdb_transaction::{DataService, WorkerResources};
+use std::collections::BTreeMap;
+
+/// Further requests for a service that is about to start are answered with `NotLeader`.
+const MAX_HELD_REQUEST_COUNT: usize = 4096;
+
+struct Leader {
+    service: Box<dyn ShardService>,
+    state: LeaderState,
+    request_count: u64,
+}
+
+pub(crate) struct Leaders {
+    leaders: BTreeMap<ShardId, Leader>,
+    pending_work: PendingWork,
+    /// Requests that arrived between winning an election and applying the term's first entry.
+    held_requests: Vec<(ShardId, Caller, Request)>,
+    transaction_resources: WorkerResources,
+}
+
+impl Leaders {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            leaders: BTreeMap::new(),
+            pending_work: PendingWork::default(),
+            held_requests: Vec::new(),
+            transaction_resources: WorkerResources::new(limits),
+        }
+    }
+
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        self.leaders.keys().copied().collect()
+    }
+
+    pub fn get_term(&self, shard: ShardId) -> Option<u64> {
+        self.leaders.get(&shard).map(|leader| leader.state.id.term)
+    }
+
+    pub fn is_running(&self, id: ServiceId) -> bool {
+        self.get_term(id.shard) == Some(id.term)
+    }
+
+    pub fn is_drained(&self, shard: ShardId) -> bool {
+        self.leaders.get(&shard).is_some_and(|leader| leader.service.is_drained())
+    }
+
+    /// Returns the shard's requests since the previous call.
+    pub fn take_request_count(&mut self, shard: ShardId) -> u64 {
+        self.leaders.get_mut(&shard).map_or(0, |leader| std::mem::take(&mut leader.request_count))
+    }
+
+    pub fn get_earliest_timer(&self) -> Option<Instant> {
+        self.pending_work.earliest_timer
+    }
+
+    pub fn has_open_batches(&self) -> bool {
+        !self.pending_work.proposing_shards.is_empty()
+    }
+
+    pub fn start_service(&mut self, context: &mut dyn Context, host: &mut Host, id: ServiceId) {
+        let shard = id.shard;
+        tracing::info!(%shard, term = id.term, "leadership started");
+        let service: Box<dyn ShardService> = if shard.is_data() {
+            Box::new(DataService::new(self.transaction_resources.clone()))
+        } else if shard == ShardId::CATALOG {
+            Box::new(CatalogService::new(host.settings.catalog.clone().expect("only catalog nodes host the catalog")))
+        } else if shard == ShardId::for_directory(shard.region) {
+            Box::new(DirectoryService::default())
+        } else {
+            Box::new(PlacementService::new(shard.region, host.settings.placement.clone(), context.get_time()))
+        };
+        self.leaders.insert(shard, Leader { service, state: LeaderState::new(id), request_count: 0 });
+        self.call_service(context, host, shard, |service, context| service.handle_timer(context));
+        self.retry_held_requests(context, host);
+    }
+
+    pub fn stop_service(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+        let Some(leader) = self.leaders.remove(&shard) else { return };
+        tracing::info!(%shard, term = leader.state.id.term, "leadership ended");
+        host.router.cancel_matching_calls(|owner| *owner == CallOwner::Service(leader.state.id));
+        for caller in leader.service.stop() {
+            host.send_not_leader(context, shard, caller);
+        }
+    }
+
+    /// Does nothing unless the shard's service is running.
+    pub fn call_service(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        shard: ShardId,
+        handler: impl FnOnce(&mut dyn ShardService, &mut dyn LeaderContext),
+    ) {
+        if let Some(Leader { service, state, .. }) = self.leaders.get_mut(&shard) {
+            handler(
+                service.as_mut(),
+                &mut ServiceContext { context, host, state, pending_work: &mut self.pending_work },
+            );
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        shard: ShardId,
+        caller: Caller,
+        request: Request,
+    ) {
+        if let Some(leader) = self.leaders.get_mut(&shard) {
+            leader.request_count += 1;
+            self.call_service(context, host, shard, |service, context| {
+                service.handle_request(context, caller, request)
+            });
+        } else if host.is_leader(shard) && self.held_requests.len() < MAX_HELD_REQUEST_COUNT {
+            self.held_requests.push((shard, caller, request));
+        } else {
+            host.send_not_leader(context, shard, caller);
+        }
+    }
+
+    pub fn retry_held_requests(&mut self, context: &mut dyn Context, host: &mut Host) {
+        for (shard, caller, request) in std::mem::take(&mut self.held_requests) {
+            self.handle_request(context, host, shard, caller, request);
+        }
+    }
+
+    /// Tells the shard's service which of its proposals the replica has applied.
+    pub fn report_applied(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+        if let Some(leader) = self.leaders.get_mut(&shard)
+            && let Some(proposal) = leader.state.take_applied_proposal(host.replicas[&shard].applied_index)
+        {
+            self.call_service(context, host, shard, |service, context| service.handle_applied(context, proposal));
+        }
+    }
+
+    pub fn fire_timers(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+        let pending_work = &mut self.pending_work;
+        if pending_work.earliest_timer.take_if(|deadline| *deadline <= now).is_none() {
+            return;
+        }
+        for Leader { service, state, .. } in self.leaders.values_mut() {
+            if state.timer.take_if(|deadline| *deadline <= now).is_some() {
+                service.handle_timer(&mut ServiceContext { context, host, state, pending_work });
+            } else if let Some(deadline) = state.timer {
+                advance_timer(&mut pending_work.earliest_timer, deadline);
+            }
+        }
+    }
+
+    pub fn propose_open_batches(&mut self, host: &mut Host) {
+        for shard in self.pending_work.proposing_shards.drain(..) {
+            if let Some(leader) = self.leaders.get_mut(&shard) {
+                leader.state.propose_open_batch(host);
+            }
+        }
+    }
+}

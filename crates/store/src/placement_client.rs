@@ -1,0 +1,169 @@
+//! A store worker's side of placement: it sends heartbeats, and acts on the map in their responses.
+
+use crate::host::{CallOwner, Host};
+use crate::leaders::Leaders;
+use crate::membership::list_next_changes;
+use crate::status::create_shard_report;
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_placement::HEARTBEAT_INTERVAL;
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, WorkerReport};
+use hearthdb_protocol::region_map::{DiskId, NodeList};
+use hearthdb_protocol::replication::LogPosition;
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::worker::Context;
+use hearthdb_routing::CallOptions;
+use std::time::Duration;
+
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Targets are followed only for this long after placement confirmed the map, so that leaders do not undo each other's
+/// changes.
+const MAX_MAP_AGE: Duration = Duration::from_millis(1500);
+
+pub(crate) struct PlacementClient {
+    disk: DiskId,
+    is_heartbeat_in_flight: bool,
+    is_heartbeat_urgent: bool,
+    last_heartbeat_time: Instant,
+    /// When the last answered heartbeat was sent.
+    map_confirmation_time: Option<Instant>,
+    processed_map_version: u64,
+    assigned_shards: Option<Vec<ShardId>>,
+}
+
+impl PlacementClient {
+    pub fn new(disk: DiskId, now: Instant) -> Self {
+        Self {
+            disk,
+            is_heartbeat_in_flight: false,
+            is_heartbeat_urgent: true,
+            last_heartbeat_time: now,
+            map_confirmation_time: None,
+            processed_map_version: 0,
+            assigned_shards: None,
+        }
+    }
+
+    /// Returns the shards in which the map expects this worker to vote, once placement has sent a map with shards.
+    pub fn get_assigned_shards(&self) -> Option<&[ShardId]> {
+        self.assigned_shards.as_deref()
+    }
+
+    /// Makes the next tick send a heartbeat.
+    pub fn request_heartbeat(&mut self) {
+        self.is_heartbeat_urgent = true;
+    }
+
+    /// Returns `None` while the map may be stale.
+    pub fn get_target(&self, host: &Host, shard: ShardId, now: Instant) -> Option<NodeList> {
+        self.map_confirmation_time.filter(|time| now - *time < MAX_MAP_AGE)?;
+        host.get_map().get_shard(shard).filter(|record| !record.is_abandoned()).map(|record| record.target.clone())
+    }
+
+    pub fn handle_tick(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        leaders: &mut Leaders,
+        is_stopping: bool,
+    ) {
+        let now = context.get_time();
+        for shard in leaders.list_shards() {
+            if let (Some(target), Some(status)) =
+                (self.get_target(host, shard, now), host.replication.get_status(shard))
+            {
+                let mut changes = list_next_changes(&status.membership, &target).into_iter();
+                if let Some(change) = changes.find(|change| host.replication.change_membership(shard, *change).is_ok())
+                {
+                    tracing::info!(%shard, ?change, "changing membership");
+                    self.is_heartbeat_urgent = true;
+                }
+            }
+        }
+        let elapsed = now - self.last_heartbeat_time;
+        let is_due = self.is_heartbeat_urgent || elapsed >= HEARTBEAT_INTERVAL || host.get_map().shards.is_empty();
+        if is_due && !self.is_heartbeat_in_flight {
+            let led_shards = leaders.list_shards().into_iter().filter_map(|shard| {
+                let requests_per_second =
+                    leaders.take_request_count(shard) * 1000 / (elapsed.as_millis() as u64).max(1);
+                create_shard_report(host, shard, requests_per_second)
+            });
+            let report = WorkerReport {
+                node: host.settings.node.clone(),
+                disk: self.disk,
+                worker_count: host.settings.worker_count,
+                map_version: host.get_map().version,
+                topology_version: host.router.get_topology().version,
+                is_disk_full: host.is_disk_full(),
+                is_stopping,
+                led_shards: led_shards.collect(),
+            };
+            let request = Request::Placement(PlacementRequest::Heartbeat(Box::new(report)));
+            let options = CallOptions { timeout: HEARTBEAT_TIMEOUT, expects_claim: false };
+            host.router.start_call(
+                context,
+                ShardId::for_placement(host.region),
+                request,
+                options,
+                CallOwner::Heartbeat,
+            );
+            (self.is_heartbeat_in_flight, self.is_heartbeat_urgent, self.last_heartbeat_time) = (true, false, now);
+        }
+    }
+
+    /// Returns the orphaned shards that the map places elsewhere.
+    pub fn handle_response(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        result: Result<Response, CallError>,
+    ) -> Vec<ShardId> {
+        self.is_heartbeat_in_flight = false;
+        match result {
+            Ok(Response::Placement(PlacementResponse::Map(delta))) => {
+                host.router.update_region_map(context, host.region, *delta);
+                self.map_confirmation_time = Some(self.last_heartbeat_time);
+                if self.processed_map_version != host.get_map().version && !host.get_map().shards.is_empty() {
+                    return self.process_map(host);
+                }
+            }
+            Ok(Response::Placement(PlacementResponse::Refused { reason })) => host.failure = Some(reason),
+            Ok(_) | Err(_) => {}
+        }
+        Vec::new()
+    }
+
+    /// Creates the replicas of new shards, and removes those whose removal this worker missed.
+    fn process_map(&mut self, host: &mut Host) -> Vec<ShardId> {
+        self.processed_map_version = host.get_map().version;
+        let assigned_shards = self.assigned_shards.insert(Vec::new());
+        let mut obsolete_shards = Vec::new();
+        let node = host.address.node;
+        let relevant_shards: Vec<_> = (host.get_map().shards.iter())
+            .filter(|(shard, entry)| {
+                let is_listed = entry.record.target.contains(&node) || entry.record.voters.contains(&node);
+                (is_listed && shard.worker == host.address.worker)
+                    || host.replicas.contains_key(shard)
+                    || host.orphaned_shards.contains(shard)
+            })
+            .map(|(shard, entry)| (*shard, entry.record.clone()))
+            .collect();
+        for (shard, record) in relevant_shards {
+            if record.founding_disks.contains(&self.disk) {
+                host.create_group(shard, &record.target);
+                assigned_shards.push(shard);
+            } else if record.voters.contains(&node) {
+                assigned_shards.extend(record.target.contains(&node).then_some(shard));
+            } else if record.target.contains(&node) {
+                continue;
+            } else if host.orphaned_shards.contains(&shard) {
+                obsolete_shards.push(shard);
+            } else if record.is_abandoned() {
+                host.replication.remove_replica(shard, LogPosition { term: u64::MAX, index: u64::MAX });
+            } else {
+                host.replication.remove_replica(shard, record.membership_position);
+            }
+        }
+        obsolete_shards
+    }
+}

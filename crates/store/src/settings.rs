@@ -1,0 +1,61 @@
+//! The configuration of a store or catalog node.
+
+use hearthdb_catalog::CatalogSettings;
+use hearthdb_placement::PlacementSettings;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
+use hearthdb_replication::ReplicationConfig;
+use hearthdb_storage::StorageSettings;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone)]
+pub struct StoreSettings {
+    /// A store that `topology` does not list joins the running region.
+    pub node: NodeDescriptor,
+    pub topology: Topology,
+    /// Equal on all nodes of one cluster, and not secret. A data directory of another cluster is refused.
+    pub cluster_id: String,
+    /// 1 on a catalog node.
+    pub worker_count: u8,
+    /// The real path of the data directory. `None` in the simulator.
+    pub data_path: Option<PathBuf>,
+    pub limits: Limits,
+    pub storage: StorageSettings,
+    pub placement: PlacementSettings,
+    pub log: LogSettings,
+    /// Required on a catalog node.
+    pub catalog: Option<CatalogSettings>,
+    /// The operator's override: the names of nodes that are permanently lost. Shards that wait for them after this
+    /// start continue without them, and lose any commit that only those nodes held.
+    pub lost_nodes: Vec<String>,
+}
+
+/// Replaces the defaults of the `ReplicationConfig` fields of the same names. Each applies per store thread.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogSettings {
+    pub checkpoint_log_bytes: Option<u64>,
+    pub max_retained_log_bytes: Option<u64>,
+    pub max_segment_bytes: Option<u64>,
+    pub max_sync_interval_us: Option<u64>,
+}
+
+impl StoreSettings {
+    pub(crate) fn create_replication_config(&self, log_directory: String) -> ReplicationConfig {
+        let defaults = match self.node.role {
+            NodeRole::Catalog => ReplicationConfig::for_wide_area(log_directory),
+            NodeRole::Store | NodeRole::Front => ReplicationConfig::for_region(log_directory),
+        };
+        let max_segment_bytes = self.log.max_segment_bytes.unwrap_or(defaults.max_segment_bytes);
+        ReplicationConfig {
+            checkpoint_log_bytes: self.log.checkpoint_log_bytes.unwrap_or(defaults.checkpoint_log_bytes),
+            max_retained_log_bytes: self.log.max_retained_log_bytes.unwrap_or(defaults.max_retained_log_bytes),
+            max_sync_interval: self.log.max_sync_interval_us.map_or(defaults.max_sync_interval, Duration::from_micros),
+            min_segment_bytes: defaults.min_segment_bytes.min(max_segment_bytes),
+            max_segment_bytes,
+            ..defaults
+        }
+    }
+}

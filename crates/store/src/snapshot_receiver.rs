@@ -1,0 +1,145 @@
+//! Imports a snapshot beside a replica's data, and replaces the replica once the import is durable.
+//!
+//! # Invariants
+//! - No entry of the shard is applied between `Engine::finish_import` and the end of the installation.
+//! - An installation is never superseded or timed out, because the engine may already have replaced the data.
+
+use crate::host::{Host, create_checkpoint};
+use crate::snapshot_sender::{TRANSFER_TIMEOUT, WINDOW_CHUNK_COUNT};
+use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::replication::SnapshotMetadata;
+use hearthdb_protocol::store::{SnapshotChunk, SnapshotProgress, StoreMessage};
+use hearthdb_protocol::worker::Context;
+use hearthdb_storage::Pressure;
+use metrics::counter;
+use std::collections::BTreeMap;
+
+struct Import {
+    transfer_id: u64,
+    sender: NodeId,
+    metadata: SnapshotMetadata,
+    /// Stays at the last chunk's index during the installation.
+    next_index: u64,
+    /// Chunks within the window that arrived early, or while the engine had no room.
+    waiting_chunks: BTreeMap<u64, SnapshotChunk>,
+    is_installing: bool,
+    last_chunk_time: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct SnapshotReceiver {
+    imports: BTreeMap<ShardId, Import>,
+}
+
+impl SnapshotReceiver {
+    pub fn is_installing(&self, shard: ShardId) -> bool {
+        self.imports.get(&shard).is_some_and(|import| import.is_installing)
+    }
+
+    pub fn handle_chunk(&mut self, context: &mut dyn Context, host: &mut Host, sender: NodeId, chunk: SnapshotChunk) {
+        let SnapshotChunk { shard, transfer_id, .. } = chunk;
+        let now = context.get_time();
+        let current = self.imports.get(&shard);
+        if current.is_none_or(|import| import.transfer_id != transfer_id) {
+            if current.is_some_and(|import| import.is_installing || import.metadata.position > chunk.metadata.position)
+                || host.is_disk_full()
+                || !host.replication.can_install_snapshot(shard, &chunk.metadata)
+            {
+                let progress = SnapshotProgress::Rejected;
+                return host.send_to_peer(context, sender, StoreMessage::SnapshotReply { transfer_id, progress });
+            }
+            host.engine.start_import(shard);
+            self.imports.remove(&shard);
+        }
+        let import = self.imports.entry(shard).or_insert_with(|| Import {
+            transfer_id,
+            sender,
+            metadata: chunk.metadata.clone(),
+            next_index: 0,
+            waiting_chunks: BTreeMap::new(),
+            is_installing: false,
+            last_chunk_time: now,
+        });
+        import.last_chunk_time = now;
+        if chunk.index >= import.next_index + WINDOW_CHUNK_COUNT {
+            // The sender holds acknowledgements of an import that this worker has since lost.
+            return self.cancel_import(context, host, shard);
+        }
+        if chunk.index >= import.next_index && !import.is_installing {
+            import.waiting_chunks.insert(chunk.index, chunk);
+        }
+        import.send_progress(context, host, SnapshotProgress::Receiving { next_index: import.next_index });
+    }
+
+    /// Passes waiting chunks to the engine while it has room.
+    pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+        let mut failed_shards = Vec::new();
+        for (&shard, import) in self.imports.iter_mut().filter(|(_, import)| !import.is_installing) {
+            if let Err(reason) = import.import_chunks(context, host, shard, now) {
+                tracing::warn!(%shard, reason, "snapshot import failed");
+                failed_shards.push(shard);
+            }
+        }
+        failed_shards.into_iter().for_each(|shard| self.cancel_import(context, host, shard));
+    }
+
+    pub fn cancel_import(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+        if let Some(import) = self.imports.remove(&shard) {
+            host.engine.cancel_import(shard);
+            import.send_progress(context, host, SnapshotProgress::Rejected);
+        }
+    }
+
+    /// Handles `EngineEvent::ImportInstalled`. Returns false if the log cannot continue from the installed data.
+    pub fn finish_installation(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) -> bool {
+        let Some(import) = self.imports.get(&shard).filter(|import| import.is_installing) else { return false };
+        if !host.replication.install_snapshot(shard, import.metadata.clone()) {
+            return false;
+        }
+        tracing::info!(%shard, index = import.metadata.position.index, "installed a snapshot");
+        counter!("hearthdb_store_snapshots_installed_total").increment(1);
+        import.send_progress(context, host, SnapshotProgress::Installed);
+        self.imports.remove(&shard);
+        true
+    }
+}
+
+impl Import {
+    fn import_chunks(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        shard: ShardId,
+        now: Instant,
+    ) -> Result<(), String> {
+        if now - self.last_chunk_time >= TRANSFER_TIMEOUT {
+            return Err(format!("no chunk arrived for {TRANSFER_TIMEOUT:?}"));
+        }
+        if host.is_disk_full() {
+            return Err("the disk is full".to_owned());
+        }
+        while host.engine.get_pressure() == Pressure::None
+            && let Some(chunk) = self.waiting_chunks.remove(&self.next_index)
+        {
+            host.engine.import_chunk(shard, &chunk.data).map_err(|error| error.to_string())?;
+            if !chunk.is_last {
+                self.next_index += 1;
+                self.send_progress(context, host, SnapshotProgress::Receiving { next_index: self.next_index });
+            } else if host.replication.can_install_snapshot(shard, &self.metadata) {
+                host.engine.finish_import(shard, create_checkpoint(&self.metadata));
+                self.is_installing = true;
+            } else {
+                return Err("the replica no longer needs the snapshot".to_owned());
+            }
+        }
+        Ok(())
+    }
+
+    fn send_progress(&self, context: &mut dyn Context, host: &Host, progress: SnapshotProgress) {
+        host.send_to_peer(
+            context,
+            self.sender,
+            StoreMessage::SnapshotReply { transfer_id: self.transfer_id, progress },
+        );
+    }
+}

@@ -1,0 +1,93 @@
+//! What a worker reports about itself: to placement, to the readiness endpoint and as metrics.
+
+use crate::host::Host;
+use hearthdb_base::{NodeId, ShardId};
+use hearthdb_placement::describe_leaderless_shard;
+use hearthdb_protocol::placement::{RegionStatus, ReplicaReport, ReplicaState, ShardReport, ShardStatus};
+use hearthdb_protocol::replication::ReplicaState as LogState;
+use hearthdb_replication::{GroupStatus, WaitReason};
+use metrics::{Gauge, gauge};
+
+pub(crate) fn create_shard_report(host: &Host, shard: ShardId, requests_per_second: u64) -> Option<ShardReport> {
+    let status = host.replication.get_status(shard).filter(|_| host.is_leader(shard))?;
+    let is_stable = status.is_membership_committed && status.membership.learners.is_empty();
+    Some(ShardReport {
+        shard,
+        term: status.term,
+        membership_position: is_stable.then_some(status.membership.position),
+        size_bytes: host.engine.get_shard_size_bytes(shard),
+        requests_per_second,
+        replicas: status.membership.iterate_nodes().map(|node| create_replica_report(&status, node)).collect(),
+    })
+}
+
+fn create_replica_report(status: &GroupStatus, node: NodeId) -> ReplicaReport {
+    let follower = status.followers.iter().find(|follower| follower.node == node);
+    let state = match follower.map_or(Some(status.state), |follower| follower.state) {
+        _ if status.membership.learners.contains(&node) => ReplicaState::Learner,
+        Some(LogState::Recovered) => ReplicaState::Healthy,
+        Some(LogState::Recovering | LogState::Empty) => ReplicaState::Recovering,
+        None => ReplicaState::Down,
+    };
+    let lag_entries = follower.map_or(0, |follower| status.commit_index.saturating_sub(follower.match_index));
+    ReplicaReport { node, state, lag_entries }
+}
+
+/// Describes the shards of this worker that have no leader, for use while the placement shard is one of them.
+pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
+    let shards: Vec<_> = (host.replicas.keys())
+        .filter_map(|&shard| {
+            let status = host.replication.get_status(shard)?;
+            let reason = status.wait_reason?;
+            let is_reachable =
+                |node| !matches!(&reason, WaitReason::Quorum { unreachable, .. } if unreachable.contains(node));
+            let voters = status.membership.voters.iter().map(|node| (host.get_node_name(*node), is_reachable(node)));
+            let waiting_for = Some(reason.format_message(|node| host.get_node_name(node)));
+            Some(ShardStatus { waiting_for, ..describe_leaderless_shard(shard, voters) })
+        })
+        .collect();
+    let replica_count = shards.first().map_or(0, |shard| shard.replicas.len() as u32);
+    RegionStatus { replica_count, stores: Vec::new(), shards }
+}
+
+/// Returns why this worker's replica of `shard` does not count towards a majority, or has no leader.
+pub(crate) fn explain_unready_replica(host: &Host, shard: ShardId) -> Option<String> {
+    let answer = host.replication.get_probe_answer(shard);
+    let reason = if host.is_damaged(shard) {
+        "the replica is damaged and waits until an intact leader and a majority can rebuild it".to_owned()
+    } else if answer.is_some_and(|answer| answer.is_recovered && answer.leader.is_some()) {
+        return None;
+    } else {
+        let reason = host.replication.get_status(shard).map_or(Some(WaitReason::Snapshot), |status| status.wait_reason);
+        let message = reason.map(|reason| reason.format_message(|node| host.get_node_name(node)));
+        message.unwrap_or_else(|| "the replica is catching up".to_owned())
+    };
+    Some(format!("shard {shard}: {reason}"))
+}
+
+pub(crate) struct WorkerGauges {
+    replicas: Gauge,
+    leaders: Gauge,
+    leaderless_replicas: Gauge,
+    disk_full: Gauge,
+}
+
+impl WorkerGauges {
+    pub fn new(worker: u8) -> Self {
+        let labels = [("worker", worker.to_string())];
+        Self {
+            replicas: gauge!("hearthdb_store_replicas", &labels),
+            leaders: gauge!("hearthdb_store_leaders", &labels),
+            leaderless_replicas: gauge!("hearthdb_store_leaderless_replicas", &labels),
+            disk_full: gauge!("hearthdb_store_disk_full", &labels),
+        }
+    }
+
+    pub fn update_values(&self, host: &Host) {
+        let leaders = host.replicas.keys().map(|shard| host.replication.get_leader(*shard));
+        self.replicas.set(host.replicas.len() as f64);
+        self.leaders.set(leaders.clone().filter(|leader| *leader == Some(host.address.node)).count() as f64);
+        self.leaderless_replicas.set(leaders.filter(Option::is_none).count() as f64);
+        self.disk_full.set(u8::from(host.is_disk_full()));
+    }
+}

@@ -1,0 +1,337 @@
+//! Dispatches a worker's events to its parts, and orders their work within a flush.
+
+mod maintenance;
+
+use crate::applier::{Applier, Role};
+use crate::data_directory::{ViewCache, WorkerDirectory};
+use crate::founding::Founding;
+use crate::handover::Handover;
+use crate::host::{CallOwner, Host, JobOwner, ServiceId};
+use crate::leaders::Leaders;
+use crate::placement_client::PlacementClient;
+use crate::quorum_override::QuorumOverride;
+use crate::rebuild::RebuildArbiter;
+use crate::settings::StoreSettings;
+use crate::snapshot_receiver::SnapshotReceiver;
+use crate::snapshot_sender::SnapshotSender;
+use crate::status::{WorkerGauges, describe_waiting_shards};
+use hearthdb_base::file_system::FileSystem;
+use hearthdb_base::{Address, Instant, JobId, JobOutput, ShardId};
+use hearthdb_protocol::message::{Message, Request, Response};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
+use hearthdb_protocol::probe::{Probe, ProbeReply};
+use hearthdb_protocol::region_map::DiskId;
+use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::worker::{Context, Event, Worker, WorkerStatus};
+use hearthdb_replication::{ReplicationEvent, WaitReason};
+use hearthdb_routing::Completion;
+use hearthdb_storage::EngineEvent;
+use maintenance::Shutdown;
+use std::io;
+use std::sync::Arc;
+
+pub struct StoreWorker {
+    host: Host,
+    leaders: Leaders,
+    applier: Applier,
+    founding: Option<Founding>,
+    placement_client: PlacementClient,
+    handover: Handover,
+    rebuild_arbiter: RebuildArbiter,
+    quorum_override: QuorumOverride,
+    snapshot_sender: SnapshotSender,
+    snapshot_receiver: SnapshotReceiver,
+    view_cache: ViewCache,
+    gauges: WorkerGauges,
+    status: WorkerStatus,
+    shutdown: Option<Shutdown>,
+    start_time: Instant,
+    next_tick_time: Instant,
+    /// When the worker was last ready, or last logged why it is not.
+    last_status_log_time: Instant,
+}
+
+impl StoreWorker {
+    /// Opens or creates this worker's part of the data directory. Blocks.
+    pub fn open(
+        settings: StoreSettings,
+        file_system: Arc<dyn FileSystem>,
+        context: &mut dyn Context,
+    ) -> io::Result<Self> {
+        let worker = context.get_address().worker;
+        let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
+        let disk = directory.verify_identity(&settings, DiskId(context.generate_random()))?;
+        let mut host = Host::open(context, settings, file_system, &directory)?;
+        let view_cache = ViewCache::load(context, &mut host, directory);
+        let now = context.get_time();
+        Ok(Self {
+            leaders: Leaders::new(host.settings.limits.clone()),
+            applier: Applier::new(),
+            founding: Founding::start(context, &host),
+            placement_client: PlacementClient::new(disk, now),
+            handover: Handover::default(),
+            rebuild_arbiter: RebuildArbiter::default(),
+            quorum_override: QuorumOverride::default(),
+            snapshot_sender: SnapshotSender::default(),
+            snapshot_receiver: SnapshotReceiver::default(),
+            view_cache,
+            gauges: WorkerGauges::new(worker),
+            status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
+            shutdown: None,
+            start_time: now,
+            next_tick_time: now,
+            last_status_log_time: now,
+            host,
+        })
+    }
+
+    fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: Message) {
+        let host = &mut self.host;
+        match message {
+            Message::Request { call, shard, request: Request::Placement(request) } => {
+                self.handle_placement_request(context, shard, Caller { address: from, call }, request);
+            }
+            Message::Request { call, shard, request } => {
+                self.leaders.handle_request(context, host, shard, Caller { address: from, call }, request);
+            }
+            Message::Probe(Probe { id, shards }) => {
+                let answers = shards.iter().map(|shard| host.replication.get_probe_answer(*shard)).collect();
+                context.send_message(from, &Message::ProbeReply { shards, reply: ProbeReply { id, answers } });
+            }
+            Message::ProbeReply { reply, .. } if self.founding.as_ref().is_some_and(|own| own.probe_id == reply.id) => {
+                self.founding.take_if(|founding| founding.handle_reply(host, from.node, &reply));
+            }
+            Message::Replication(message) => {
+                host.replication.handle_message(context, from.node, message);
+                self.handle_replication_events(context);
+            }
+            Message::MapQuery { region, known_version } if region == host.region => {
+                let delta = Box::new(host.get_map().compute_delta(known_version));
+                context.send_message(from, &Message::MapReply { region, delta });
+            }
+            Message::Store(message) => self.handle_store_message(context, from, message),
+            answer => drop(host.router.handle_message(context, from, answer)),
+        }
+    }
+
+    fn handle_placement_request(
+        &mut self,
+        context: &mut dyn Context,
+        shard: ShardId,
+        caller: Caller,
+        request: PlacementRequest,
+    ) {
+        let host = &mut self.host;
+        let get_wait_reason = || host.replication.get_status(shard).and_then(|status| status.wait_reason);
+        match &request {
+            // Heartbeats spread the topology from the directory's leader to every worker of the region.
+            PlacementRequest::Heartbeat(report) if report.topology_version != host.router.get_topology().version => {
+                send_topology(context, host, caller.address);
+            }
+            PlacementRequest::Describe if matches!(get_wait_reason(), Some(WaitReason::Quorum { .. })) => {
+                let response =
+                    Response::Placement(PlacementResponse::Described(Box::new(describe_waiting_shards(host))));
+                return context
+                    .send_message(caller.address, &Message::Response { call: caller.call, response, claim: None });
+            }
+            _ => {}
+        }
+        self.leaders.handle_request(context, host, shard, caller, Request::Placement(request));
+    }
+
+    fn handle_store_message(&mut self, context: &mut dyn Context, from: Address, message: StoreMessage) {
+        let (host, now) = (&mut self.host, context.get_time());
+        match message {
+            StoreMessage::SnapshotChunk(chunk) => self.snapshot_receiver.handle_chunk(context, host, from.node, *chunk),
+            StoreMessage::SnapshotReply { transfer_id, progress } => {
+                self.snapshot_sender.handle_reply(host, transfer_id, progress, now);
+            }
+            StoreMessage::RebuildRequest { shard } => {
+                self.rebuild_arbiter.handle_request(context, host, shard, from.node)
+            }
+            StoreMessage::RebuildGrant { shard } if host.is_damaged(shard) => self.discard_replica(context, shard),
+            StoreMessage::QuorumOverride { shard, lost_nodes } if host.replication.get_leader(shard).is_none() => {
+                host.replication.override_quorum(shard, &lost_nodes);
+            }
+            StoreMessage::RebuildGrant { .. } | StoreMessage::QuorumOverride { .. } => {}
+            StoreMessage::LeadershipRefusal { is_stopping } => {
+                self.handover.record_refusal(from.node, is_stopping, now)
+            }
+            StoreMessage::Topology(topology) if topology.version < host.router.get_topology().version => {
+                send_topology(context, host, from);
+            }
+            StoreMessage::Topology(topology) => host.router.update_topology(context, &topology),
+        }
+    }
+
+    fn handle_job(&mut self, context: &mut dyn Context, job: JobId, output: JobOutput) {
+        let host = &mut self.host;
+        match host.jobs.remove(&job) {
+            None => {
+                host.replication.handle_job(context, job, output);
+                self.handle_replication_events(context);
+            }
+            Some(JobOwner::Engine) => {
+                host.engine.handle_job(output);
+                self.handle_engine_events(context);
+            }
+            Some(JobOwner::Service(id)) if self.leaders.is_running(id) => {
+                self.leaders
+                    .call_service(context, host, id.shard, |service, context| service.handle_job(context, job, output));
+            }
+            Some(JobOwner::Service(_)) => {}
+            Some(JobOwner::SnapshotExport { transfer_id }) => {
+                self.snapshot_sender.handle_job(context, host, transfer_id, output)
+            }
+            Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
+        }
+    }
+
+    /// Returns whether there was any event.
+    fn handle_replication_events(&mut self, context: &mut dyn Context) -> bool {
+        let mut has_event = false;
+        while let Some(event) = self.host.replication.poll_event() {
+            has_event = true;
+            let host = &mut self.host;
+            match event {
+                ReplicationEvent::EntriesCommitted { shard } => self.applier.schedule_shard(shard),
+                ReplicationEvent::LeadershipStarted { shard, term } => {
+                    self.leaders.start_service(context, host, ServiceId { shard, term });
+                    self.placement_client.request_heartbeat();
+                }
+                ReplicationEvent::LeadershipEnded { shard } => {
+                    self.leaders.stop_service(context, host, shard);
+                    self.handover.handle_leadership_ended(shard);
+                }
+                ReplicationEvent::SnapshotNeeded { shard, node } => self.snapshot_sender.queue_transfer(shard, node),
+                ReplicationEvent::CheckpointNeeded { shard } if host.replicas.contains_key(&shard) => {
+                    host.engine.request_checkpoint(shard);
+                }
+                ReplicationEvent::CheckpointNeeded { .. } => {}
+                ReplicationEvent::ReplicaRemoved { shard } => self.delete_replica_data(context, shard),
+            }
+        }
+        has_event
+    }
+
+    fn handle_engine_events(&mut self, context: &mut dyn Context) {
+        while let Some(event) = self.host.engine.poll_event() {
+            let host = &mut self.host;
+            match event {
+                EngineEvent::Checkpointed { shard, checkpoint } if host.replicas.contains_key(&shard) => {
+                    host.replication.record_checkpoint(shard, checkpoint.applied_index);
+                }
+                EngineEvent::ImportInstalled { shard, checkpoint } => {
+                    self.leaders.stop_service(context, host, shard);
+                    host.register_replica(shard, checkpoint.applied_index);
+                    if !self.snapshot_receiver.finish_installation(context, host, shard) {
+                        self.discard_replica(context, shard);
+                    }
+                }
+                EngineEvent::Damaged { shard, reason } => {
+                    self.snapshot_receiver.cancel_import(context, host, shard);
+                    self.rebuild_arbiter.record_own_damage(host, shard, &reason, context.get_time());
+                    self.next_tick_time = context.get_time();
+                }
+                EngineEvent::Checkpointed { .. } | EngineEvent::Removed { .. } => {}
+            }
+        }
+    }
+
+    fn handle_completions(&mut self, context: &mut dyn Context) {
+        while let Some(Completion { call, token, result, .. }) = self.host.router.poll_completion() {
+            let host = &mut self.host;
+            match token {
+                CallOwner::Service(id) if self.leaders.is_running(id) => {
+                    self.leaders.call_service(context, host, id.shard, |service, context| {
+                        service.handle_response(context, call, result);
+                    });
+                }
+                CallOwner::Service(_) => {}
+                CallOwner::Heartbeat => {
+                    for shard in self.placement_client.handle_response(context, host, result) {
+                        self.delete_replica_data(context, shard);
+                    }
+                    self.handle_replication_events(context);
+                }
+            }
+        }
+    }
+
+    /// Empties a replica, which stays a member and receives a snapshot from its leader.
+    fn discard_replica(&mut self, context: &mut dyn Context, shard: ShardId) {
+        self.host.replication.discard_replica(shard);
+        self.delete_replica_data(context, shard);
+    }
+
+    fn delete_replica_data(&mut self, context: &mut dyn Context, shard: ShardId) {
+        tracing::info!(%shard, "deleting the replica's data");
+        self.leaders.stop_service(context, &mut self.host, shard);
+        self.snapshot_receiver.cancel_import(context, &mut self.host, shard);
+        self.host.delete_shard_data(shard);
+    }
+}
+
+fn send_topology(context: &mut dyn Context, host: &Host, to: Address) {
+    context.send_message(to, &Message::Store(StoreMessage::Topology(Box::new(host.router.get_topology().clone()))));
+}
+
+impl Worker for StoreWorker {
+    fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
+        match event {
+            Event::Message { from, message } => self.handle_message(context, from, message),
+            Event::JobCompleted { job, output } => self.handle_job(context, job, output),
+            Event::PeerDisconnected(node) => {
+                self.host.replication.handle_peer_disconnected(context, node);
+                self.host.router.handle_peer_disconnected(context, node);
+                self.snapshot_sender.handle_peer_disconnected(node, context.get_time());
+            }
+            Event::ShutdownRequested => self.start_shutdown(context.get_time()),
+            Event::ClientConnected(connection) => context.close_client(connection),
+            Event::ClientData { .. } | Event::ClientDisconnected(_) => {}
+        }
+    }
+
+    fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        self.handle_engine_events(context);
+        let mut has_more_work = false;
+        for role in [Role::Leader, Role::Follower] {
+            has_more_work |=
+                self.applier.apply_entries(context, &mut self.host, &mut self.leaders, &self.snapshot_receiver, role);
+        }
+        has_more_work |= self.handle_replication_events(context);
+        self.handle_completions(context);
+
+        let now = context.get_time();
+        if now >= self.next_tick_time {
+            self.handle_tick(context, now);
+        }
+        let host = &mut self.host;
+        self.leaders.fire_timers(context, host, now);
+        self.handover.advance_drains(context, host, &mut self.leaders, now);
+        if self.leaders.has_open_batches() && host.replication.is_write_due(now) {
+            self.leaders.propose_open_batches(host);
+        }
+        self.snapshot_receiver.flush(context, host, now);
+        let deadlines = [
+            Some(host.replication.flush(context)),
+            Some(host.router.flush(context)),
+            self.snapshot_sender.flush(context, host, now),
+            self.handover.get_deadline(),
+            self.leaders.get_earliest_timer(),
+        ];
+        while let Some(job) = host.engine.poll_job(now) {
+            host.spawn_job(context, job, JobOwner::Engine);
+        }
+        has_more_work |= self.handle_replication_events(context);
+        if has_more_work { now } else { deadlines.into_iter().flatten().fold(self.next_tick_time, Instant::min) }
+    }
+
+    fn get_status(&self) -> WorkerStatus {
+        match self.host.failure.as_deref().or(self.host.replication.get_failure()) {
+            Some(reason) => WorkerStatus::Failed { reason: reason.to_owned() },
+            None => self.status.clone(),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! A worker's periodic work, its readiness and its graceful shutdown.
+
+use super::StoreWorker;
+use crate::handover::Condition;
+use crate::status::explain_unready_replica;
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_protocol::topology::NodeRole;
+use hearthdb_protocol::worker::{Context, WorkerStatus};
+use std::time::Duration;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_LOG_INTERVAL: Duration = Duration::from_secs(5);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// After its last transfer a stopping worker still votes for its successors, and redirects requests to them.
+const SHUTDOWN_LINGER: Duration = Duration::from_millis(200);
+
+pub(super) struct Shutdown {
+    start_time: Instant,
+    last_drain_time: Instant,
+}
+
+impl StoreWorker {
+    pub(super) fn start_shutdown(&mut self, now: Instant) {
+        self.shutdown.get_or_insert(Shutdown { start_time: now, last_drain_time: now });
+        self.placement_client.request_heartbeat();
+        self.next_tick_time = now;
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &mut dyn Context, now: Instant) {
+        self.next_tick_time = now + TICK_INTERVAL;
+        let condition = self.get_condition();
+        let host = &mut self.host;
+        if let Some(founding) = &self.founding {
+            founding.send_probes(context);
+        }
+        if host.settings.node.role == NodeRole::Store {
+            self.placement_client.handle_tick(context, host, &mut self.leaders, condition == Condition::Stopping);
+        }
+        self.leaders.retry_held_requests(context, host);
+        self.rebuild_arbiter.handle_tick(context, host, now);
+        self.quorum_override.handle_tick(context, host, now - self.start_time);
+        self.snapshot_sender.handle_tick(context, host, now);
+        self.view_cache.handle_tick(context, host, now);
+        self.handover.announce_condition(context, host, condition);
+        for shard in self.leaders.list_shards() {
+            let target = self.placement_client.get_target(host, shard, now).unwrap_or_default();
+            self.handover.review_shard(context, host, &mut self.leaders, &self.rebuild_arbiter, shard, &target);
+        }
+        self.gauges.update_values(host);
+        self.update_status(now);
+    }
+
+    fn get_condition(&self) -> Condition {
+        if self.shutdown.is_some() {
+            Condition::Stopping
+        } else if self.host.is_disk_full() {
+            Condition::DiskFull
+        } else if self.applier.has_backlog() {
+            Condition::Lagging
+        } else {
+            Condition::Healthy
+        }
+    }
+
+    fn update_status(&mut self, now: Instant) {
+        if let Some(shutdown) = &mut self.shutdown {
+            if self.handover.get_deadline().is_some() && self.status != WorkerStatus::Stopped {
+                shutdown.last_drain_time = now;
+            }
+            if now - shutdown.last_drain_time >= SHUTDOWN_LINGER || now - shutdown.start_time >= SHUTDOWN_TIMEOUT {
+                self.status = WorkerStatus::Stopped;
+                return;
+            }
+        }
+        let Some(reason) = self.explain_unreadiness() else {
+            (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
+            return;
+        };
+        if now - self.last_status_log_time >= STATUS_LOG_INTERVAL {
+            tracing::warn!(reason, "not ready");
+            self.last_status_log_time = now;
+        }
+        self.status = WorkerStatus::NotReady { reason };
+    }
+
+    /// A worker is ready when each of its replicas counts towards a majority, so that another node may be restarted.
+    fn explain_unreadiness(&self) -> Option<String> {
+        let host = &self.host;
+        if self.shutdown.is_some() {
+            Some("the node is shutting down".to_owned())
+        } else if let Some(founding) = &self.founding {
+            let names: Vec<_> = founding.silent_nodes.iter().map(|node| host.get_node_name(*node)).collect();
+            Some(format!("the first start needs all configured nodes: missing=[{}]", names.join(", ")))
+        } else if host.is_disk_full() {
+            Some("the disk is full".to_owned())
+        } else if host.settings.node.role == NodeRole::Catalog {
+            explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)
+        } else if let Some(shards) = self.placement_client.get_assigned_shards() {
+            shards.iter().find_map(|shard| explain_unready_replica(host, *shard))
+        } else {
+            let reason = host.replicas.keys().find_map(|shard| explain_unready_replica(host, *shard));
+            reason.or_else(|| Some("the region's placement shard has not sent a map yet".to_owned()))
+        }
+    }
+}
