@@ -1,0 +1,244 @@
+//! Drives a router with scripted messages in virtual time.
+
+use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_protocol::message::{CallId, Message, Request, Response};
+use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
+use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
+use hearthdb_routing::{CallOptions, Router};
+use std::time::Duration;
+
+const SHARD: ShardId = ShardId { region: RegionId(1), index: 2, worker: 0 };
+const NAMES: [&str; 3] = ["a", "b", "c"];
+
+#[derive(Default)]
+struct RecordingContext {
+    now: Instant,
+    requests: Vec<(NodeId, CallId)>,
+    probes: Vec<(NodeId, u64)>,
+}
+
+impl Environment for RecordingContext {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        0
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        1 << 20
+    }
+}
+
+impl Context for RecordingContext {
+    fn get_address(&self) -> Address {
+        get_address("front")
+    }
+
+    fn register_peer(&mut self, _: &NodeDescriptor) {}
+
+    fn send_message(&mut self, to: Address, message: &Message) {
+        match message {
+            Message::Request { call, .. } => self.requests.push((to.node, *call)),
+            Message::Probe(probe) => self.probes.push((to.node, probe.id)),
+            _ => {}
+        }
+    }
+
+    fn spawn_job(&mut self, _: Job) -> JobId {
+        unreachable!("a router spawns no jobs")
+    }
+
+    fn send_to_client(&mut self, _: ConnectionId, _: &[u8]) {}
+
+    fn set_client_paused(&mut self, _: ConnectionId, _: bool) {}
+
+    fn close_client(&mut self, _: ConnectionId) {}
+}
+
+fn get_address(name: &str) -> Address {
+    Address { node: NodeId::from_name(name), worker: 0 }
+}
+
+struct Fixture {
+    router: Router<()>,
+    context: RecordingContext,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let stores = NAMES.map(|name| NodeDescriptor {
+            name: name.to_owned(),
+            role: NodeRole::Store,
+            region: "region".to_owned(),
+            zone: name.to_owned(),
+            peer_address: String::new(),
+        });
+        let regions = vec![RegionDescriptor { id: SHARD.region, name: "region".to_owned(), stores: stores.into() }];
+        Self { router: Router::new(Topology { regions, ..Topology::default() }), context: RecordingContext::default() }
+    }
+
+    fn start_call(&mut self, expects_claim: bool) -> CallId {
+        let options = CallOptions { timeout: Duration::from_secs(10), expects_claim };
+        self.router.start_call(&mut self.context, SHARD, Request::ListContention, options, ())
+    }
+
+    /// Flushes, and returns the id of the newest probe.
+    fn flush_probes(&mut self) -> u64 {
+        self.router.flush(&mut self.context);
+        self.context.probes.last().expect("a probe was sent").1
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        let end_time = self.context.now + Duration::from_millis(duration_ms);
+        while self.context.now < end_time {
+            let deadline = self.router.flush(&mut self.context);
+            self.context.now = deadline.clamp(self.context.now + Duration::from_millis(1), end_time);
+        }
+    }
+
+    fn deliver_message(&mut self, from: &str, message: Message) {
+        assert!(self.router.handle_message(&mut self.context, get_address(from), message).is_none());
+        self.router.flush(&mut self.context);
+    }
+
+    fn deliver_claim(&mut self, from: &str, call: CallId, term: u64) {
+        let claim = TermClaim { term, is_leader_recovered: true, voters: NAMES.map(NodeId::from_name)[..].into() };
+        self.deliver_message(
+            from,
+            Message::Response { call, response: Response::Contention(Vec::new()), claim: Some(claim) },
+        );
+    }
+
+    fn deliver_answer(&mut self, from: &str, id: u64, term: u64, leader: &str, is_recovered: bool) {
+        let answers = vec![Some(ProbeAnswer { term, is_recovered, leader: Some(NodeId::from_name(leader)) })];
+        self.deliver_message(from, Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
+    }
+
+    fn assert_recipients(&self, call: CallId, expected_names: &[&str]) {
+        let expected: Vec<_> = expected_names.iter().map(|name| (NodeId::from_name(name), call)).collect();
+        assert_eq!(self.context.requests, expected);
+    }
+}
+
+#[test]
+fn confirm_many_calls_with_one_probe_of_one_follower() {
+    let mut fixture = Fixture::new();
+    let calls = [(); 10].map(|()| fixture.start_call(true));
+    let probe_id = fixture.flush_probes();
+    calls[..5].iter().for_each(|call| fixture.deliver_claim("a", *call, 1));
+    assert!(fixture.router.poll_completion().is_none());
+    fixture.deliver_answer("c", probe_id, 1, "a", true);
+    calls[5..].iter().for_each(|call| fixture.deliver_claim("a", *call, 1));
+    for call in calls {
+        let completion = fixture.router.poll_completion().unwrap();
+        assert!(completion.call == call && completion.result.is_ok() && !completion.was_resent);
+    }
+    assert_eq!(fixture.context.probes.len(), 2);
+}
+
+#[test]
+fn ignore_probes_from_before_the_call_and_from_another_start() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(true);
+    let earlier_probe_id = fixture.flush_probes();
+    let call = fixture.start_call(false);
+    fixture.deliver_claim("a", call, 1);
+    fixture.deliver_answer("b", earlier_probe_id, 1, "a", true);
+    fixture.deliver_answer("b", u64::MAX, 1, "a", true);
+    assert!(fixture.router.poll_completion().is_none());
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    assert_eq!(fixture.router.poll_completion().unwrap().call, call);
+}
+
+#[test]
+fn require_all_voters_while_followers_are_recovering() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(true);
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_claim("a", call, 1);
+    fixture.deliver_answer("b", probe_id, 1, "a", false);
+    assert!(fixture.router.poll_completion().is_none());
+    fixture.deliver_answer("c", probe_id, 1, "a", false);
+    assert!(fixture.router.poll_completion().is_some());
+}
+
+#[test]
+fn discard_the_response_of_a_replaced_leader() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(true);
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_claim("a", call, 1);
+    fixture.deliver_answer("b", probe_id, 2, "c", true);
+    assert!(fixture.router.poll_completion().is_none());
+    fixture.assert_recipients(call, &["a", "c"]);
+    fixture.deliver_claim("c", call, 2);
+    assert!(fixture.router.poll_completion().unwrap().was_resent);
+}
+
+#[test]
+fn search_for_the_leader_after_a_disconnection() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(true);
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    fixture.router.handle_peer_disconnected(&mut fixture.context, NodeId::from_name("a"));
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    fixture.assert_recipients(call, &["a"]);
+    fixture.advance_time(10);
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_answer("b", probe_id, 2, "b", true);
+    fixture.assert_recipients(call, &["a", "b"]);
+}
+
+#[test]
+fn bound_a_cycle_of_redirects() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(false);
+    for (from, to) in [("a", "b"), ("b", "a")].repeat(10) {
+        fixture.deliver_message(from, Message::NotLeader { call, leader: Some(NodeId::from_name(to)) });
+    }
+    fixture.assert_recipients(call, &["a", "b", "a", "b"]);
+}
+
+#[test]
+fn resend_rarely_to_a_live_leader_until_the_timeout() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(true);
+    for _ in 0..21 {
+        assert!(fixture.router.poll_completion().is_none());
+        fixture.advance_time(490);
+        let probe_id = fixture.flush_probes();
+        fixture.deliver_answer("a", probe_id, 1, "a", true);
+    }
+    fixture.assert_recipients(call, &["a"; 4]);
+    assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::OutcomeUnknown);
+}
+
+#[test]
+fn fail_calls_at_once_until_an_unreachable_region_answers() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(true);
+    fixture.advance_time(2500);
+    assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::OutcomeUnknown);
+    fixture.context.requests.clear();
+    fixture.start_call(true);
+    assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::NotSent);
+    fixture.deliver_message("b", Message::MapReply { region: SHARD.region, delta: Box::default() });
+    let call = fixture.start_call(true);
+    fixture.assert_recipients(call, &["a"]);
+}
+
+#[test]
+fn keep_a_region_reachable_across_a_pause_of_the_process() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(true);
+    fixture.context.now = fixture.context.now + Duration::from_secs(8);
+    fixture.advance_time(500);
+    assert!(fixture.router.is_region_reachable(SHARD.region));
+}
