@@ -45,7 +45,7 @@ pub(crate) enum JobOwner {
 
 pub(crate) struct Replica {
     pub applied_index: u64,
-    /// The replica awaits permission to discard its data. Until then it replicates, and serves what is readable.
+    /// The replica awaits permission to discard its data. Until then its log still counts towards quorums.
     pub is_damaged: bool,
 }
 

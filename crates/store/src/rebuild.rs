@@ -1,6 +1,6 @@
 //! Decides when a damaged replica may discard its data, after which its leader rebuilds it from a snapshot.
 //!
-//! One flipped bit leaves the rest of a replica usable, and that rest may be needed: for the quorum, or as the last copy.
+//! A damaged replica may still be needed: its log for the quorum, and its undamaged files as the last copy.
 //! So the replica asks its leader, which agrees for one replica at a time, and only if the leader's own data is intact
 //! and the other voters form a majority.
 

@@ -33,6 +33,11 @@ fn create_replica_report(status: &GroupStatus, node: NodeId) -> ReplicaReport {
     ReplicaReport { node, state, lag_entries }
 }
 
+pub(crate) fn has_recovering_follower(host: &Host) -> bool {
+    let statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
+    statuses.flat_map(|status| status.followers).any(|follower| follower.state == Some(LogState::Recovering))
+}
+
 /// Describes the shards of this worker that have no leader, for use while the placement shard is one of them.
 pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
     let shards: Vec<_> = (host.replicas.keys())

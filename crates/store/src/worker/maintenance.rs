@@ -2,7 +2,7 @@
 
 use super::StoreWorker;
 use crate::handover::Condition;
-use crate::status::explain_unready_replica;
+use crate::status::{explain_unready_replica, has_recovering_follower};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
@@ -11,23 +11,31 @@ use std::time::Duration;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Stopping while another voter recovers would stop their shards, so a shutdown first waits this long for it.
+const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After its last transfer a stopping worker still votes for its successors, and redirects requests to them.
 const SHUTDOWN_LINGER: Duration = Duration::from_millis(200);
 
 pub(super) struct Shutdown {
     start_time: Instant,
-    last_drain_time: Instant,
+    /// `None` until the handover begins.
+    last_drain_time: Option<Instant>,
 }
 
 impl StoreWorker {
     pub(super) fn start_shutdown(&mut self, now: Instant) {
-        self.shutdown.get_or_insert(Shutdown { start_time: now, last_drain_time: now });
+        self.shutdown.get_or_insert(Shutdown { start_time: now, last_drain_time: None });
         self.placement_client.request_heartbeat();
         self.next_tick_time = now;
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut dyn Context, now: Instant) {
         self.next_tick_time = now + TICK_INTERVAL;
+        if let Some(shutdown) = &mut self.shutdown
+            && (now - shutdown.start_time >= PEER_RECOVERY_TIMEOUT || !has_recovering_follower(&self.host))
+        {
+            shutdown.last_drain_time.get_or_insert(now);
+        }
         let condition = self.get_condition();
         let host = &mut self.host;
         if let Some(founding) = &self.founding {
@@ -51,7 +59,7 @@ impl StoreWorker {
     }
 
     fn get_condition(&self) -> Condition {
-        if self.shutdown.is_some() {
+        if self.shutdown.as_ref().is_some_and(|shutdown| shutdown.last_drain_time.is_some()) {
             Condition::Stopping
         } else if self.host.is_disk_full() {
             Condition::DiskFull
@@ -63,11 +71,11 @@ impl StoreWorker {
     }
 
     fn update_status(&mut self, now: Instant) {
-        if let Some(shutdown) = &mut self.shutdown {
+        if let Some(Shutdown { start_time, last_drain_time: Some(last_drain_time) }) = &mut self.shutdown {
             if self.handover.get_deadline().is_some() && self.status != WorkerStatus::Stopped {
-                shutdown.last_drain_time = now;
+                *last_drain_time = now;
             }
-            if now - shutdown.last_drain_time >= SHUTDOWN_LINGER || now - shutdown.start_time >= SHUTDOWN_TIMEOUT {
+            if now - *last_drain_time >= SHUTDOWN_LINGER || now - *start_time >= SHUTDOWN_TIMEOUT {
                 self.status = WorkerStatus::Stopped;
                 return;
             }
