@@ -1,7 +1,7 @@
 //! The `front`, `store` and `catalog` commands, which run one node in this process.
 
 use crate::config::{ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, require_value};
-use crate::workers::create_worker_factory;
+use crate::workers::{create_front_factory, create_store_factory};
 use anyhow::ensure;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_runtime::secret::Secret;
@@ -23,6 +23,9 @@ pub struct NodeArgs {
     /// The TOML configuration file
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// The name of the cluster, equal on all of its nodes
+    #[arg(long)]
+    cluster_id: Option<String>,
     /// The node's name, unique in the cluster [default for a front: random]
     #[arg(long)]
     name: Option<String>,
@@ -50,7 +53,7 @@ pub struct NodeArgs {
     /// The file with the initial password of the user `root` (catalog nodes)
     #[arg(long, value_name = "FILE")]
     root_password_file: Option<String>,
-    /// The number of worker threads [default: one per CPU; for a catalog node, 1]
+    /// The number of worker threads of a front or store [default: one per CPU]
     #[arg(long)]
     threads: Option<NonZeroU8>,
     /// Allow listening beyond loopback without TLS, which exposes all data to the network
@@ -59,14 +62,25 @@ pub struct NodeArgs {
     /// Set any configuration key, for example limits.max_document_depth=50
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
+    #[command(flatten)]
+    recovery: RecoveryArgs,
     /// Makes the kernel kill this process when its parent, which must have this id, exits
     #[arg(long, hide = true)]
     launcher_pid: Option<u32>,
 }
 
+// This has no configuration key, so that it cannot stay in effect for later starts by accident.
+#[derive(clap::Args)]
+pub struct RecoveryArgs {
+    /// Continue without these permanently lost nodes. Commits that only they held are lost
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pub lost_nodes: Vec<String>,
+}
+
 impl NodeArgs {
     fn into_source(self) -> ConfigSource {
         let flags = [
+            Override::new("cluster_id", self.cluster_id),
             Override::new("name", self.name),
             Override::new("region", self.region),
             Override::new("zone", self.zone),
@@ -88,11 +102,12 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(std::os::unix::process::parent_id() == launcher_pid, "the launcher has exited");
     }
+    let lost_nodes = args.recovery.lost_nodes.clone();
     let source = args.into_source();
     let config = source.load_config()?;
     install_logging(&config);
     hearthdb_runtime::install_metrics_recorder();
-    let (options, factory) = prepare_node(&config, role).map_err(|error| source.locate_error(error))?;
+    let (options, factory) = prepare_node(&config, role, lost_nodes).map_err(|error| source.locate_error(error))?;
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         node = options.descriptor.name,
@@ -118,13 +133,22 @@ fn install_logging(config: &NodeConfig) {
     }));
 }
 
-fn prepare_node(config: &NodeConfig, role: NodeRole) -> Result<(NodeOptions, WorkerFactory), KeyError> {
+fn prepare_node(
+    config: &NodeConfig,
+    role: NodeRole,
+    lost_nodes: Vec<String>,
+) -> Result<(NodeOptions, WorkerFactory), KeyError> {
     if let Some(cpus) = &config.cpus {
         cpus.set_affinity().map_err(|error| KeyError::new("cpus", error))?;
     }
     let membership = config.build_membership(role)?;
     let options = build_options(config, &membership)?;
-    let factory = create_worker_factory(config, membership, options.worker_count)?;
+    let factory = match role {
+        NodeRole::Front => create_front_factory(config, membership),
+        NodeRole::Store | NodeRole::Catalog => {
+            create_store_factory(config, membership, options.worker_count, lost_nodes)?
+        }
+    };
     Ok((options, factory))
 }
 
@@ -138,10 +162,10 @@ fn build_options(config: &NodeConfig, Membership { node, .. }: &Membership) -> R
             return Err(KeyError::new(key, format!("{address} {problem}")));
         }
     }
-    let default_worker_count = if node.role == NodeRole::Catalog { NonZeroU8::MIN } else { get_cpu_count() };
+    let thread_count = config.threads.unwrap_or_else(get_cpu_count);
     Ok(NodeOptions {
         descriptor: node.clone(),
-        worker_count: config.threads.unwrap_or(default_worker_count),
+        worker_count: if node.role == NodeRole::Catalog { NonZeroU8::MIN } else { thread_count },
         listen_address,
         max_client_connections: config.front.max_connections,
         metrics_address,

@@ -1,25 +1,58 @@
 //! Builds the state machine of each role from the configuration.
 
-use crate::config::{KeyError, Membership, NodeConfig};
-use hearthdb_front::{FrontSettings, FrontWorker, SharedState};
+use crate::config::{KeyError, Membership, NodeConfig, require_value};
+use hearthdb_catalog::CatalogSettings;
+use hearthdb_front::{FrontSettings, FrontWorker, SharedState, derive_verifier};
 use hearthdb_protocol::topology::NodeRole;
-use hearthdb_runtime::WorkerFactory;
+use hearthdb_runtime::secret::Secret;
+use hearthdb_runtime::{DataDirectory, WorkerFactory};
+use hearthdb_store::{StoreSettings, StoreWorker};
 use std::num::NonZeroU8;
 use std::sync::Arc;
 
-pub fn create_worker_factory(
-    config: &NodeConfig,
-    membership: Membership,
-    _worker_count: NonZeroU8,
-) -> Result<WorkerFactory, KeyError> {
-    match membership.node.role {
-        NodeRole::Front => Ok(create_front_factory(config, membership)),
-        NodeRole::Store | NodeRole::Catalog => Err(KeyError::new("name", "this build has no store worker")),
-    }
-}
+/// MongoDB's default for SCRAM-SHA-256.
+const ROOT_SCRAM_ITERATION_COUNT: u32 = 15_000;
 
-fn create_front_factory(config: &NodeConfig, Membership { node, region, topology }: Membership) -> WorkerFactory {
+pub fn create_front_factory(config: &NodeConfig, Membership { node, region, topology }: Membership) -> WorkerFactory {
     let (limits, options) = (config.limits.clone(), config.front.clone());
     let shared = SharedState::new(FrontSettings { node_name: node.name, region, topology, limits, options });
     Arc::new(move |context| Ok(Box::new(FrontWorker::new(shared.clone(), context))))
+}
+
+/// Serves stores and catalog nodes, which run the same worker.
+pub fn create_store_factory(
+    config: &NodeConfig,
+    Membership { node, topology, .. }: Membership,
+    worker_count: NonZeroU8,
+    lost_nodes: Vec<String>,
+) -> Result<WorkerFactory, KeyError> {
+    config.placement.validate().map_err(|problem| KeyError::new("placement", problem))?;
+    let data_path = require_value("data_dir", &config.data_dir)?;
+    let settings = StoreSettings {
+        catalog: (node.role == NodeRole::Catalog).then(|| build_catalog_settings(config)).transpose()?,
+        node,
+        topology,
+        cluster_id: require_value("cluster_id", &config.cluster_id)?.clone(),
+        worker_count: worker_count.get(),
+        data_path: Some(data_path.clone()),
+        limits: config.limits.clone(),
+        storage: config.storage.clone(),
+        placement: config.placement.clone(),
+        log: config.raft_log.clone(),
+        lost_nodes,
+    };
+    let file_system = Arc::new(DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?);
+    Ok(Arc::new(move |context| Ok(Box::new(StoreWorker::open(settings.clone(), file_system.clone(), context)?))))
+}
+
+fn build_catalog_settings(config: &NodeConfig) -> Result<CatalogSettings, KeyError> {
+    const KEY: &str = "root_password_file";
+    let password = Secret::load(require_value(KEY, &config.root_password_file)?);
+    let password = password.map_err(|error| KeyError::new(KEY, error))?;
+    let verifier = derive_verifier(password.expose_text(), &rand::random::<[u8; 28]>(), ROOT_SCRAM_ITERATION_COUNT);
+    let mut settings = CatalogSettings::new("root".to_owned(), verifier.map_err(|error| KeyError::new(KEY, error))?);
+    if let Some(move_count) = config.catalog.max_running_moves_per_region_pair {
+        settings.max_running_moves_per_region_pair = move_count.get();
+    }
+    Ok(settings)
 }

@@ -15,10 +15,10 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum ControlRequest {
-    Restart(String),
+    Restart { node: String, lost_nodes: Vec<String> },
     Isolate(String),
     Heal,
-    AddStore(String),
+    AddStore { region: String, zone: Option<String> },
     AddRegion(String),
 }
 

@@ -119,6 +119,7 @@ impl ClusterFiles {
         // The addresses recorded in the data are stale after the cluster is reopened with another base port.
         let peer_addresses: BTreeMap<_, _> = peers().map(|node| (&node.name, self.get_address(node))).collect();
         let entries = [
+            Override::new("cluster_id", &layout.cluster_id),
             Override::new("name", &node.name),
             Override::new("region", &node.region),
             Override::new("zone", (node.role == NodeRole::Store).then_some(&node.zone)),

@@ -92,13 +92,13 @@ impl Launcher {
     /// Returns the text that the requesting command prints.
     async fn handle_request(self: &Rc<Self>, request: ControlRequest) -> anyhow::Result<String> {
         match request {
-            ControlRequest::Restart(name) => self.restart_node(&name).await,
+            ControlRequest::Restart { node, lost_nodes } => self.restart_node(&node, &lost_nodes).await,
             ControlRequest::Isolate(name) => self.isolate_target(name),
             ControlRequest::Heal => {
                 self.conditions.take();
                 self.publish_conditions().map(|()| "healed".to_owned())
             }
-            ControlRequest::AddStore(region) => self.add_store(&region).await,
+            ControlRequest::AddStore { region, zone } => self.add_store(&region, zone).await,
             ControlRequest::AddRegion(region) => self.add_region(&region).await,
         }
     }
@@ -115,14 +115,13 @@ impl Launcher {
         self.files.write_layout(&layout)?;
         self.layout.replace(layout);
         self.publish_conditions()?;
-        let processes = new_nodes.iter().map(|node| self.start_node(node)).collect::<anyhow::Result<Vec<_>>>()?;
+        let processes = new_nodes.iter().map(|node| self.start_node(node, &[])).collect::<anyhow::Result<Vec<_>>>()?;
         try_join_all(processes.iter().map(|process| process.wait_for_endpoint("/ready"))).await.map(drop)
     }
 
-    fn start_node(self: &Rc<Self>, node: &LocalNode) -> anyhow::Result<NodeProcess> {
+    fn start_node(self: &Rc<Self>, node: &LocalNode, lost_nodes: &[String]) -> anyhow::Result<NodeProcess> {
         let config_path = self.files.write_node_config(&self.layout.borrow(), node)?;
-        let (log_path, metrics_address) = (self.files.get_log_path(node), self.files.get_metrics_address(node));
-        let process = NodeProcess::spawn_node(&node.name, node.role, &config_path, log_path, metrics_address)?;
+        let process = NodeProcess::spawn_node(&self.files, node, &config_path, lost_nodes)?;
         self.processes.borrow_mut().insert(node.name.clone(), process.clone());
         let (launcher, monitored_process) = (Rc::downgrade(self), process.clone());
         tokio::task::spawn_local(async move {
@@ -135,7 +134,7 @@ impl Launcher {
         self.update_description().map(|()| process)
     }
 
-    async fn restart_node(self: &Rc<Self>, name: &str) -> anyhow::Result<String> {
+    async fn restart_node(self: &Rc<Self>, name: &str, lost_nodes: &[String]) -> anyhow::Result<String> {
         let node = self.layout.borrow().find_node(name).with_context(|| format!("there is no node {name:?}"))?.clone();
         let get_running_process = || self.processes.borrow().get(name).filter(|process| process.is_running()).cloned();
         let mut readiness_timeout = RESTART_READINESS_TIMEOUT;
@@ -146,7 +145,7 @@ impl Launcher {
             }
         }
         // A concurrent request may have started the node in the meantime.
-        let process = get_running_process().map_or_else(|| self.start_node(&node), Ok)?;
+        let process = get_running_process().map_or_else(|| self.start_node(&node, lost_nodes), Ok)?;
         process.wait_for_endpoint("/health").await?;
         timeout(readiness_timeout, process.wait_for_endpoint("/ready")).await.unwrap_or(Ok(()))?;
         let note = process.check_endpoint("/ready").await.err().map(|reason| format!(", but is not ready: {reason}"));
@@ -164,12 +163,14 @@ impl Launcher {
         self.publish_conditions().map(|()| output)
     }
 
-    async fn add_store(self: &Rc<Self>, region: &str) -> anyhow::Result<String> {
+    async fn add_store(self: &Rc<Self>, region: &str, zone: Option<String>) -> anyhow::Result<String> {
         let _guard = self.growth_lock.lock().await;
         let mut layout = self.layout.borrow().clone();
-        let index = layout.nodes.len();
-        layout.add_node(region, NodeRole::Store)?;
-        let name = layout.nodes[index].name.clone();
+        let node = layout.add_node(region, NodeRole::Store)?;
+        if let Some(zone) = zone {
+            node.zone = zone;
+        }
+        let name = node.name.clone();
         self.start_new_nodes(layout).await.map(|()| name)
     }
 

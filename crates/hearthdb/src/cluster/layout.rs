@@ -18,6 +18,7 @@ const PEER_PORT_OFFSETS: Range<u16> = 600..1000;
 const DEFAULT_REGIONS: [&str; 3] = ["us-east", "eu-west", "ap-south"];
 const DEFAULT_STORE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
 const DEFAULT_FRONT_COUNT: NonZeroU8 = NonZeroU8::new(2).unwrap();
+const DEFAULT_ZONE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
 const MAX_DEFAULT_THREAD_COUNT: u8 = 2;
 
 /// The options that are fixed when the cluster is created.
@@ -32,7 +33,7 @@ pub struct ShapeArgs {
     /// Fronts per region [default: 2]
     #[arg(long)]
     fronts: Option<NonZeroU8>,
-    /// Zones per region, assigned to the stores round-robin [default: one per store]
+    /// Zones per region, assigned to the stores round-robin [default: 3]
     #[arg(long)]
     zones: Option<NonZeroU8>,
     /// Worker threads per store [default: derived from the number of CPUs]
@@ -43,11 +44,12 @@ pub struct ShapeArgs {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
     format_version: u32,
+    pub cluster_id: String,
     initial_region_count: usize,
     /// The numbers of stores and fronts with which a region is created.
     store_count: NonZeroU8,
     pub front_count: NonZeroU8,
-    zone_count: Option<NonZeroU8>,
+    zone_count: NonZeroU8,
     pub store_thread_count: NonZeroU8,
     pub regions: Vec<String>,
     pub nodes: Vec<LocalNode>,
@@ -77,10 +79,11 @@ impl Layout {
         let store_count = shape.stores.unwrap_or(DEFAULT_STORE_COUNT);
         let mut layout = Self {
             format_version: FORMAT_VERSION,
+            cluster_id: format!("local-{:016x}", rand::random::<u64>()),
             initial_region_count: regions.len(),
             store_count,
             front_count: shape.fronts.unwrap_or(DEFAULT_FRONT_COUNT),
-            zone_count: shape.zones,
+            zone_count: shape.zones.unwrap_or(DEFAULT_ZONE_COUNT),
             store_thread_count: shape.store_threads.unwrap_or_else(|| get_default_thread_count(store_count)),
             regions: Vec::new(),
             nodes: Vec::new(),
@@ -104,7 +107,7 @@ impl Layout {
         check_unchanged("regions", shape.regions.as_ref().filter(|names| !is_prefix(names)), &layout.regions)?;
         check_unchanged("stores", shape.stores, layout.store_count)?;
         check_unchanged("fronts", shape.fronts, layout.front_count)?;
-        check_unchanged("zones", shape.zones, layout.zone_count.unwrap_or(layout.store_count))?;
+        check_unchanged("zones", shape.zones, layout.zone_count)?;
         check_unchanged("store-threads", shape.store_threads, layout.store_thread_count)?;
         Ok(layout)
     }
@@ -112,11 +115,11 @@ impl Layout {
     pub fn add_region(&mut self, name: &str) -> anyhow::Result<()> {
         ensure!(!self.has_region(name), "region {name:?} already exists");
         self.regions.push(name.to_owned());
-        (0..self.store_count.get()).try_for_each(|_| self.add_node(name, NodeRole::Store))?;
-        (0..self.front_count.get()).try_for_each(|_| self.add_node(name, NodeRole::Front))
+        (0..self.store_count.get()).try_for_each(|_| self.add_node(name, NodeRole::Store).map(drop))?;
+        (0..self.front_count.get()).try_for_each(|_| self.add_node(name, NodeRole::Front).map(drop))
     }
 
-    pub fn add_node(&mut self, region: &str, role: NodeRole) -> anyhow::Result<()> {
+    pub fn add_node(&mut self, region: &str, role: NodeRole) -> anyhow::Result<&mut LocalNode> {
         ensure!(self.has_region(region), "there is no region {region:?}; the regions are {}", self.regions.join(", "));
         let index = self.list_nodes(region, role).count();
         let front_count = self.nodes.iter().filter(|node| node.role == NodeRole::Front).count();
@@ -125,16 +128,15 @@ impl Layout {
             NodeRole::Store => ("store", select_port_offset(PEER_PORT_OFFSETS, self.nodes.len() - front_count)),
             NodeRole::Catalog => ("catalog", select_port_offset(PEER_PORT_OFFSETS, self.nodes.len() - front_count)),
         };
-        self.nodes.push(LocalNode {
+        Ok(self.nodes.push_mut(LocalNode {
             name: format!("{region}-{role_name}-{index}"),
             role,
             region: region.to_owned(),
-            zone: format!("zone-{}", self.zone_count.map_or(index, |count| index % usize::from(count.get()))),
+            zone: format!("zone-{}", index % usize::from(self.zone_count.get())),
             port_offset: port_offset.with_context(|| format!("cannot add a {role_name} node"))?,
             metrics_port_offset: select_port_offset(METRICS_PORT_OFFSETS, self.nodes.len())?,
             is_initial_member: role != NodeRole::Store || index < self.store_count.get().into(),
-        });
-        Ok(())
+        }))
     }
 
     pub fn has_region(&self, name: &str) -> bool {

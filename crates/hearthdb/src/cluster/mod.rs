@@ -32,6 +32,8 @@ pub enum ClusterCommand {
     Restart {
         node: String,
         #[command(flatten)]
+        recovery: crate::node::RecoveryArgs,
+        #[command(flatten)]
         cluster: DirectoryArg,
     },
     /// Silently drop the traffic between a node or a region and all other nodes
@@ -45,6 +47,9 @@ pub enum ClusterCommand {
     /// Start one more store in a region, and print its name
     AddStore {
         region: String,
+        /// The store's zone [default: the next in turn]
+        #[arg(long)]
+        zone: Option<String>,
         #[command(flatten)]
         cluster: DirectoryArg,
     },
@@ -103,10 +108,12 @@ pub struct StartArgs {
 pub async fn run_command(command: ClusterCommand) -> anyhow::Result<()> {
     let (cluster, request) = match command {
         ClusterCommand::Start(args) => return launcher::run_cluster(*args).await,
-        ClusterCommand::Restart { node, cluster } => (cluster, ControlRequest::Restart(node)),
+        ClusterCommand::Restart { node, recovery, cluster } => {
+            (cluster, ControlRequest::Restart { node, lost_nodes: recovery.lost_nodes })
+        }
         ClusterCommand::Isolate { node_or_region, cluster } => (cluster, ControlRequest::Isolate(node_or_region)),
         ClusterCommand::Heal(cluster) => (cluster, ControlRequest::Heal),
-        ClusterCommand::AddStore { region, cluster } => (cluster, ControlRequest::AddStore(region)),
+        ClusterCommand::AddStore { region, zone, cluster } => (cluster, ControlRequest::AddStore { region, zone }),
         ClusterCommand::AddRegion { region, cluster } => (cluster, ControlRequest::AddRegion(region)),
     };
     println!("{}", control::send_request(&cluster.dir, &request).await?);

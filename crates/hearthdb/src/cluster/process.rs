@@ -1,5 +1,7 @@
 //! One node process of a local cluster.
 
+use super::files::ClusterFiles;
+use super::layout::LocalNode;
 use anyhow::{Context, bail, ensure};
 use hearthdb_protocol::topology::NodeRole;
 use rustix::process::{Pid, Signal, kill_process};
@@ -30,14 +32,14 @@ pub struct NodeProcess {
 impl NodeProcess {
     /// Must be called on the main thread, because the kernel kills the node when the spawning thread exits.
     pub fn spawn_node(
-        name: &str,
-        role: NodeRole,
+        files: &ClusterFiles,
+        node: &LocalNode,
         config_path: &Path,
-        log_path: PathBuf,
-        metrics_address: SocketAddr,
+        lost_nodes: &[String],
     ) -> anyhow::Result<Self> {
+        let (name, log_path) = (node.name.clone(), files.get_log_path(node));
         let log = fs::OpenOptions::new().create(true).append(true).open(&log_path)?;
-        let subcommand = match role {
+        let subcommand = match node.role {
             NodeRole::Front => "front",
             NodeRole::Store => "store",
             NodeRole::Catalog => "catalog",
@@ -47,6 +49,7 @@ impl NodeProcess {
         let mut child = tokio::process::Command::new(executable.unwrap_or_else(|| "/proc/self/exe".into()))
             .args([subcommand, "--launcher-pid", &std::process::id().to_string(), "--config"])
             .arg(config_path)
+            .args(lost_nodes.iter().map(|name| format!("--lost-nodes={name}")))
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
@@ -57,7 +60,7 @@ impl NodeProcess {
         let pid = child.id().expect("the child has not been awaited");
         let (sender, exit_status) = watch::channel(None);
         tokio::spawn(async move { sender.send(child.wait().await.ok()) });
-        Ok(Self { pid, name: name.to_owned(), metrics_address, log_path, exit_status })
+        Ok(Self { pid, name, metrics_address: files.get_metrics_address(node), log_path, exit_status })
     }
 
     pub fn is_running(&self) -> bool {

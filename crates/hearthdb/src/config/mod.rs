@@ -14,16 +14,20 @@ use hearthdb_front::FrontOptions;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_runtime::RuntimeSettings;
 use hearthdb_runtime::tls::TlsFiles;
+use hearthdb_storage::StorageSettings;
+use hearthdb_store::{LogSettings, PlacementSettings};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroUsize};
 use std::path::PathBuf;
 
 /// A role ignores the keys of other roles, so that all nodes of a cluster can share one file.
 #[derive(Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
+    /// Equal on all nodes. A data directory that was written under another id is refused.
+    pub cluster_id: Option<String>,
     pub name: Option<String>,
     pub region: Option<String>,
     pub zone: Option<String>,
@@ -49,6 +53,16 @@ pub struct NodeConfig {
     pub limits: Limits,
     pub runtime: RuntimeSettings,
     pub front: FrontOptions,
+    pub storage: StorageSettings,
+    pub raft_log: LogSettings,
+    pub placement: PlacementSettings,
+    pub catalog: CatalogOptions,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CatalogOptions {
+    pub max_running_moves_per_region_pair: Option<NonZeroUsize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
