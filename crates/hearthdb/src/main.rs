@@ -1,10 +1,16 @@
 //! The `hearthdb` binary: every node role, the local cluster and the operator's commands.
 
+mod admin;
+mod backup;
 mod cluster;
 mod config;
 mod credentials;
 mod demo;
+mod exit_code;
+mod input;
 mod node;
+mod output;
+mod remote;
 mod workers;
 
 use clap::{Parser, Subcommand};
@@ -37,6 +43,12 @@ enum Command {
     /// Run a replica of the catalog of regions, databases, users and schemas
     Catalog(node::NodeArgs),
     #[command(flatten)]
+    Admin(admin::AdminCommand),
+    /// Write databases to a file, each from one snapshot, while they serve
+    Backup(remote::Remote<backup::BackupArgs>),
+    /// Create the databases of a backup
+    Restore(remote::Remote<backup::RestoreArgs>),
+    #[command(flatten)]
     Credentials(credentials::CredentialsCommand),
 }
 
@@ -48,11 +60,12 @@ fn main() -> ExitCode {
         Command::Front(args) => node::run_node(NodeRole::Front, args),
         Command::Store(args) => node::run_node(NodeRole::Store, args),
         Command::Catalog(args) => node::run_node(NodeRole::Catalog, args),
+        Command::Admin(command) => run_async(admin::run_command(command)),
+        Command::Backup(remote) => run_async(remote.run_with(backup::write_backup)),
+        Command::Restore(remote) => run_async(remote.run_with(backup::restore_backup)),
         Command::Credentials(command) => credentials::run_command(command),
     };
-    let Err(error) = result else { return ExitCode::SUCCESS };
-    eprintln!("error: {error:#}");
-    ExitCode::from(get_exit_code(&error))
+    result.map_or_else(|error| exit_code::report_error(&error), |()| ExitCode::SUCCESS)
 }
 
 /// Runs `future` to completion on the calling thread.
@@ -64,6 +77,7 @@ fn run_async(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
     result
 }
 
-fn get_exit_code(error: &anyhow::Error) -> u8 {
-    if error.is::<config::ConfigError>() { 2 } else { 1 }
+#[test]
+fn define_consistent_arguments() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
 }

@@ -1,7 +1,7 @@
 //! Generates the files of a local cluster: node configurations, the layout and `cluster.json`.
 
 use super::StartArgs;
-use super::layout::{Layout, LocalNode, get_default_thread_count};
+use super::layout::{Layout, LocalNode, get_default_front_thread_count};
 use super::process::NodeProcess;
 use crate::config::{CatalogNodeEntry, ConfigSource, Override, RegionEntry, StoreEntry};
 use anyhow::Context;
@@ -105,7 +105,7 @@ impl ClusterFiles {
     pub fn write_node_config(&self, layout: &Layout, node: &LocalNode) -> anyhow::Result<PathBuf> {
         let StartArgs { dir, front_threads, front_cpus, store_cpus, set, .. } = &self.args;
         let (thread_count, cpus) = match node.role {
-            NodeRole::Front => (front_threads.or(Some(get_default_thread_count(layout.front_count))), front_cpus),
+            NodeRole::Front => (front_threads.or(Some(get_default_front_thread_count(layout.front_count))), front_cpus),
             NodeRole::Store => (Some(layout.store_thread_count), store_cpus),
             NodeRole::Catalog => (None, &None),
         };

@@ -7,7 +7,7 @@ use super::control::{self, ControlRequest};
 use super::files::ClusterFiles;
 use super::layout::{Layout, LocalNode};
 use super::process::NodeProcess;
-use crate::config::RegionEntry;
+use crate::admin::build_add_region_command;
 use anyhow::{Context, ensure};
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
@@ -179,7 +179,8 @@ impl Launcher {
         let mut layout = self.layout.borrow().clone();
         let uri = self.files.build_connection_string(layout.nodes.iter().filter(|node| node.role == NodeRole::Front));
         layout.add_region(region)?;
-        let command = build_add_region_command(&self.files.build_region_entry(&layout, region))?;
+        let command =
+            bson::RawDocumentBuf::try_from(build_add_region_command(&self.files.build_region_entry(&layout, region)))?;
         Client::connect(&uri).await?.start_session().run_command("admin", &command).await?;
         self.start_new_nodes(layout).await?;
         Ok(self.build_region_uri(region))
@@ -202,10 +203,4 @@ impl Launcher {
         }
         self.files.write_description(&self.layout.borrow(), &self.processes.borrow())
     }
-}
-
-fn build_add_region_command(region: &RegionEntry) -> anyhow::Result<bson::RawDocumentBuf> {
-    Ok(bson::serialize_to_raw_document_buf(
-        &bson::doc! {"addRegion": &region.name, "stores": bson::serialize_to_bson(&region.stores)?},
-    )?)
 }

@@ -19,7 +19,7 @@ const DEFAULT_REGIONS: [&str; 3] = ["us-east", "eu-west", "ap-south"];
 const DEFAULT_STORE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
 const DEFAULT_FRONT_COUNT: NonZeroU8 = NonZeroU8::new(2).unwrap();
 const DEFAULT_ZONE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
-const MAX_DEFAULT_THREAD_COUNT: u8 = 2;
+const MAX_DEFAULT_FRONT_THREAD_COUNT: u8 = 2;
 
 /// The options that are fixed when the cluster is created.
 #[derive(clap::Args, Default)]
@@ -36,7 +36,7 @@ pub struct ShapeArgs {
     /// Zones per region, assigned to the stores round-robin [default: 3]
     #[arg(long)]
     zones: Option<NonZeroU8>,
-    /// Worker threads per store [default: derived from the number of CPUs]
+    /// Worker threads per store [default: 1]
     #[arg(long)]
     store_threads: Option<NonZeroU8>,
 }
@@ -67,9 +67,9 @@ pub struct LocalNode {
     pub is_initial_member: bool,
 }
 
-/// Gives the `node_count` stores or fronts of a region about half of the CPUs.
-pub fn get_default_thread_count(node_count: NonZeroU8) -> NonZeroU8 {
-    let thread_count = (get_cpu_count().get() / 2).div_ceil(node_count.get()).min(MAX_DEFAULT_THREAD_COUNT);
+/// Gives the `node_count` fronts of a region about half of the CPUs.
+pub fn get_default_front_thread_count(node_count: NonZeroU8) -> NonZeroU8 {
+    let thread_count = (get_cpu_count().get() / 2).div_ceil(node_count.get()).min(MAX_DEFAULT_FRONT_THREAD_COUNT);
     NonZeroU8::new(thread_count).unwrap_or(NonZeroU8::MIN)
 }
 
@@ -84,7 +84,7 @@ impl Layout {
             store_count,
             front_count: shape.fronts.unwrap_or(DEFAULT_FRONT_COUNT),
             zone_count: shape.zones.unwrap_or(DEFAULT_ZONE_COUNT),
-            store_thread_count: shape.store_threads.unwrap_or_else(|| get_default_thread_count(store_count)),
+            store_thread_count: shape.store_threads.unwrap_or(NonZeroU8::MIN),
             regions: Vec::new(),
             nodes: Vec::new(),
         };

@@ -1,0 +1,69 @@
+//! The subcommands that change databases and schemas.
+
+use super::bulk::run_for_each_database;
+use super::{NameArg, run_and_print};
+use crate::input::{DatabaseNames, open_text_file};
+use crate::output::print_reply;
+use crate::remote::{Connection, remove_null_fields};
+use anyhow::Context;
+use bson::{Document, doc};
+use std::path::PathBuf;
+
+/// The names per bulk command that only writes to the catalog, and per one that waits for data to be copied.
+const CATALOG_BATCH_SIZE: usize = 2000;
+const COPY_BATCH_SIZE: usize = 100;
+
+#[derive(clap::Args)]
+pub struct CreateArgs {
+    #[command(flatten)]
+    names: DatabaseNames,
+    /// The home region
+    #[arg(long)]
+    region: String,
+    /// The schema that defines the validators and indexes
+    #[arg(long)]
+    schema: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    #[command(flatten)]
+    names: DatabaseNames,
+    /// The new home region
+    #[arg(long, alias = "to")]
+    to_region: String,
+    /// Return once the moves are durably queued
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(clap::Args)]
+pub struct SchemaArgs {
+    name: String,
+    /// Extended JSON of the form {"COLLECTION": {"validator": {...}, "indexes": [...]}}; - is standard input
+    #[arg(long)]
+    file: PathBuf,
+}
+
+pub async fn create_databases(connection: &Connection, args: CreateArgs) -> anyhow::Result<()> {
+    let options = remove_null_fields(doc! {"region": args.region, "schema": args.schema});
+    run_for_each_database(connection, "createDatabase", &args.names, options, CATALOG_BATCH_SIZE).await
+}
+
+pub async fn move_databases(connection: &Connection, args: MoveArgs) -> anyhow::Result<()> {
+    let options = doc! {"toRegion": args.to_region, "wait": !args.no_wait};
+    let batch_size = if args.no_wait { CATALOG_BATCH_SIZE } else { COPY_BATCH_SIZE };
+    run_for_each_database(connection, "moveDatabase", &args.names, options, batch_size).await
+}
+
+pub async fn drop_database(connection: &Connection, args: NameArg) -> anyhow::Result<()> {
+    print_reply(connection.run_command(&args.name, &doc! {"dropDatabase": 1}).await?, connection.prints_json)
+}
+
+pub async fn apply_schema(connection: &Connection, args: SchemaArgs) -> anyhow::Result<()> {
+    let describe_error = || format!("{} is not an Extended JSON object", args.file.display());
+    let object: serde_json::Map<_, _> =
+        serde_json::from_reader(open_text_file(&args.file)?).with_context(describe_error)?;
+    let collections = Document::try_from(object).with_context(describe_error)?;
+    run_and_print(connection, doc! {"applySchema": &args.name, "collections": collections}).await
+}

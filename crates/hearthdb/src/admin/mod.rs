@@ -1,0 +1,114 @@
+//! The subcommands that send control commands to a front. See `docs/cli.md`.
+
+mod bulk;
+mod databases;
+mod listing;
+mod regions;
+mod status;
+mod users;
+
+pub use regions::build_add_region_command;
+
+use crate::output::print_reply;
+use crate::remote::{Connection, Remote};
+use bson::{Document, doc};
+use listing::{ListArgs, print_listing};
+
+#[derive(clap::Subcommand)]
+pub enum AdminCommand {
+    /// Show the catalog, regions, stores and moves, and why anything waits
+    #[command(aliases = ["describe-cluster", "describeCluster"])]
+    Status(Remote<status::StatusArgs>),
+    /// Create databases in a region
+    #[command(alias = "createDatabase")]
+    CreateDatabase(Remote<databases::CreateArgs>),
+    /// Show the region, epoch, state and schema of a database
+    #[command(alias = "describeDatabase")]
+    DescribeDatabase(Remote<NameArg>),
+    /// List databases in name order: name, region, epoch and schema
+    #[command(alias = "listDatabases")]
+    ListDatabases(Remote<listing::ListDatabasesArgs>),
+    /// Move databases to another region while they serve
+    #[command(alias = "moveDatabase")]
+    MoveDatabase(Remote<databases::MoveArgs>),
+    /// List queued and running moves: database, source, target, state and what it waits for
+    #[command(alias = "listMoves")]
+    ListMoves(Remote<ListArgs>),
+    /// Cancel the queued and undecided moves of a database
+    #[command(alias = "cancelMove")]
+    CancelMove(Remote<NameArg>),
+    /// Delete a database and all of its data
+    #[command(alias = "dropDatabase")]
+    DropDatabase(Remote<NameArg>),
+    /// Create or change a schema, and thereby every database that names it
+    #[command(alias = "applySchema")]
+    ApplySchema(Remote<databases::SchemaArgs>),
+    /// List schemas: name, version and definition
+    #[command(alias = "listSchemas")]
+    ListSchemas(Remote<ListArgs>),
+    /// Create a user
+    #[command(alias = "createUser")]
+    CreateUser(Remote<users::UserArgs>),
+    /// Change the password, roles or automatic region of a user
+    #[command(alias = "updateUser")]
+    UpdateUser(Remote<users::UserArgs>),
+    /// Delete a user and revoke its open connections
+    #[command(alias = "dropUser")]
+    DropUser(Remote<NameArg>),
+    /// List users: name, roles and automatic region
+    #[command(alias = "usersInfo")]
+    ListUsers(Remote<ListArgs>),
+    /// Show the stores and all shards of a region
+    #[command(alias = "describeRegion")]
+    DescribeRegion(Remote<NameArg>),
+    /// Register a region that has been appended to the configuration file
+    #[command(alias = "addRegion")]
+    AddRegion(Remote<regions::AddArgs>),
+    /// Change the replica count or the minimum shard count of a region
+    #[command(alias = "configureRegion")]
+    ConfigureRegion(Remote<regions::ConfigureArgs>),
+    /// Move all replicas off a store, so that it can be switched off
+    #[command(alias = "decommissionStore")]
+    DecommissionStore(Remote<regions::DecommissionArgs>),
+    /// Show the databases of a region with the most transaction conflicts
+    #[command(alias = "listContendedDatabases")]
+    ListContendedDatabases(Remote<regions::ContentionArgs>),
+}
+
+#[derive(clap::Args)]
+pub struct NameArg {
+    name: String,
+}
+
+pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
+    match command {
+        AdminCommand::Status(remote) => remote.run_with(status::print_cluster_status).await,
+        AdminCommand::CreateDatabase(remote) => remote.run_with(databases::create_databases).await,
+        AdminCommand::DescribeDatabase(remote) => run_name_command(remote, "describeDatabase").await,
+        AdminCommand::ListDatabases(remote) => remote.run_with(listing::print_databases).await,
+        AdminCommand::MoveDatabase(remote) => remote.run_with(databases::move_databases).await,
+        AdminCommand::ListMoves(remote) => print_listing(remote, &listing::MOVES).await,
+        AdminCommand::CancelMove(remote) => run_name_command(remote, "cancelMove").await,
+        AdminCommand::DropDatabase(remote) => remote.run_with(databases::drop_database).await,
+        AdminCommand::ApplySchema(remote) => remote.run_with(databases::apply_schema).await,
+        AdminCommand::ListSchemas(remote) => print_listing(remote, &listing::SCHEMAS).await,
+        AdminCommand::CreateUser(remote) => remote.run_with(users::create_user).await,
+        AdminCommand::UpdateUser(remote) => remote.run_with(users::update_user).await,
+        AdminCommand::DropUser(remote) => run_name_command(remote, "dropUser").await,
+        AdminCommand::ListUsers(remote) => print_listing(remote, &listing::USERS).await,
+        AdminCommand::DescribeRegion(remote) => remote.run_with(status::print_region_status).await,
+        AdminCommand::AddRegion(remote) => remote.run_with(regions::add_region).await,
+        AdminCommand::ConfigureRegion(remote) => remote.run_with(regions::configure_region).await,
+        AdminCommand::DecommissionStore(remote) => remote.run_with(regions::decommission_store).await,
+        AdminCommand::ListContendedDatabases(remote) => remote.run_with(regions::print_contention).await,
+    }
+}
+
+/// Runs a command whose only argument is a name.
+async fn run_name_command(remote: Remote<NameArg>, command_name: &str) -> anyhow::Result<()> {
+    remote.run_with(async |connection, args| run_and_print(connection, doc! {command_name: args.name}).await).await
+}
+
+async fn run_and_print(connection: &Connection, command: Document) -> anyhow::Result<()> {
+    print_reply(connection.run_admin_command(command).await?, connection.prints_json)
+}

@@ -1,0 +1,84 @@
+//! The subcommands that manage regions and their stores.
+
+use super::run_and_print;
+use crate::config::{ConfigSource, KeyError, RegionEntry};
+use crate::remote::{Connection, remove_null_fields};
+use bson::{Document, doc};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct AddArgs {
+    name: String,
+    /// The configuration file whose last region is the new one
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ConfigureArgs {
+    name: String,
+    /// The replicas per shard: 3 or 5
+    #[arg(long, required_unless_present = "min_shards", conflicts_with = "min_shards")]
+    replicas: Option<u8>,
+    /// Add data shards until the region has this many
+    #[arg(long)]
+    min_shards: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct DecommissionArgs {
+    name: String,
+    /// The store's region
+    #[arg(long)]
+    region: String,
+    /// Let the store hold replicas again
+    #[arg(long)]
+    cancel: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ContentionArgs {
+    /// [default: the region of the front that answers]
+    #[arg(long)]
+    region: Option<String>,
+    /// Show at most this many databases
+    #[arg(long)]
+    limit: Option<u32>,
+}
+
+pub fn build_add_region_command(region: &RegionEntry) -> Document {
+    let stores = region.stores.iter().map(|store| {
+        doc! {"name": &store.name, "zone": store.zone.as_ref().unwrap_or(&store.name), "address": &store.address}
+    });
+    doc! {"addRegion": &region.name, "stores": stores.collect::<Vec<_>>()}
+}
+
+pub async fn add_region(connection: &Connection, AddArgs { name, config }: AddArgs) -> anyhow::Result<()> {
+    let source = ConfigSource { file: Some(config), overrides: Vec::new() };
+    let config = source.load_config()?;
+    config.build_topology().map_err(|error| source.locate_error(error))?;
+    // A region's id is its position, both in the file and in the catalog.
+    let mut expected_names = connection.list_region_names().await?;
+    if expected_names.last() != Some(&name) {
+        expected_names.push(name);
+    }
+    match config.regions.last().filter(|_| config.regions.iter().map(|region| &region.name).eq(&expected_names)) {
+        Some(region) => run_and_print(connection, build_add_region_command(region)).await,
+        None => Err(source.locate_error(KeyError::new("regions", format!("expected {expected_names:?}"))).into()),
+    }
+}
+
+pub async fn configure_region(connection: &Connection, args: ConfigureArgs) -> anyhow::Result<()> {
+    let (replica_count, shard_count) = (args.replicas.map(i64::from), args.min_shards.map(i64::from));
+    let command = doc! {"configureRegion": args.name, "replicas": replica_count, "minShards": shard_count};
+    run_and_print(connection, remove_null_fields(command)).await
+}
+
+pub async fn decommission_store(connection: &Connection, args: DecommissionArgs) -> anyhow::Result<()> {
+    run_and_print(connection, doc! {"decommissionStore": args.name, "region": args.region, "cancel": args.cancel}).await
+}
+
+pub async fn print_contention(connection: &Connection, args: ContentionArgs) -> anyhow::Result<()> {
+    let command = doc! {"listContendedDatabases": 1, "region": args.region, "limit": args.limit.map(i64::from)};
+    run_and_print(connection, remove_null_fields(command)).await
+}

@@ -1,0 +1,117 @@
+//! `status` and `describe-region`.
+
+use super::NameArg;
+use crate::output::{format_fields, format_value, list_documents, print_line, print_reply, print_table};
+use crate::remote::Connection;
+use anyhow::ensure;
+use bson::{Document, doc};
+use indicatif::HumanBytes;
+
+/// `list-moves` shows all of them.
+const MAX_SHOWN_MOVE_COUNT: i32 = 10;
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    /// Exit with code 1 unless the catalog, every store and every shard are healthy
+    #[arg(long)]
+    check: bool,
+}
+
+pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> anyhow::Result<()> {
+    let mut status = connection.run_admin_command(doc! {"describeCluster": 1}).await?;
+    let catalog = status.get_document("catalog")?.clone();
+    if !catalog.contains_key("error") {
+        let reply = connection.run_admin_command(doc! {"listMoves": 1, "limit": MAX_SHOWN_MOVE_COUNT}).await?;
+        status.insert("moves", reply.get("moves"));
+    }
+    let is_healthy = is_catalog_healthy(&catalog) && list_documents(&status, "regions").all(is_region_healthy);
+    if connection.prints_json {
+        status.insert("isHealthy", is_healthy);
+        print_reply(status, true)?;
+    } else {
+        print_catalog(&catalog)?;
+        let fields = ["database", "fromRegion", "toRegion", "state", "reason"];
+        let moves = list_documents(&status, "moves").map(|entry| format_fields(entry, &fields));
+        print_table(&["MOVING DATABASE", "FROM", "TO", "STATE", "WAITING FOR"], moves)?;
+        for region in list_documents(&status, "regions") {
+            print_line("")?;
+            print_region(region.get_str("name")?, region, |shard| !is_shard_healthy(shard))?;
+        }
+    }
+    ensure!(is_healthy || !args.check, "the cluster is not healthy");
+    Ok(())
+}
+
+pub async fn print_region_status(connection: &Connection, NameArg { name }: NameArg) -> anyhow::Result<()> {
+    let region = connection.run_admin_command(doc! {"describeRegion": &name}).await?;
+    if connection.prints_json { print_reply(region, true) } else { print_region(&name, &region, |_| true) }
+}
+
+fn is_catalog_healthy(catalog: &Document) -> bool {
+    !catalog.contains_key("error")
+        && list_documents(catalog, "regions").all(|directory| directory.get_bool("isReachable").unwrap_or(false))
+}
+
+fn is_region_healthy(region: &Document) -> bool {
+    !region.contains_key("error")
+        && list_documents(region, "stores").all(|store| !matches!(store.get_str("state"), Ok("down" | "dead")))
+        && list_documents(region, "shards").all(is_shard_healthy)
+}
+
+fn is_shard_healthy(shard: &Document) -> bool {
+    shard.get_str("leader").is_ok()
+        && shard.get_str("waitingFor").is_err()
+        && list_documents(shard, "replicas").all(|replica| matches!(replica.get_str("state"), Ok("healthy")))
+}
+
+fn print_catalog(catalog: &Document) -> anyhow::Result<()> {
+    if let Ok(error) = catalog.get_str("error") {
+        return print_line(format!("Catalog: UNAVAILABLE: {error}"));
+    }
+    let [databases, users, running, queued, cleanups] =
+        ["databaseCount", "userCount", "runningMoveCount", "queuedMoveCount", "pendingCleanupCount"]
+            .map(|field| format_value(catalog.get(field)));
+    print_line(format!(
+        "Catalog: {databases} databases, {users} users; moves: {running} running, {queued} queued, {cleanups} to clean up"
+    ))?;
+    let directories = list_documents(catalog, "regions").map(|directory| {
+        let lag = directory.get_document("lag").map(|lag| format_fields(lag, &["names", "control"]));
+        [format_fields(directory, &["name", "isReachable"]), lag.unwrap_or_default()].concat()
+    });
+    print_table(&["DIRECTORY", "REACHABLE", "NAME LAG", "REVOCATION LAG"], directories)
+}
+
+fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> bool) -> anyhow::Result<()> {
+    if let Ok(error) = region.get_str("error") {
+        return print_line(format!("Region {name}: UNAVAILABLE: {error}"));
+    }
+    let list_shards = || list_documents(region, "shards");
+    print_line(format!(
+        "Region {name}: {} of {} shards healthy, {} replicas each",
+        list_shards().filter(|shard| is_shard_healthy(shard)).count(),
+        list_shards().count(),
+        format_value(region.get("replicaCount"))
+    ))?;
+    let stores = list_documents(region, "stores").map(|store| {
+        let mut row = format_fields(store, &["node", "zone", "state", "replicaCount", "leaderCount"]);
+        row.extend([format_size(store, "availableBytes"), format_value(store.get("waitingFor"))]);
+        row
+    });
+    print_table(&["STORE", "ZONE", "STATE", "REPLICAS", "LEADERS", "FREE DISK", "WAITING FOR"], stores)?;
+    let shards = list_shards().filter(is_shown).map(|shard| {
+        let replicas: Vec<_> = list_documents(shard, "replicas").map(format_replica).collect();
+        let mut row = format_fields(shard, &["id", "leader", "requestsPerSecond"]);
+        row.extend([format_size(shard, "sizeBytes"), replicas.join(", "), format_value(shard.get("waitingFor"))]);
+        row
+    });
+    print_table(&["SHARD", "LEADER", "REQUESTS/S", "SIZE", "REPLICAS", "WAITING FOR"], shards)
+}
+
+fn format_replica(replica: &Document) -> String {
+    let [node, state, lag] = ["node", "state", "lagEntries"].map(|field| format_value(replica.get(field)));
+    if state == "healthy" && lag == "0" { node } else { format!("{node} ({state}, {lag} entries behind)") }
+}
+
+fn format_size(document: &Document, field: &str) -> String {
+    document.get_i64(field).map_or_else(|_| format_value(None), |size| HumanBytes(size.unsigned_abs()).to_string())
+}

@@ -1,0 +1,58 @@
+//! The subcommands that create and change users. A password is never taken from the command line.
+
+use super::run_and_print;
+use crate::output::print_reply;
+use crate::remote::{Connection, remove_null_fields};
+use bson::{Document, doc};
+use hearthdb_runtime::secret::Secret;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct UserArgs {
+    name: String,
+    /// The file with the password, for example /dev/stdin. Without it, create-user generates one and prints it
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// All roles of the user: root, or read, readWrite or dbOwner with a database, for example readWrite@user_*
+    #[arg(long, alias = "role", value_name = "ROLE@DATABASE", value_delimiter = ',', value_parser = parse_role)]
+    roles: Option<Vec<Document>>,
+    /// Create missing databases in this region on the user's first write. An empty value turns that off
+    #[arg(long, value_name = "REGION")]
+    auto_create_region: Option<String>,
+}
+
+fn parse_role(text: &str) -> Result<Document, &'static str> {
+    let (role, database) =
+        if text == "root" { (text, "admin") } else { text.split_once('@').ok_or("expected ROLE@DATABASE")? };
+    Ok(doc! {"role": role, "db": database})
+}
+
+impl UserArgs {
+    fn build_command(self, command_name: &str) -> anyhow::Result<Document> {
+        let password = self.password_file.as_deref().map(Secret::load).transpose()?;
+        let password = password.as_ref().map(Secret::expose_text);
+        let mut command = remove_null_fields(doc! {command_name: self.name, "pwd": password, "roles": self.roles});
+        if let Some(region) = self.auto_create_region {
+            command.insert("autoCreateRegion", Some(region).filter(|region| !region.is_empty()));
+        }
+        Ok(command)
+    }
+}
+
+pub async fn create_user(connection: &Connection, mut args: UserArgs) -> anyhow::Result<()> {
+    args.roles.get_or_insert_default();
+    let mut command = args.build_command("createUser")?;
+    if command.contains_key("pwd") {
+        return run_and_print(connection, command).await;
+    }
+    let password = Secret::generate();
+    command.insert("pwd", password.expose_text());
+    connection.run_admin_command(command).await?;
+    print_reply(doc! {"password": password.expose_text()}, connection.prints_json)
+}
+
+pub async fn update_user(connection: &Connection, args: UserArgs) -> anyhow::Result<()> {
+    let command = args.build_command("updateUser")?;
+    anyhow::ensure!(command.len() > 1, "update-user needs --password-file, --roles or --auto-create-region");
+    run_and_print(connection, command).await
+}

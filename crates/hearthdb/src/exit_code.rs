@@ -1,0 +1,44 @@
+//! Maps errors to the exit codes that `docs/cli.md` lists.
+
+use crate::config::ConfigError;
+use hearthdb_client::Error;
+use hearthdb_document::ErrorCode;
+use std::io;
+use std::process::ExitCode;
+
+const FAILURE: u8 = 1;
+/// Equal to clap's code for invalid arguments.
+const INVALID_USAGE: u8 = 2;
+const UNAVAILABLE: u8 = 3;
+const UNAUTHORIZED: u8 = 4;
+const NOT_FOUND: u8 = 5;
+const ALREADY_EXISTS: u8 = 6;
+/// What a shell reports for a process that SIGPIPE ended.
+const OUTPUT_CLOSED: u8 = 141;
+
+const USER_EXISTS_ERROR_NUMBER: i32 = 51003;
+
+/// Prints `error`, unless it only means that the reader of the output has exited, as `head` does.
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return OUTPUT_CLOSED.into();
+    }
+    eprintln!("error: {error:#}");
+    if error.is::<ConfigError>() { INVALID_USAGE } else { error.downcast_ref().map_or(FAILURE, classify_error) }.into()
+}
+
+fn classify_error(error: &Error) -> u8 {
+    match error {
+        Error::Configuration(_) => INVALID_USAGE,
+        Error::Network { .. } => UNAVAILABLE,
+        Error::Protocol(_) => FAILURE,
+        Error::Server(error) if error.code == USER_EXISTS_ERROR_NUMBER => ALREADY_EXISTS,
+        Error::Server(error) => match ErrorCode::from_number(error.code) {
+            ErrorCode::Unauthorized | ErrorCode::AuthenticationFailed => UNAUTHORIZED,
+            ErrorCode::NamespaceNotFound | ErrorCode::UserNotFound => NOT_FOUND,
+            ErrorCode::NamespaceExists => ALREADY_EXISTS,
+            ErrorCode::HostUnreachable | ErrorCode::ExceededTimeLimit | ErrorCode::ShutdownInProgress => UNAVAILABLE,
+            _ => FAILURE,
+        },
+    }
+}

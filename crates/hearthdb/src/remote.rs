@@ -1,0 +1,124 @@
+//! The connection of an operator's command to a running cluster.
+
+use crate::cluster::read_connection_string;
+use crate::output::list_documents;
+use bson::{Document, RawDocumentBuf, doc};
+use futures_util::{Stream, TryStreamExt, stream};
+use hearthdb_client::Client;
+use hearthdb_document::ErrorCode;
+use std::path::PathBuf;
+
+pub const MAX_PAGE_SIZE: u32 = 20_000;
+
+// The arguments of a command, followed by those that select the cluster and the output format.
+#[derive(clap::Args)]
+pub struct Remote<T: clap::Args> {
+    #[command(flatten)]
+    args: T,
+    /// The connection string. Prefer the environment variable, because other users can read command lines
+    #[arg(long, env = "HEARTHDB_URI", hide_env_values = true, required_unless_present = "dir")]
+    uri: Option<String>,
+    /// Connect as root to the local cluster in this directory, instead of to --uri
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Print JSON, one object per line
+    #[arg(long)]
+    json: bool,
+}
+
+impl<T: clap::Args> Remote<T> {
+    pub async fn run_with(self, run: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let uri = self.dir.as_deref().map(read_connection_string).transpose()?.or(self.uri).unwrap_or_default();
+        run(&Connection { client: Client::connect(&uri).await?, prints_json: self.json }, self.args).await
+    }
+}
+
+pub struct Connection {
+    pub client: Client,
+    pub prints_json: bool,
+}
+
+impl Connection {
+    /// Returns the reply without the fields that every reply has.
+    pub async fn run_command(&self, database: &str, command: &Document) -> hearthdb_client::Result<Document> {
+        let reply = self.client.start_session().run_command(database, &RawDocumentBuf::try_from(command)?).await?;
+        let mut reply = Document::try_from(reply)?;
+        for field in ["ok", "$clusterTime", "operationTime"] {
+            reply.remove(field);
+        }
+        Ok(reply)
+    }
+
+    pub async fn run_admin_command(&self, command: Document) -> hearthdb_client::Result<Document> {
+        self.run_command("admin", &command).await
+    }
+
+    /// Repeats the listing `command`, which must have a `limit`, page by page. Holds one page in memory.
+    pub fn stream_items(&self, command: Document, field: &'static str) -> impl Stream<Item = anyhow::Result<Document>> {
+        let pages = stream::try_unfold(Some(command), move |command| async move {
+            let Some(mut command) = command else { return anyhow::Ok(None) };
+            let mut reply = self.run_command("admin", &command).await?;
+            let items = std::mem::take(reply.get_array_mut(field)?).into_iter().map(move |item| match item {
+                bson::Bson::Document(item) => Ok(item),
+                item => Err(anyhow::anyhow!("an element of {field} is not a document: {item}")),
+            });
+            let next_command = reply.remove("next").map(|next| {
+                command.insert("after", next);
+                command
+            });
+            Ok(Some((stream::iter(items), next_command)))
+        });
+        pages.try_flatten()
+    }
+
+    /// Streams the items of the `listDatabases` command whose home is `region`, or all of them.
+    pub async fn stream_databases(
+        &self,
+        command: Document,
+        region: Option<&str>,
+    ) -> anyhow::Result<impl Stream<Item = anyhow::Result<Document>>> {
+        if let Some(region) = region {
+            // A misspelled region must not look like an empty one.
+            let names = self.list_region_names().await?;
+            anyhow::ensure!(
+                names.iter().any(|name| name == region),
+                "there is no region {region:?}; the regions are {}",
+                names.join(", ")
+            );
+        }
+        Ok(self.stream_items(command, "databases").try_filter(move |database| {
+            std::future::ready(region.is_none() || database.get_str("region").ok() == region)
+        }))
+    }
+
+    /// Returns the names in the order of the regions' ids.
+    pub async fn list_region_names(&self) -> anyhow::Result<Vec<String>> {
+        let catalog = self.run_admin_command(doc! {"describeCatalog": 1}).await?;
+        list_documents(&catalog, "regions").map(|region| Ok(region.get_str("name")?.to_owned())).collect()
+    }
+
+    pub async fn has_database(&self, name: &str) -> hearthdb_client::Result<bool> {
+        let result = self.run_admin_command(doc! {"describeDatabase": name}).await;
+        Ok(ignore_error(result, ErrorCode::NamespaceNotFound)?.is_some())
+    }
+
+    /// Returns the schema's `collections` document.
+    pub async fn find_schema(&self, name: &str) -> anyhow::Result<Option<RawDocumentBuf>> {
+        let reply = self.run_admin_command(doc! {"listSchemas": 1, "prefix": name, "limit": 1}).await?;
+        let schema = list_documents(&reply, "schemas").find(|schema| schema.get_str("name").ok() == Some(name));
+        schema.map(|schema| Ok(RawDocumentBuf::try_from(schema.get_document("collections")?)?)).transpose()
+    }
+}
+
+/// Converts the server error `code` to `None`.
+pub fn ignore_error<T>(result: hearthdb_client::Result<T>, code: ErrorCode) -> hearthdb_client::Result<Option<T>> {
+    match result {
+        Err(error) if error.get_code() == Some(code.get_number()) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Removes the fields that `doc!` made of `None`.
+pub fn remove_null_fields(command: Document) -> Document {
+    command.into_iter().filter(|(_, value)| value.as_null().is_none()).collect()
+}
