@@ -54,7 +54,6 @@ pub struct Clients {
     disconnected_ids: Vec<ConnectionId>,
     output_bytes: usize,
     max_output_bytes: usize,
-    connection_gauge: metrics::Gauge,
 }
 
 impl Clients {
@@ -66,7 +65,6 @@ impl Clients {
             disconnected_ids: Vec::new(),
             output_bytes: 0,
             max_output_bytes,
-            connection_gauge: metrics::gauge!("hearthdb_client_connections"),
         }
     }
 
@@ -86,7 +84,6 @@ impl Clients {
             _permit: permit,
         });
         self.next_serial += 1;
-        self.connection_gauge.increment(1);
         self.mark_pending(index);
         (index, id)
     }
@@ -184,7 +181,6 @@ impl Clients {
     fn remove_client(&mut self, index: usize) {
         let client = self.clients.remove(index);
         self.output_bytes -= client.stream.get_unsent_length();
-        self.connection_gauge.decrement(1);
         if !client.is_closing {
             self.disconnected_ids.push(client.id);
         }
