@@ -1,7 +1,8 @@
 //! A seeded scheduler that connects nodes, runs their jobs and injects faults.
 
+use crate::context::{Output, TestContext};
 use crate::history::History;
-use crate::node::{Disk, Output, Process, Snapshot, TestContext};
+use crate::node::{Disk, Process, Snapshot};
 use hearthdb_base::{Instant, Job, JobClass, JobId, NodeId, RegionId, ShardId};
 use hearthdb_protocol::probe::ClaimVerdict;
 use hearthdb_protocol::replication::ReplicationMessage;
@@ -207,7 +208,9 @@ impl Cluster {
         node.flush_time = process.replication.flush(&mut process.context);
         assert!(node.flush_time > self.now, "flush returned an expired deadline");
         process.drain_events(&mut node.disk, &mut self.history);
+        let snapshots = std::mem::take(&mut process.outgoing_snapshots);
         std::mem::take(&mut process.context.outputs).into_iter().for_each(|output| self.route_output(id, output));
+        snapshots.into_iter().for_each(|(to, shard, snapshot)| self.send_snapshot(id, to, shard, snapshot));
         Some(result)
     }
 
@@ -225,15 +228,16 @@ impl Cluster {
                 self.counts.read_count += u64::from(job.class == JobClass::Read);
                 self.schedule_input(from, self.job_delay_us.clone(), Input::Job(id, job));
             }
-            Output::Snapshot(to, shard, snapshot) => {
-                self.counts.snapshot_count += 1;
-                if self.random.random_bool(self.fault_probability) {
-                    self.schedule_input(to, 0..5_000_000, Input::Snapshot(shard, snapshot.clone()));
-                }
-                self.transmit_input(from, to, true, Input::Snapshot(shard, snapshot));
-                self.schedule_input(from, 10_000..300_000, Input::SnapshotFinished(shard, to));
-            }
         }
+    }
+
+    fn send_snapshot(&mut self, from: NodeId, to: NodeId, shard: ShardId, snapshot: Snapshot) {
+        self.counts.snapshot_count += 1;
+        if self.random.random_bool(self.fault_probability) {
+            self.schedule_input(to, 0..5_000_000, Input::Snapshot(shard, snapshot.clone()));
+        }
+        self.transmit_input(from, to, true, Input::Snapshot(shard, snapshot));
+        self.schedule_input(from, 10_000..300_000, Input::SnapshotFinished(shard, to));
     }
 
     fn transmit_input(&mut self, from: NodeId, to: NodeId, is_bulk: bool, input: Input) {

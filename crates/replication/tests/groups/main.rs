@@ -1,6 +1,7 @@
 //! Runs groups in virtual time over a lossy network and faulty disks. `history` checks safety throughout every test.
 
 mod cluster;
+mod context;
 mod disk_tests;
 mod election_tests;
 mod history;

@@ -1,14 +1,11 @@
 //! A minimal store, whose state per shard is a checksum of the applied entries.
 
+use crate::context::TestContext;
 use crate::history::History;
-use hearthdb_base::{Address, Instant, Job, JobId, MemoryFileSystem, NodeId, ShardId};
-use hearthdb_protocol::message::Message;
-use hearthdb_protocol::replication::{ReplicationMessage, SnapshotMetadata};
-use hearthdb_protocol::topology::NodeDescriptor;
-use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
+use hearthdb_base::{MemoryFileSystem, NodeId, ShardId};
+use hearthdb_protocol::replication::SnapshotMetadata;
+use hearthdb_protocol::worker::Context;
 use hearthdb_replication::{Replication, ReplicationConfig, ReplicationEvent};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -34,68 +31,13 @@ impl Disk {
     }
 }
 
-pub enum Output {
-    Message(NodeId, ReplicationMessage),
-    Job(JobId, Job),
-    Snapshot(NodeId, ShardId, Snapshot),
-}
-
-pub struct TestContext {
-    node: NodeId,
-    pub now: Instant,
-    random: SmallRng,
-    job_count: u64,
-    pub outputs: Vec<Output>,
-}
-
-impl TestContext {
-    pub fn new(node: NodeId, now: Instant, seed: u64) -> Self {
-        Self { node, now, random: SmallRng::seed_from_u64(seed), job_count: 0, outputs: Vec::new() }
-    }
-}
-
-impl Environment for TestContext {
-    fn get_time(&self) -> Instant {
-        self.now
-    }
-
-    fn get_unix_time_ms(&self) -> i64 {
-        unreachable!("replication does not read the wall clock")
-    }
-
-    fn generate_random(&mut self) -> u64 {
-        self.random.random()
-    }
-}
-
-impl Context for TestContext {
-    fn get_address(&self) -> Address {
-        Address { node: self.node, worker: 0 }
-    }
-
-    fn send_message(&mut self, to: Address, message: &Message) {
-        let Message::Replication(batch) = message else { panic!("unexpected message: {message:?}") };
-        self.outputs.push(Output::Message(to.node, batch.clone()));
-    }
-
-    fn spawn_job(&mut self, job: Job) -> JobId {
-        self.job_count += 1;
-        self.outputs.push(Output::Job(JobId(self.job_count), job));
-        JobId(self.job_count)
-    }
-
-    fn register_peer(&mut self, _: &NodeDescriptor) {}
-    fn send_to_client(&mut self, _: ConnectionId, _: &[u8]) {}
-    fn set_client_paused(&mut self, _: ConnectionId, _: bool) {}
-    fn close_client(&mut self, _: ConnectionId) {}
-}
-
 /// One start of a node.
 pub struct Process {
     pub context: TestContext,
     pub replication: Replication,
     checksums: BTreeMap<ShardId, u32>,
     pub leader_terms: BTreeMap<ShardId, u64>,
+    pub outgoing_snapshots: Vec<(NodeId, ShardId, Snapshot)>,
 }
 
 impl Process {
@@ -105,7 +47,7 @@ impl Process {
         let mut replication = Replication::open(&mut context, config, Arc::new(disk.files.clone()), &applied)?;
         disk.checkpoints.retain(|&shard, snapshot| replication.install_snapshot(shard, snapshot.metadata.clone()));
         let checksums = disk.checkpoints.iter().map(|(&shard, snapshot)| (shard, snapshot.checksum)).collect();
-        Ok(Self { context, replication, checksums, leader_terms: BTreeMap::new() })
+        Ok(Self { context, replication, checksums, leader_terms: BTreeMap::new(), outgoing_snapshots: Vec::new() })
     }
 
     pub fn install_snapshot(&mut self, disk: &mut Disk, shard: ShardId, snapshot: Snapshot) {
@@ -140,14 +82,12 @@ impl Process {
                     }
                 }
                 ReplicationEvent::LeadershipStarted { shard, term } => {
-                    history.check_leader(shard, term, self.context.node);
+                    history.check_leader(shard, term, self.context.get_address().node);
                     assert_eq!(self.leader_terms.insert(shard, term), None);
                 }
                 ReplicationEvent::LeadershipEnded { shard } => assert!(self.leader_terms.remove(&shard).is_some()),
                 ReplicationEvent::SnapshotNeeded { shard, node } => {
-                    self.context
-                        .outputs
-                        .extend(self.take_snapshot(shard).map(|snapshot| Output::Snapshot(node, shard, snapshot)));
+                    self.outgoing_snapshots.extend(self.take_snapshot(shard).map(|snapshot| (node, shard, snapshot)));
                 }
                 ReplicationEvent::CheckpointNeeded { shard } => {
                     if let Some(snapshot) = self.take_snapshot(shard) {
