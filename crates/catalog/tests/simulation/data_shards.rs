@@ -1,0 +1,83 @@
+//! A model of all data shards, which tracks every copy of every database.
+
+use hearthdb_base::{DatabaseId, RegionId, ShardId};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default)]
+pub struct DatabaseModel {
+    /// The shard of each epoch.
+    shards: Vec<ShardId>,
+    is_dropped: bool,
+    last_cancelled_move: MoveId,
+    unreleased_epochs: Vec<u64>,
+    partial_copies: BTreeMap<MoveId, ShardId>,
+}
+
+impl DatabaseModel {
+    pub fn get_home(&self) -> Option<Home> {
+        let shard = *self.shards.last().filter(|_| !self.is_dropped)?;
+        Some(Home { shard, epoch: self.shards.len() as u64 })
+    }
+
+    pub fn has_unused_copy(&self) -> bool {
+        !self.unreleased_epochs.is_empty() || !self.partial_copies.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub struct DataShards {
+    pub databases: BTreeMap<DatabaseId, DatabaseModel>,
+}
+
+impl DataShards {
+    pub fn handle_request(
+        &mut self,
+        shard: ShardId,
+        request: LifecycleRequest,
+        can_finish_copy: impl FnOnce(RegionId) -> bool,
+    ) -> LifecycleResponse {
+        use LifecycleOperation::{Activate, CancelMove, Create, Describe, Discard, Drop, Move, Release};
+        let database = self.databases.entry(request.database).or_default();
+        if let Move { source_epoch: epoch, .. }
+        | CancelMove { source_epoch: epoch, .. }
+        | Release { source_epoch: epoch }
+        | Activate { epoch } = request.operation
+        {
+            assert_eq!(database.shards[epoch as usize - 1], shard, "misrouted {request:?}");
+        }
+        match request.operation {
+            Create { .. } if database.shards.is_empty() => database.shards.push(shard),
+            Create { .. } => assert_eq!(database.shards[0], shard, "a database id was reused"),
+            Drop => {
+                assert_eq!(database.shards.last(), Some(&shard), "a drop was sent to an old home");
+                database.is_dropped = true;
+            }
+            Move { move_id, .. } if move_id <= database.last_cancelled_move => return LifecycleResponse::NotHere,
+            Move { source_epoch, .. } | CancelMove { source_epoch, .. } if source_epoch < database.shards.len() as u64 => {
+                let home = Home { shard: database.shards[source_epoch as usize], epoch: source_epoch + 1 };
+                return LifecycleResponse::Moved(home);
+            }
+            Move { move_id, source_epoch, target } => {
+                assert!(!database.is_dropped, "a database was dropped while its move was undecided");
+                if !can_finish_copy(target.region) {
+                    database.partial_copies.insert(move_id, target);
+                    return LifecycleResponse::Moving { reason: "copying".to_owned() };
+                }
+                database.partial_copies.remove(&move_id);
+                database.unreleased_epochs.push(source_epoch);
+                database.shards.push(target);
+                return LifecycleResponse::Moved(database.get_home().unwrap());
+            }
+            CancelMove { move_id, .. } => database.last_cancelled_move = database.last_cancelled_move.max(move_id),
+            Release { source_epoch } => {
+                assert!(source_epoch < database.shards.len() as u64, "the serving copy was released");
+                database.unreleased_epochs.retain(|epoch| *epoch != source_epoch);
+            }
+            Discard { move_id } => database.partial_copies.retain(|id, target| (*id, *target) != (move_id, shard)),
+            Activate { .. } | Describe { .. } => {}
+        }
+        LifecycleResponse::Done
+    }
+}

@@ -1,0 +1,9 @@
+//! Deterministic tests of the catalog, the directories and their client, with models in place of Raft and data shards.
+
+mod cluster;
+mod data_shards;
+mod database_tests;
+mod random_tests;
+mod replication_tests;
+mod requests;
+mod shard;

@@ -1,0 +1,191 @@
+//! A replicated shard reduced to what its service can observe: an engine, proposals in flight, and terms.
+
+use bytes::Bytes;
+use hearthdb_base::memory_file_system::MemoryFileSystem;
+use hearthdb_base::{Instant, Job, JobId, ShardId};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::Environment;
+use hearthdb_storage::{
+    Engine, EngineKind, EngineOptions, ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot,
+    StorageSettings, WriteBatch, open_engine,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A snapshot whose rows are not cached.
+struct ColdSnapshot(Arc<dyn Snapshot>);
+
+impl Snapshot for ColdSnapshot {
+    fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        if mode == ReadMode::NonBlocking { Err(ReadError::WouldBlock) } else { self.0.get(key, mode) }
+    }
+
+    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+        self.0.scan(range, mode, rows)
+    }
+
+    fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
+        self.0.estimate_size_bytes(mode)
+    }
+
+    fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
+        self.0.export_chunk(position, target_bytes)
+    }
+}
+
+pub enum Output {
+    Call { call: CallId, shard: ShardId, request: Request, timeout: Duration },
+    Response(Caller, Response),
+    Job(JobId, Job),
+}
+
+pub struct Shard {
+    pub now: Instant,
+    pub term: u64,
+    pub timer: Option<Instant>,
+    pub outputs: Vec<Output>,
+    id: ShardId,
+    engine: Box<dyn Engine>,
+    random: StdRng,
+    topology: Topology,
+    applied_index: u64,
+    last_id: u64,
+    last_proposal: u64,
+    open_batch: WriteBatch,
+    proposals: VecDeque<(ProposalId, Bytes)>,
+}
+
+impl Shard {
+    pub fn new(id: ShardId, topology: Topology, seed: u64) -> Self {
+        let mut engine = open_engine(EngineOptions {
+            settings: StorageSettings { engine: EngineKind::Image, ..StorageSettings::default() },
+            worker_count: 1,
+            file_system: Arc::new(MemoryFileSystem::new(seed)),
+            directory: "engine".to_owned(),
+            root_path: None,
+        })
+        .unwrap();
+        engine.create_shard(id);
+        Self {
+            now: Instant::default(),
+            term: 0,
+            timer: None,
+            outputs: Vec::new(),
+            id,
+            engine,
+            random: StdRng::seed_from_u64(seed),
+            topology,
+            applied_index: 0,
+            last_id: seed >> 1,
+            last_proposal: 0,
+            open_batch: WriteBatch::default(),
+            proposals: VecDeque::new(),
+        }
+    }
+
+    /// Returns whether there was a proposal to seal.
+    pub fn seal_proposal(&mut self) -> bool {
+        let has_writes = !self.open_batch.is_empty();
+        if has_writes {
+            self.last_proposal += 1;
+            self.proposals.push_back((ProposalId(self.last_proposal), std::mem::take(&mut self.open_batch).into_bytes()));
+        }
+        has_writes
+    }
+
+    pub fn apply_next_proposal(&mut self) -> ProposalId {
+        let (proposal, batch) = self.proposals.pop_front().unwrap();
+        self.applied_index += 1;
+        self.engine.apply(self.id, self.applied_index, &batch).unwrap();
+        proposal
+    }
+
+    /// Commits a random prefix of the proposals in flight, and loses the rest.
+    pub fn end_term(&mut self) {
+        for _ in 0..self.random.random_range(0..=self.proposals.len()) {
+            self.apply_next_proposal();
+        }
+        self.proposals.clear();
+        self.last_proposal = 0;
+        self.timer = None;
+        self.term += 1;
+    }
+}
+
+impl Environment for Shard {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        panic!("the catalog must not depend on the wall clock")
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.random.random()
+    }
+}
+
+impl LeaderContext for Shard {
+    fn get_shard(&self) -> ShardId {
+        self.id
+    }
+
+    fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    fn get_write_pressure(&self) -> WritePressure {
+        WritePressure::None
+    }
+
+    fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
+        let snapshot = self.engine.get_snapshot(self.id, keyspace);
+        if self.random.random_bool(0.1) { Arc::new(ColdSnapshot(snapshot)) } else { snapshot }
+    }
+
+    fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {
+        (ProposalId(self.last_proposal + 1), &mut self.open_batch)
+    }
+
+    fn send_response(&mut self, caller: Caller, response: Response) {
+        self.outputs.push(Output::Response(caller, response));
+    }
+
+    fn send_unconfirmed_response(&mut self, caller: Caller, response: Response) {
+        self.send_response(caller, response);
+    }
+
+    fn start_call(&mut self, shard: ShardId, request: Request, timeout: Duration) -> CallId {
+        self.last_id += 1;
+        self.outputs.push(Output::Call { call: CallId(self.last_id), shard, request, timeout });
+        CallId(self.last_id)
+    }
+
+    fn spawn_job(&mut self, job: Job) -> JobId {
+        self.last_id += 1;
+        self.outputs.push(Output::Job(JobId(self.last_id), job));
+        JobId(self.last_id)
+    }
+
+    fn set_timer(&mut self, deadline: Instant) {
+        self.timer = Some(self.timer.map_or(deadline, |timer| timer.min(deadline)));
+    }
+
+    fn get_topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    fn update_topology(&mut self, topology: &Topology) {
+        self.topology = topology.clone();
+    }
+}
