@@ -129,12 +129,14 @@ impl Cluster {
     pub fn run_for_ms(&mut self, duration_ms: u64) {
         let end_time = self.now + Duration::from_millis(duration_ms);
         loop {
-            let flush_times = self.fronts.iter().map(|(region, front)| (front.flush_time, Some(Origin::Front(*region))));
+            let flush_times =
+                self.fronts.iter().map(|(region, front)| (front.flush_time, Some(Origin::Front(*region))));
             let timers = self.shards.iter().filter_map(|(id, (shard, _))| {
                 Some((shard.timer?, Some(Origin::Service { shard: *id, term: shard.term })))
             });
             let event_time = self.events.first_key_value().map(|((time, _), _)| (*time, None));
-            let (time, origin) = event_time.into_iter().chain(timers).chain(flush_times).min_by_key(|item| item.0).unwrap();
+            let (time, origin) =
+                event_time.into_iter().chain(timers).chain(flush_times).min_by_key(|item| item.0).unwrap();
             self.now = time.clamp(self.now, end_time);
             match origin {
                 _ if time > end_time => return,

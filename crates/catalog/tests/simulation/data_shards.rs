@@ -55,7 +55,9 @@ impl DataShards {
                 database.is_dropped = true;
             }
             Move { move_id, .. } if move_id <= database.last_cancelled_move => return LifecycleResponse::NotHere,
-            Move { source_epoch, .. } | CancelMove { source_epoch, .. } if source_epoch < database.shards.len() as u64 => {
+            Move { source_epoch, .. } | CancelMove { source_epoch, .. }
+                if source_epoch < database.shards.len() as u64 =>
+            {
                 let home = Home { shard: database.shards[source_epoch as usize], epoch: source_epoch + 1 };
                 return LifecycleResponse::Moved(home);
             }

@@ -108,7 +108,8 @@ fn refresh_finds_a_recreated_database_while_the_directory_lags() {
         true
     });
     let refresh_route = |cluster: &mut Cluster| {
-        let event = cluster.run_request(1, |client, _| client.refresh_route("journal", &old_route, RefreshReason::NotHere));
+        let event =
+            cluster.run_request(1, |client, _| client.refresh_route("journal", &old_route, RefreshReason::NotHere));
         let DirectoryEvent::RouteResolved { result, .. } = event else { panic!() };
         result.unwrap()
     };

@@ -56,7 +56,8 @@ fn routes_converge_on_the_only_copy_of_each_database() {
         }
         end_faults(cluster, region_count);
         assert_eq!(cluster.fronts.values().map(|front| front.results.len()).sum::<usize>(), 800);
-        let routes: BTreeMap<_, _> = cluster.check_converged().into_iter().map(|item| (item.name, item.route)).collect();
+        let routes: BTreeMap<_, _> =
+            cluster.check_converged().into_iter().map(|item| (item.name, item.route)).collect();
         for (region, name) in (1..=region_count).flat_map(|region| names.iter().map(move |name| (region, name))) {
             assert_eq!(cluster.resolve_route(region, name).unwrap().as_ref(), routes.get(name));
         }
@@ -87,7 +88,8 @@ fn no_front_serves_a_credential_after_its_revocation_and_the_proof_age() {
                 _ => None,
             };
             if let Some(command) = command {
-                let credential = newest_credentials.get(&name).filter(|_| !matches!(command, Command::CreateUser { .. }));
+                let credential =
+                    newest_credentials.get(&name).filter(|_| !matches!(command, Command::CreateUser { .. }));
                 let ticket = cluster.start_command(region, command);
                 started_revocations.extend(credential.map(|credential| (region, ticket, name, *credential)));
             } else if let Some(user) = cluster.get_front(region).client.get_cached_user(&name) {
@@ -111,9 +113,9 @@ fn no_front_serves_a_credential_after_its_revocation_and_the_proof_age() {
                     let credential = get_credential(user);
                     let newest_credential = newest_credentials.entry(user.name.clone()).or_insert(credential);
                     *newest_credential = credential.max(*newest_credential);
-                    let is_revoked = revocations
-                        .iter()
-                        .any(|(deadline, name, revoked)| *deadline <= now && *name == user.name && credential <= *revoked);
+                    let is_revoked = revocations.iter().any(|(deadline, name, revoked)| {
+                        *deadline <= now && *name == user.name && credential <= *revoked
+                    });
                     assert!(!is_revoked, "{user:?} is served at {now:?}");
                 }
             }

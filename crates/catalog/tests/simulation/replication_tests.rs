@@ -49,7 +49,9 @@ fn restarted_nodes_serve_new_names_during_a_catalog_outage() {
     assert!(cluster.resolve_route(3, "journal").unwrap().is_some());
     assert!(cluster.resolve_user(3, "app").unwrap().is_some());
     assert!(cluster.resolve_route(3, "other").unwrap_err().message.contains("the catalog is unavailable"));
-    assert!(cluster.run_command(3, build_create("other", 3)).unwrap_err().message.contains("the catalog is unavailable"));
+    assert!(
+        cluster.run_command(3, build_create("other", 3)).unwrap_err().message.contains("the catalog is unavailable")
+    );
 }
 
 #[test]
@@ -69,7 +71,9 @@ fn control_changes_reach_every_front_before_their_reply() {
     let mut cluster = Cluster::new(3, 4);
     for (definition, expected_version) in [("first", 1), ("first", 1), ("second", 2)] {
         let command = Command::ApplySchema { name: "journal".to_owned(), collections: Bytes::from(definition) };
-        assert!(matches!(cluster.run_command(1, command), Ok(Reply::SchemaVersion(version)) if version == expected_version));
+        assert!(
+            matches!(cluster.run_command(1, command), Ok(Reply::SchemaVersion(version)) if version == expected_version)
+        );
         assert_eq!(cluster.get_front(3).client.get_cached_schema("journal").unwrap().version, expected_version);
     }
     cluster.run_command(1, build_create_user("app", 1)).unwrap();
@@ -77,8 +81,13 @@ fn control_changes_reach_every_front_before_their_reply() {
     let grant = RoleGrant { role: Role::Read, database_pattern: "user_*".to_owned() };
     for (roles, expected_roles) in [(vec![grant], vec![Some(Role::Read)]), (vec![], vec![])] {
         let name = "app".to_owned();
-        cluster.run_command(1, Command::UpdateUser { name, verifier: None, roles: Some(roles), auto_create_region: None }).unwrap();
-        assert_eq!(Vec::from_iter(cluster.get_front(3).logins.iter().map(|user| user.get_role("user_1"))), expected_roles);
+        cluster
+            .run_command(1, Command::UpdateUser { name, verifier: None, roles: Some(roles), auto_create_region: None })
+            .unwrap();
+        assert_eq!(
+            Vec::from_iter(cluster.get_front(3).logins.iter().map(|user| user.get_role("user_1"))),
+            expected_roles
+        );
     }
 }
 
@@ -134,7 +143,9 @@ fn a_new_region_loads_a_snapshot_while_users_change_and_leaders_fail() {
     let page_count = Rc::new(Cell::new(0));
     let counter = page_count.clone();
     cluster.filter_request = Box::new(move |_, request| {
-        counter.update(|count| count + u32::from(matches!(request, Request::Directory(DirectoryRequest::ReadSnapshot { .. }))));
+        counter.update(|count| {
+            count + u32::from(matches!(request, Request::Directory(DirectoryRequest::ReadSnapshot { .. })))
+        });
         true
     });
     cluster.start_region(4, 4);

@@ -4,9 +4,7 @@ use crate::cluster::{Cluster, build_verifier};
 use hearthdb_base::Instant;
 use hearthdb_catalog::{DirectoryClient, DirectoryEvent, Ticket};
 use hearthdb_document::CommandError;
-use hearthdb_protocol::catalog::{
-    CatalogStatus, Command, DatabaseDescription, PageRequest, Query, Reply, Route, User,
-};
+use hearthdb_protocol::catalog::{CatalogStatus, Command, DatabaseDescription, PageRequest, Query, Reply, Route, User};
 use std::sync::Arc;
 
 pub fn build_create(name: &str, region: u16) -> Command {
@@ -32,7 +30,11 @@ pub fn get_password(user: &User) -> u64 {
 }
 
 impl Cluster {
-    pub fn run_request(&mut self, region: u16, start: impl FnOnce(&mut DirectoryClient, Instant) -> Ticket) -> DirectoryEvent {
+    pub fn run_request(
+        &mut self,
+        region: u16,
+        start: impl FnOnce(&mut DirectoryClient, Instant) -> Ticket,
+    ) -> DirectoryEvent {
         let now = self.now;
         let ticket = start(&mut self.get_front(region).client, now);
         for _ in 0..10_000 {
@@ -108,7 +110,8 @@ impl Cluster {
         let status = self.get_status();
         assert_eq!(status.database_count, databases.len() as u64);
         assert_eq!((status.queued_move_count, status.running_move_count, status.pending_cleanup_count), (0, 0, 0));
-        let mut homes: Vec<_> = databases.iter().map(|database| (database.route.database, database.route.home)).collect();
+        let mut homes: Vec<_> =
+            databases.iter().map(|database| (database.route.database, database.route.home)).collect();
         homes.sort_by_key(|(id, _)| *id);
         let models = &self.data_shards.databases;
         assert_eq!(homes, Vec::from_iter(models.iter().filter_map(|(id, model)| Some((*id, model.get_home()?)))));

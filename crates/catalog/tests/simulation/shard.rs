@@ -1,8 +1,7 @@
 //! A replicated shard reduced to what its service can observe: an engine, proposals in flight, and terms.
 
 use bytes::Bytes;
-use hearthdb_base::memory_file_system::MemoryFileSystem;
-use hearthdb_base::{Instant, Job, JobId, ShardId};
+use hearthdb_base::{Instant, Job, JobId, MemoryFileSystem, ShardId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
 use hearthdb_protocol::topology::Topology;
@@ -93,7 +92,8 @@ impl Shard {
         let has_writes = !self.open_batch.is_empty();
         if has_writes {
             self.last_proposal += 1;
-            self.proposals.push_back((ProposalId(self.last_proposal), std::mem::take(&mut self.open_batch).into_bytes()));
+            self.proposals
+                .push_back((ProposalId(self.last_proposal), std::mem::take(&mut self.open_batch).into_bytes()));
         }
         has_writes
     }
