@@ -1,6 +1,7 @@
 //! The types that the transaction layer exchanges with this crate.
 
 use bytes::Bytes;
+use hearthdb_document::{CommandError, OwnedValue, Writer};
 
 use crate::Cursor;
 
@@ -88,4 +89,22 @@ pub enum CommandClass {
     WriteExisting,
     /// Needs `dbOwner`, and never writes to an empty database.
     Admin,
+}
+
+impl StatementOutput {
+    #[inline]
+    pub(crate) fn from_reply(mut reply: Writer) -> Self {
+        reply.append("ok", 1.0);
+        Self { reply: reply.into_bytes(), is_ok: true, failed: false, cursor: None }
+    }
+
+    pub(crate) fn from_fields(fields: &OwnedValue) -> Self {
+        let mut reply = Writer::default();
+        reply.append_fields(fields.as_document());
+        Self::from_reply(reply)
+    }
+
+    pub(crate) fn from_error(error: CommandError) -> Self {
+        Self { reply: error.build_reply(&[]), is_ok: false, failed: true, cursor: None }
+    }
 }

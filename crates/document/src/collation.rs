@@ -1,0 +1,107 @@
+//! Language-aware string comparison, as MongoDB's `collation` option specifies it.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, MaxVariable, Strength};
+use icu_collator::preferences::{CollationCaseFirst, CollationNumericOrdering};
+use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
+use icu_locale_core::Locale;
+
+use crate::{Document, OwnedValue, Result, Value, build_document};
+
+pub struct Collation {
+    collator: CollatorBorrowed<'static>,
+    /// The specification with every default filled in.
+    specification: OwnedValue,
+}
+
+impl PartialEq for Collation {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_specification() == other.get_specification()
+    }
+}
+
+/// The only `version` that MongoDB accepts, so that dumps can be restored in both directions.
+const COMPATIBLE_VERSION: &str = "57.1";
+
+impl Collation {
+    /// Returns `None` for the locale `simple`, which compares bytes.
+    pub fn parse(specification: Document<'_>) -> Result<Option<Arc<Self>>> {
+        let locale_name = specification.get("locale").require_str("collation.locale")?;
+        if locale_name == "simple" {
+            return Ok(None);
+        }
+        let language_tag = locale_name
+            .replace('_', "-")
+            .replace("@collation=", "-u-co-")
+            .replace("phonebook", "phonebk")
+            .replace("traditional", "trad");
+        let Ok(locale) = language_tag.parse::<Locale>() else {
+            fail!(BadValue, "collation locale {locale_name:?} is invalid");
+        };
+        let mut preferences = CollatorPreferences::from(&locale);
+        let mut options = CollatorOptions::default();
+        let is_backwards = locale_name == "fr_CA";
+        for (name, value) in specification.iter_named() {
+            match (name, value.as_str()) {
+                ("locale", _) | ("version", Some(COMPATIBLE_VERSION)) => {}
+                ("normalization", _) => _ = value.require_flag(name)?,
+                ("backwards", _) if value.require_flag(name)? == is_backwards => {}
+                ("strength", _) if (1..=5).contains(&value.require_count(name)?) => {
+                    use Strength::*;
+                    let strengths = [Primary, Secondary, Tertiary, Quaternary, Identical];
+                    options.strength = Some(strengths[value.require_count(name)? - 1]);
+                }
+                ("caseLevel", _) => options.case_level = value.require_flag(name)?.then_some(CaseLevel::On),
+                ("numericOrdering", _) => {
+                    preferences.numeric_ordering = value.require_flag(name)?.then_some(CollationNumericOrdering::True)
+                }
+                ("caseFirst", Some("upper")) => preferences.case_first = Some(CollationCaseFirst::Upper),
+                ("caseFirst", Some("lower")) => preferences.case_first = Some(CollationCaseFirst::Lower),
+                ("caseFirst", Some("off")) => preferences.case_first = Some(CollationCaseFirst::False),
+                ("alternate", Some("shifted")) => options.alternate_handling = Some(AlternateHandling::Shifted),
+                ("alternate", Some("non-ignorable")) => {
+                    options.alternate_handling = Some(AlternateHandling::NonIgnorable)
+                }
+                ("maxVariable", Some("punct")) => options.max_variable = Some(MaxVariable::Punctuation),
+                ("maxVariable", Some("space")) => options.max_variable = Some(MaxVariable::Space),
+                _ => fail!(BadValue, "collation option {name}: {value} is not supported"),
+            }
+        }
+        let collator = Collator::try_new(preferences, options)
+            .map_err(|error| build_error!(BadValue, "collation locale {locale_name:?} is not supported: {error}"))?;
+        let resolved = collator.resolved_options();
+        let specification = build_document! {
+            "locale" => locale_name,
+            "caseLevel" => resolved.case_level == CaseLevel::On,
+            "caseFirst" => match resolved.case_first {
+                CollationCaseFirst::Upper => "upper",
+                CollationCaseFirst::Lower => "lower",
+                _ => "off",
+            },
+            "strength" => specification.get("strength").to_truncated_integer().unwrap_or(3) as i32,
+            "numericOrdering" => resolved.numeric == CollationNumericOrdering::True,
+            "alternate" => if resolved.alternate_handling == AlternateHandling::Shifted { "shifted" } else { "non-ignorable" },
+            "maxVariable" => if resolved.max_variable == MaxVariable::Space { "space" } else { "punct" },
+            "normalization" => specification.get("normalization").is_truthy(),
+            "backwards" => is_backwards,
+            "version" => COMPATIBLE_VERSION,
+        };
+        Ok(Some(Arc::new(Self { collator, specification })))
+    }
+
+    pub fn get_specification(&self) -> Value<'_> {
+        self.specification.as_value()
+    }
+
+    pub(crate) fn compare_strings(&self, left: &[u8], right: &[u8]) -> Ordering {
+        self.collator.compare_utf8(left, right)
+    }
+
+    pub(crate) fn build_sort_key(&self, text: &[u8]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(text.len() + 8);
+        let Ok(()) = self.collator.write_sort_key_utf8_to(text, &mut key);
+        key
+    }
+}

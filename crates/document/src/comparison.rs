@@ -1,0 +1,127 @@
+//! MongoDB's total order over values of all types. `key_encoding` produces the same order.
+
+use std::cmp::Ordering;
+
+use crate::key_encoding::encode_key;
+use crate::{Collation, Document, Value};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Equal,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    pub fn from_operator(name: &[u8]) -> Option<Self> {
+        Some(match name {
+            b"$eq" => Self::Equal,
+            b"$lt" => Self::Less,
+            b"$lte" => Self::LessOrEqual,
+            b"$gt" => Self::Greater,
+            b"$gte" => Self::GreaterOrEqual,
+            _ => return None,
+        })
+    }
+
+    #[inline]
+    pub fn accepts_ordering(self, ordering: Ordering) -> bool {
+        match self {
+            Self::Equal => ordering.is_eq(),
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
+            Self::Greater => ordering.is_gt(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+        }
+    }
+}
+
+impl Value<'_> {
+    /// Returns the position of the value's type in the sort order. It is also the first byte of the value's key,
+    /// except for numbers, whose keys use all the bytes up to the rank of strings.
+    #[inline]
+    pub fn get_type_rank(self) -> u8 {
+        match self {
+            Self::MinKey => 0x08,
+            Self::Missing | Self::Undefined => 0x0A,
+            Self::Null => 0x0C,
+            Self::Int32(_) | Self::Int64(_) | Self::Double(_) | Self::Decimal(_) => 0x10,
+            Self::String(_) | Self::Symbol(_) => 0x30,
+            Self::Document(_) => 0x32,
+            Self::Array(_) => 0x34,
+            Self::Binary(..) => 0x36,
+            Self::ObjectId(_) => 0x38,
+            Self::Boolean(_) => 0x3A,
+            Self::Date(_) => 0x3C,
+            Self::Timestamp(_) => 0x3E,
+            Self::Regex(_) => 0x40,
+            Self::DbPointer(_) => 0x42,
+            Self::Code(_) => 0x44,
+            Self::CodeWithScope(_) => 0x46,
+            Self::MaxKey => 0x48,
+        }
+    }
+}
+
+#[inline]
+pub fn compare_values(left: Value<'_>, right: Value<'_>, collation: Option<&Collation>) -> Ordering {
+    match (left.as_integer(), right.as_integer()) {
+        (Some(left), Some(right)) => left.cmp(&right),
+        _ => compare_non_integers(left, right, collation),
+    }
+}
+
+fn compare_non_integers(left: Value<'_>, right: Value<'_>, collation: Option<&Collation>) -> Ordering {
+    use Value::*;
+    left.get_type_rank().cmp(&right.get_type_rank()).then_with(|| match (left, right) {
+        (String(left) | Symbol(left), String(right) | Symbol(right)) => match collation {
+            Some(collation) => collation.compare_strings(left, right),
+            None => left.cmp(right),
+        },
+        (Document(left), Document(right)) => compare_containers(left, right, true, collation),
+        (Array(left), Array(right)) => compare_containers(left, right, false, collation),
+        (Binary(left_subtype, left), Binary(right_subtype, right)) => {
+            (left.len(), left_subtype, left).cmp(&(right.len(), right_subtype, right))
+        }
+        (ObjectId(left), ObjectId(right)) => left.cmp(&right),
+        (Boolean(left), Boolean(right)) => left.cmp(&right),
+        (Date(left), Date(right)) => left.cmp(&right),
+        (Timestamp(left), Timestamp(right)) => left.cmp(&right),
+        (Regex(left), Regex(right)) | (DbPointer(left), DbPointer(right)) => left.cmp(right),
+        (Code(left), Code(right)) | (CodeWithScope(left), CodeWithScope(right)) => left.cmp(right),
+        _ if left.is_number() => match (to_exact_f64(left), to_exact_f64(right)) {
+            // NaN equals itself and precedes all other numbers.
+            (Some(left), Some(right)) => left.partial_cmp(&right).unwrap_or(right.is_nan().cmp(&left.is_nan())),
+            _ => encode_key(left, None).cmp(&encode_key(right, None)),
+        },
+        _ => Ordering::Equal,
+    })
+}
+
+fn to_exact_f64(value: Value<'_>) -> Option<f64> {
+    match value {
+        Value::Double(number) => Some(number),
+        _ => value.as_integer().filter(|number| number.unsigned_abs() <= 1 << 53).map(|number| number as f64),
+    }
+}
+
+fn compare_containers(
+    left: Document<'_>,
+    right: Document<'_>,
+    has_names: bool,
+    collation: Option<&Collation>,
+) -> Ordering {
+    let mut right_fields = right.iter();
+    for (left_name, left_value) in left.iter() {
+        let Some((right_name, right_value)) = right_fields.next() else { return Ordering::Greater };
+        let ordering = (left_value.get_type_rank().cmp(&right_value.get_type_rank()))
+            .then_with(|| if has_names { left_name.cmp(right_name) } else { Ordering::Equal })
+            .then_with(|| compare_values(left_value, right_value, collation));
+        if ordering.is_ne() {
+            return ordering;
+        }
+    }
+    if right_fields.next().is_some() { Ordering::Less } else { Ordering::Equal }
+}

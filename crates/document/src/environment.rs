@@ -1,0 +1,263 @@
+//! What evaluation needs besides a document: time, randomness, variables, and the accounts of work and memory.
+
+use std::cell::{Cell, RefCell};
+use std::cmp::Ordering;
+
+use crate::key_encoding::{KeyBuffer, encode_key};
+use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value, compare_values};
+
+/// Work is reported to the meter once this much has accumulated.
+const WORK_REPORT_INTERVAL_NS: usize = 20_000;
+
+/// The state of one statement.
+pub struct Environment<'a> {
+    pub now_ms: i64,
+    pub(crate) regex_cache: &'a RefCell<RegexCache>,
+    /// Receives work in microseconds, and fails to stop the statement.
+    work_meter: &'a dyn Fn(u64) -> Result<()>,
+    unreported_work_ns: Cell<usize>,
+    max_memory_bytes: usize,
+    used_memory_bytes: Cell<usize>,
+    random_state: Cell<u64>,
+    object_id_counter: Cell<Option<u64>>,
+}
+
+impl<'a> Environment<'a> {
+    pub fn new(
+        now_ms: i64,
+        random_seed: u64,
+        max_memory_bytes: usize,
+        regex_cache: &'a RefCell<RegexCache>,
+        work_meter: &'a dyn Fn(u64) -> Result<()>,
+    ) -> Self {
+        Self {
+            now_ms,
+            regex_cache,
+            work_meter,
+            unreported_work_ns: Cell::new(0),
+            max_memory_bytes,
+            used_memory_bytes: Cell::new(0),
+            random_state: Cell::new(random_seed),
+            object_id_counter: Cell::new(None),
+        }
+    }
+
+    /// Accounts for an estimated `duration_ns` of CPU time.
+    #[inline]
+    pub fn charge_work(&self, duration_ns: usize) -> Result<()> {
+        let total_ns = self.unreported_work_ns.get().saturating_add(duration_ns);
+        if total_ns < WORK_REPORT_INTERVAL_NS {
+            self.unreported_work_ns.set(total_ns);
+            return Ok(());
+        }
+        self.unreported_work_ns.set(0);
+        (self.work_meter)(total_ns as u64 / 1000)
+    }
+
+    /// Accounts for sorting `item_count` items whose keys have `key_bytes` in all.
+    pub fn charge_sort(&self, item_count: usize, key_bytes: usize) -> Result<()> {
+        self.charge_work((item_count * 15 + key_bytes / 16) * item_count.max(1).ilog2() as usize)
+    }
+
+    /// Fails if `additional_bytes` on top of the reserved memory would exceed the limit.
+    #[inline]
+    pub fn check_memory(&self, additional_bytes: usize) -> Result<()> {
+        if self.used_memory_bytes.get().saturating_add(additional_bytes) > self.max_memory_bytes {
+            fail!(
+                ExceededMemoryLimit,
+                "the statement's intermediate results exceed max_memory_bytes={}; add an index, a filter or a limit",
+                self.max_memory_bytes
+            );
+        }
+        Ok(())
+    }
+
+    /// Counts `size_bytes` toward the memory limit until the enclosing `run_scoped` returns.
+    #[inline]
+    pub fn retain_memory(&self, size_bytes: usize) -> Result<()> {
+        self.check_memory(size_bytes)?;
+        self.used_memory_bytes.update(|used_bytes| used_bytes + size_bytes);
+        Ok(())
+    }
+
+    /// Accounts for parsing one node of a specification, which can be much larger in memory than in the command.
+    #[inline]
+    pub(crate) fn charge_syntax_node(&self) -> Result<()> {
+        self.retain_memory(128)?;
+        self.charge_work(50)
+    }
+
+    /// Runs `function`, and then releases the memory that it has retained. It must not resize an older reservation.
+    #[inline]
+    pub fn run_scoped<T>(&self, function: impl FnOnce() -> T) -> T {
+        let used_bytes = self.used_memory_bytes.get();
+        let result = function();
+        self.used_memory_bytes.set(used_bytes);
+        result
+    }
+
+    /// Accounts for a newly built value, and checks that its size and depth are safe to process further.
+    pub(crate) fn check_computed_value(&self, value: Value<'_>) -> Result<()> {
+        self.check_memory(value.get_payload_bytes())?;
+        if value.as_container().is_some_and(|container| container.exceeds_depth(MAX_COMMAND_DEPTH)) {
+            fail!(Overflow, "a computed value exceeds the nesting depth limit of {MAX_COMMAND_DEPTH} levels");
+        }
+        self.charge_work(30 + value.get_payload_bytes() / 4)
+    }
+
+    pub fn get_used_memory_bytes(&self) -> usize {
+        self.used_memory_bytes.get()
+    }
+
+    pub fn create_reservation(&self) -> MemoryReservation<'_> {
+        MemoryReservation { environment: self, size_bytes: 0 }
+    }
+
+    /// Returns the next output of a SplitMix64 generator, whose state is one word and needs no set-up per statement.
+    pub fn generate_random(&self) -> u64 {
+        let state = self.random_state.get().wrapping_add(0x9E37_79B9_7F4A_7C15);
+        self.random_state.set(state);
+        let mixed = (state ^ (state >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+        mixed ^ (mixed >> 31)
+    }
+
+    /// Returns 32 bits of seconds, 10 bits of milliseconds and a 54-bit counter that starts at a random value, so
+    /// that `_id` order follows insertion order.
+    pub fn generate_object_id(&self) -> Value<'static> {
+        let counter = self.object_id_counter.get().unwrap_or_else(|| self.generate_random() >> 11);
+        self.object_id_counter.set(Some(counter + 1));
+        let mut bytes = [0; 12];
+        bytes[..4].copy_from_slice(&((self.now_ms / 1000) as u32).to_be_bytes());
+        bytes[4..].copy_from_slice(&(((self.now_ms as u64 % 1000) << 54) | counter).to_be_bytes());
+        Value::ObjectId(bytes)
+    }
+}
+
+/// Memory that counts toward the statement's limit until the reservation is dropped.
+pub struct MemoryReservation<'a> {
+    environment: &'a Environment<'a>,
+    size_bytes: usize,
+}
+
+impl MemoryReservation<'_> {
+    #[inline]
+    pub fn grow(&mut self, size_bytes: usize) -> Result<()> {
+        self.environment.check_memory(size_bytes)?;
+        self.size_bytes += size_bytes;
+        self.environment.used_memory_bytes.update(|used_bytes| used_bytes + size_bytes);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn shrink(&mut self, size_bytes: usize) {
+        self.size_bytes -= size_bytes;
+        self.environment.used_memory_bytes.update(|used_bytes| used_bytes - size_bytes);
+    }
+}
+
+impl Drop for MemoryReservation<'_> {
+    fn drop(&mut self) {
+        self.shrink(self.size_bytes);
+    }
+}
+
+/// A variable's name and value.
+pub type Variable<'a> = (&'a [u8], crate::CowValue<'a>);
+
+/// The collation and the variables in effect. A specification must be evaluated with the collation and the variable
+/// names that it was parsed with.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    pub environment: &'a Environment<'a>,
+    pub collation: Option<&'a Collation>,
+    variables: &'a [Variable<'a>],
+    parent: Option<&'a Scope<'a>>,
+}
+
+impl<'a> Scope<'a> {
+    #[inline]
+    pub fn new(
+        environment: &'a Environment<'a>,
+        collation: Option<&'a Collation>,
+        variables: &'a [Variable<'a>],
+    ) -> Self {
+        Self { environment, collation, variables, parent: None }
+    }
+
+    pub(crate) fn with_variables(&'a self, variables: &'a [Variable<'a>]) -> Self {
+        Self { variables, parent: Some(self), ..*self }
+    }
+
+    pub(crate) fn find_variable(&self, name: &[u8]) -> Option<Value<'a>> {
+        match self.variables.iter().rfind(|variable| variable.0 == name) {
+            Some((_, value)) => Some(value.as_value()),
+            None => self.parent?.find_variable(name),
+        }
+    }
+
+    /// Accounts for comparing or encoding a value with `payload_bytes`.
+    #[inline]
+    pub(crate) fn charge_comparison(&self, payload_bytes: usize) -> Result<()> {
+        self.environment.charge_work(10 + if self.collation.is_some() { payload_bytes * 16 } else { payload_bytes / 2 })
+    }
+
+    #[inline]
+    pub fn compare_values(&self, left: Value<'_>, right: Value<'_>) -> Result<Ordering> {
+        self.charge_comparison(left.get_payload_bytes().min(right.get_payload_bytes()))?;
+        Ok(compare_values(left, right, self.collation))
+    }
+
+    #[inline]
+    pub fn charge_encoding(&self, value: Value<'_>) -> Result<()> {
+        // A decimal is converted to a double and back through text.
+        self.environment.charge_work(if matches!(value, Value::Decimal(_)) { 1000 } else { 30 })?;
+        self.charge_comparison(value.get_payload_bytes())
+    }
+
+    pub fn encode_key(&self, value: Value<'_>) -> Result<KeyBuffer> {
+        self.charge_encoding(value)?;
+        Ok(encode_key(value, self.collation))
+    }
+}
+
+/// A set of values under the scope's equality, which counts toward the statement's memory limit.
+pub(crate) struct ValueSet<'a> {
+    scope: &'a Scope<'a>,
+    keys: std::collections::BTreeSet<KeyBuffer>,
+    memory: MemoryReservation<'a>,
+}
+
+impl<'a> ValueSet<'a> {
+    pub fn new(scope: &'a Scope<'a>) -> Self {
+        Self { scope, keys: Default::default(), memory: scope.environment.create_reservation() }
+    }
+
+    pub fn from_array(array: crate::Document<'_>, scope: &'a Scope<'a>) -> Result<Self> {
+        let mut set = Self::new(scope);
+        for value in array.iter_values() {
+            set.insert(value)?;
+        }
+        Ok(set)
+    }
+
+    /// Returns whether `value` is new.
+    pub fn insert(&mut self, value: Value<'_>) -> Result<bool> {
+        self.scope.environment.charge_work(100)?;
+        let key = self.scope.encode_key(value)?;
+        let size_bytes = size_of::<KeyBuffer>() + key.len();
+        let is_new = self.keys.insert(key);
+        if is_new {
+            self.memory.grow(size_bytes)?;
+        }
+        Ok(is_new)
+    }
+
+    pub fn contains(&self, value: Value<'_>) -> Result<bool> {
+        Ok(self.keys.contains(&self.scope.encode_key(value)?))
+    }
+
+    pub fn is_subset(&self, other: &Self) -> bool {
+        self.keys.is_subset(&other.keys)
+    }
+}

@@ -1,0 +1,164 @@
+//! Array and set operators.
+
+use super::numbers::accumulate_values;
+use super::operator::{BINARY, Call, Operator, Signature, UNARY, propagate_null};
+use crate::environment::ValueSet;
+use crate::filter::{try_all, try_any};
+use crate::projection::slice_array;
+use crate::sorter::ElementOrder;
+use crate::{CowValue, Document, OwnedValue, Result, Value};
+
+const SELECTION: Signature = Signature::Named(&["input", "n"], 2);
+
+pub(super) const OPERATORS: &[Operator] = &[
+    Operator::new("$size", UNARY, |call| Ok(call.get_array(0, 17124)?.iter_elements().count().into())),
+    Operator::new("$isArray", UNARY, |call| Ok(call.get(0).as_array().is_some().into())),
+    Operator::new("$arrayElemAt", BINARY, |call| select_element(call, || call.get_int32(1, 28690, 28691))),
+    Operator::new("$first", UNARY, |call| select_element(call, || Ok(0))),
+    Operator::new("$last", UNARY, |call| select_element(call, || Ok(-1))),
+    Operator::new("$in", BINARY, |call| {
+        let elements = call.get_array(1, 40081)?.iter_values();
+        Ok(try_any(elements, |element| Ok(call.scope.compare_values(element, call.get(0))?.is_eq()))?.into())
+    }),
+    Operator::new("$indexOfArray", Signature::Positional(2, 4), find_element),
+    Operator::new("$concatArrays", Signature::UntilNull, |call| {
+        let arrays = call.collect_until_null(|index| call.get_array(index, 28664))?;
+        Ok(arrays.map_or(CowValue::NULL, |arrays| arrays.into_iter().flat_map(Document::iter_values).collect()))
+    }),
+    Operator::new("$reverseArray", UNARY, |call| {
+        propagate_null!(call, [0]);
+        let elements: Vec<_> = call.get_array(0, 34435)?.iter_values().collect();
+        Ok(elements.into_iter().rev().collect())
+    }),
+    Operator::new("$slice", Signature::Positional(2, 3), slice_elements),
+    Operator::new("$range", Signature::Positional(2, 3), generate_range),
+    Operator::new("$zip", Signature::Named(&["inputs", "useLongestLength", "defaults"], 1), zip_arrays),
+    Operator::new("$sortArray", Signature::Named(&["input", "sortBy"], 2), |call| {
+        let order = ElementOrder::parse(call.get(1))?;
+        propagate_null!(call, [0]);
+        Ok(order.sort_values(call.get_array(0, 2942504)?.iter_values(), call.scope)?.into_iter().collect())
+    }),
+    Operator::new("$firstN", SELECTION, select_elements),
+    Operator::new("$lastN", SELECTION, select_elements),
+    Operator::new("$minN", SELECTION, select_elements),
+    Operator::new("$maxN", SELECTION, select_elements),
+    Operator::new("$allElementsTrue", UNARY, |call| {
+        Ok(call.get_array(0, 17040)?.iter_values().all(Value::is_truthy).into())
+    }),
+    Operator::new("$anyElementTrue", UNARY, |call| {
+        Ok(call.get_array(0, 17041)?.iter_values().any(Value::is_truthy).into())
+    }),
+    Operator::new("$setUnion", Signature::UntilNull, unite_sets),
+    Operator::new("$setIntersection", Signature::UntilNull, intersect_sets),
+    Operator::new("$setDifference", BINARY, |call| {
+        propagate_null!(call, [0, 1]);
+        let (elements, mut excluded) = (call.get_array(0, 17048)?.iter_values(), build_set(call, 1, 17049)?);
+        super::build_array(elements, call.scope, |element| Ok(excluded.insert(element)?.then_some(element.into())))
+    }),
+    Operator::new("$setIsSubset", BINARY, |call| {
+        Ok(build_set(call, 0, 17046)?.is_subset(&build_set(call, 1, 17042)?).into())
+    }),
+    Operator::new("$setEquals", Signature::Positional(2, usize::MAX), |call| {
+        let first = build_set(call, 0, 17044)?;
+        let is_equal = |other: ValueSet<'_>| first.is_subset(&other) && other.is_subset(&first);
+        Ok(try_all(1..call.values.len(), |index| build_set(call, index, 17044).map(is_equal))?.into())
+    }),
+];
+
+fn select_element(call: &Call<'_>, get_index: impl FnOnce() -> Result<i64>) -> Result<OwnedValue> {
+    propagate_null!(call, [0, 1]);
+    let mut elements = call.get_array(0, 28689)?.iter_elements();
+    let index = get_index()?;
+    let index = if index < 0 { index + elements.clone().count() as i64 } else { index };
+    let element = usize::try_from(index).ok().and_then(|index| elements.nth(index));
+    Ok(element.map_or(CowValue::MISSING, |element| element.get_value().to_owned_value()))
+}
+
+fn select_elements(call: &Call<'_>) -> Result<OwnedValue> {
+    accumulate_values(call, call.get_array(0, 5788200)?.iter_values(), call.get(1))
+}
+
+fn find_element(call: &Call<'_>) -> Result<OwnedValue> {
+    propagate_null!(call, [0]);
+    let (array, range) = (call.get_array(0, 40090)?, call.get_search_range()?);
+    for (index, element) in array.iter_values().enumerate().take(range.end).skip(range.start) {
+        if call.scope.compare_values(element, call.get(1))?.is_eq() {
+            return Ok(index.into());
+        }
+    }
+    Ok((-1).into())
+}
+
+fn slice_elements(call: &Call<'_>) -> Result<OwnedValue> {
+    propagate_null!(call, [0, 1]);
+    let (array, position) = (call.get_array(0, 28724)?, call.get_int32(1, 28725, 28726)?);
+    if call.get_optional(2).is_none() {
+        return Ok(slice_array(array, position.min(0), position.unsigned_abs() as usize).collect());
+    }
+    propagate_null!(call, [2]);
+    let count = call.get_int32(2, 28727, 28728)?;
+    call.check_operand(count > 0, 2, 28729, "positive")?;
+    Ok(slice_array(array, position, count as usize).collect())
+}
+
+fn generate_range(call: &Call<'_>) -> Result<OwnedValue> {
+    let (start, end) = (call.get_int32(0, 34443, 34444)?, call.get_int32(1, 34445, 34446)?);
+    let step = call.get_optional(2).map_or(Ok(1), |_| call.get_int32(2, 34447, 34448))?;
+    call.check_operand(step != 0, 2, 34449, "nonzero")?;
+    let count = ((end - start + step - step.signum()) / step).max(0);
+    call.scope.environment.check_memory(16 * count as usize)?;
+    call.scope.environment.charge_work(20 * count as usize)?;
+    Ok((0..count).map(|index| Value::from_integer(start + index * step)).collect())
+}
+
+fn zip_arrays(call: &Call<'_>) -> Result<OwnedValue> {
+    let mut inputs = Vec::new();
+    for input in call.get_array(0, 34461)?.iter_values() {
+        match input {
+            Value::Array(array) => inputs.push(array.iter_values()),
+            _ if input.is_nullish() => return Ok(CowValue::NULL),
+            _ => fail!(34468, "the inputs of $zip must be arrays, but one is {input}"),
+        }
+    }
+    let mut defaults = vec![Value::Null; inputs.len()];
+    if call.get_optional(2).is_some() {
+        defaults = call.get_array(2, 34462)?.iter_values().collect();
+        call.check_operand(call.get(1).is_truthy(), 1, 34466, "true if there are defaults")?;
+        call.check_operand(defaults.len() == inputs.len(), 2, 34467, "as long as 'inputs'")?;
+    }
+    let lengths = inputs.iter().map(|input| input.clone().count());
+    let length = if call.get(1).is_truthy() { lengths.max() } else { lengths.min() };
+    super::build_array(0..length.unwrap_or(0), call.scope, |_| {
+        let row = inputs.iter_mut().zip(&defaults).map(|(input, &default)| input.next().unwrap_or(default));
+        call.scope.environment.charge_work(50 + 20 * defaults.len())?;
+        Ok(Some(row.collect::<OwnedValue>()))
+    })
+}
+
+fn build_set<'a>(call: &Call<'a>, index: usize, code: i32) -> Result<ValueSet<'a>> {
+    ValueSet::from_array(call.get_array(index, code)?, call.scope)
+}
+
+/// Returns the sorted, distinct values among those that `is_kept` accepts.
+fn collect_sorted_set<'v>(
+    call: &Call<'_>,
+    values: impl Iterator<Item = Value<'v>>,
+    is_kept: impl Fn(Value<'v>) -> Result<bool>,
+) -> Result<OwnedValue> {
+    let mut seen = ValueSet::new(call.scope);
+    let values = ElementOrder::Values { is_descending: false }.sort_values(values, call.scope)?;
+    super::build_array(values, call.scope, |value| Ok((is_kept(value)? && seen.insert(value)?).then_some(value.into())))
+}
+
+fn unite_sets(call: &Call<'_>) -> Result<OwnedValue> {
+    let Some(arrays) = call.collect_until_null(|index| call.get_array(index, 17043))? else {
+        return Ok(CowValue::NULL);
+    };
+    collect_sorted_set(call, arrays.into_iter().flat_map(Document::iter_values), |_| Ok(true))
+}
+
+fn intersect_sets(call: &Call<'_>) -> Result<OwnedValue> {
+    let Some(sets) = call.collect_until_null(|index| build_set(call, index, 17047))? else { return Ok(CowValue::NULL) };
+    let candidates = call.get(0).as_array().unwrap_or_default().iter_values();
+    collect_sorted_set(call, candidates, |value| try_all(&sets, |set| set.contains(value)))
+}

@@ -1,0 +1,286 @@
+//! Aggregation expressions and their evaluation.
+//!
+//! Operators that bind variables or skip operands are variants of `Node`. All others are functions of evaluated
+//! operands, listed in the tables of the submodules.
+
+mod arrays;
+mod conversion;
+mod date_arithmetic;
+mod date_format;
+mod dates;
+mod numbers;
+mod objects;
+mod operator;
+mod parser;
+mod strings;
+
+use smallvec::SmallVec;
+
+use crate::filter::{try_all, try_any};
+use crate::path::follow_path;
+use crate::{ArrayWriter, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
+pub(crate) use date_arithmetic::TimeUnit;
+pub(crate) use objects::merge_fields;
+use operator::{Call, Operator, Signature};
+pub use parser::VariableDefinitions;
+pub(crate) use parser::parse_named_arguments;
+
+pub struct Expression<'a>(Node<'a>);
+
+enum Node<'a> {
+    Constant(Value<'a>),
+    /// An optional argument that was not specified.
+    Absent,
+    Root,
+    Now,
+    Field(&'a [u8]),
+    Variable {
+        name: &'a [u8],
+        path: Option<&'a [u8]>,
+    },
+    Object(Vec<(&'a [u8], Node<'a>)>),
+    Array(Vec<Node<'a>>),
+    Call(&'static Operator, Vec<Node<'a>>),
+    Compare(Comparison, Box<[Node<'a>; 2]>),
+    And(Vec<Node<'a>>),
+    Or(Vec<Node<'a>>),
+    IfNull(Vec<Node<'a>>),
+    /// Pairs of a condition and a result, and the default.
+    Switch(Vec<[Node<'a>; 2]>, Box<Node<'a>>),
+    Let(VariableDefinitions<'a>, Box<Node<'a>>),
+    /// The element's variable name; the input and the body.
+    Map(&'a [u8], Box<[Node<'a>; 2]>),
+    /// The element's variable name; the input, the condition and the limit.
+    Filter(&'a [u8], Box<[Node<'a>; 3]>),
+    /// The input, the initial value and the body.
+    Reduce(Box<[Node<'a>; 3]>),
+}
+
+impl<'a> Expression<'a> {
+    pub fn parse(specification: Value<'a>, scope: &Scope<'_>) -> Result<Self> {
+        Node::parse(specification, scope).map(Self)
+    }
+
+    #[inline]
+    pub fn evaluate<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
+        self.0.evaluate_transient(root, scope)
+    }
+
+    pub(crate) fn is_constant(&self) -> bool {
+        matches!(self.0, Node::Constant(_))
+    }
+
+    /// Calls `visit` with each path that must equal a value for the expression to be true.
+    pub fn visit_equalities<'v>(&'v self, scope: &Scope<'v>, visit: &mut dyn FnMut(&'v [u8], Value<'v>)) {
+        self.0.visit_equalities(scope, visit);
+    }
+}
+
+impl Node<'_> {
+    fn visit_equalities<'v>(&'v self, scope: &Scope<'v>, visit: &mut dyn FnMut(&'v [u8], Value<'v>)) {
+        match self {
+            Self::And(operands) => operands.iter().for_each(|operand| operand.visit_equalities(scope, visit)),
+            Self::Compare(Comparison::Equal, operands) => {
+                if let [Self::Field(path), other] | [other, Self::Field(path)] = &**operands
+                    && matches!(other, Self::Constant(_) | Self::Variable { .. })
+                    && let Ok(CowValue::Borrowed(value)) = other.evaluate_transient(Document::EMPTY, scope)
+                {
+                    visit(path, value);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Evaluates an operand, whose memory counts toward the limit until the enclosing operator has finished.
+    #[inline]
+    fn evaluate<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
+        let value = self.evaluate_transient(root, scope)?;
+        scope.environment.retain_memory(value.get_heap_bytes())?;
+        Ok(value)
+    }
+
+    /// Evaluates a value that the caller drops, or accounts for, before it evaluates another.
+    #[inline]
+    fn evaluate_transient<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
+        match self {
+            Self::Constant(value) => Ok(CowValue::Borrowed(*value)),
+            Self::Field(path) => select_path(root.into(), path, scope),
+            _ => {
+                scope.environment.charge_work(25)?;
+                let value = scope.environment.run_scoped(|| self.evaluate_operator(root, scope))?;
+                if value.get_heap_bytes() > 0 {
+                    scope.environment.check_computed_value(value.as_value())?;
+                }
+                Ok(value)
+            }
+        }
+    }
+
+    fn evaluate_condition(&self, root: Document<'_>, scope: &Scope<'_>) -> Result<bool> {
+        Ok(self.evaluate_transient(root, scope)?.as_value().is_truthy())
+    }
+
+    fn evaluate_operator<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
+        match self {
+            Self::Constant(_) | Self::Field(_) => self.evaluate_transient(root, scope),
+            Self::Absent => Ok(CowValue::MISSING),
+            Self::Root => Ok(root.into()),
+            Self::Now => Ok(Value::Date(scope.environment.now_ms).into()),
+            Self::Variable { name, path } => {
+                let value = scope.find_variable(name).unwrap_or_default();
+                path.map_or(Ok(value.into()), |path| select_path(value, path, scope))
+            }
+            Self::Object(fields) => {
+                let mut writer = Writer::default();
+                for (name, field) in fields {
+                    writer.append(name, field.evaluate_transient(root, scope)?.as_value());
+                    scope.environment.check_memory(writer.get_size_bytes())?;
+                }
+                Ok(writer.into_value())
+            }
+            Self::Array(elements) => {
+                build_array(elements, scope, |element| element.evaluate_transient(root, scope).map(Some))
+            }
+            Self::Call(operator, operands) => call_operator(operator, operands, root, scope),
+            Self::Compare(comparison, operands) => {
+                let (left, right) = (operands[0].evaluate(root, scope)?, operands[1].evaluate(root, scope)?);
+                Ok(comparison.accepts_ordering(scope.compare_values(left.as_value(), right.as_value())?).into())
+            }
+            Self::And(operands) => Ok(try_all(operands, |operand| operand.evaluate_condition(root, scope))?.into()),
+            Self::Or(operands) => Ok(try_any(operands, |operand| operand.evaluate_condition(root, scope))?.into()),
+            Self::IfNull(operands) => operands.iter().try_fold(CowValue::MISSING, |value, operand| {
+                if value.as_value().is_nullish() { operand.evaluate_transient(root, scope) } else { Ok(value) }
+            }),
+            Self::Switch(branches, default) => {
+                for [condition, result] in branches {
+                    if condition.evaluate_condition(root, scope)? {
+                        return result.evaluate_transient(root, scope);
+                    }
+                }
+                if matches!(**default, Self::Absent) {
+                    fail!(40066, "$switch found no matching branch, and has no default");
+                }
+                default.evaluate_transient(root, scope)
+            }
+            Self::Let(definitions, body) => {
+                body.evaluate_with(&definitions.evaluate_retained(root, scope)?, root, scope)
+            }
+            Self::Map(name, operands) => operands[0].with_input_array(("$map", 16883), root, scope, |array| {
+                build_array(array.iter_values(), scope, |element| {
+                    operands[1].evaluate_with(&[(name, element.into())], root, scope).map(Some)
+                })
+            }),
+            Self::Filter(name, operands) => operands[0].with_input_array(("$filter", 28651), root, scope, |array| {
+                let mut remaining_count = parse_filter_limit(operands[2].evaluate(root, scope)?.as_value())?;
+                build_array(array.iter_values(), scope, |element| {
+                    let variables = [(*name, element.into())];
+                    let is_kept = remaining_count > 0
+                        && operands[1].evaluate_condition(root, &scope.with_variables(&variables))?;
+                    remaining_count -= i64::from(is_kept);
+                    Ok(is_kept.then_some(element.into()))
+                })
+            }),
+            Self::Reduce(operands) => operands[0].with_input_array(("$reduce", 40080), root, scope, |array| {
+                let initial_value = operands[1].evaluate_transient(root, scope)?.into_owned();
+                array.iter_values().try_fold(initial_value, |value, element| {
+                    let mut memory = scope.environment.create_reservation();
+                    memory.grow(value.get_heap_bytes())?;
+                    operands[2].evaluate_with(&[(b"value", value), (b"this", element.into())], root, scope)
+                })
+            }),
+        }
+    }
+
+    fn evaluate_with(&self, variables: &[Variable<'_>], root: Document<'_>, scope: &Scope<'_>) -> Result<OwnedValue> {
+        Ok(self.evaluate_transient(root, &scope.with_variables(variables))?.into_owned())
+    }
+
+    /// Evaluates the node as the input of an array operator, whose result is null if the input is.
+    fn with_input_array(
+        &self,
+        (operator_name, error_code): (&str, i32),
+        root: Document<'_>,
+        scope: &Scope<'_>,
+        function: impl FnOnce(Document<'_>) -> Result<OwnedValue>,
+    ) -> Result<OwnedValue> {
+        match self.evaluate(root, scope)?.as_value() {
+            Value::Array(array) => scope.environment.charge_work(array.as_bytes().len()).and_then(|()| function(array)),
+            input if input.is_nullish() => Ok(CowValue::NULL),
+            input => fail!((error_code), "the input of {operator_name} must be an array, but is {input}"),
+        }
+    }
+}
+
+fn parse_filter_limit(limit: Value<'_>) -> Result<i64> {
+    match limit.to_exact_integer().filter(|&limit| i32::try_from(limit).is_ok()) {
+        _ if limit.is_nullish() => Ok(i64::MAX),
+        Some(limit @ 1..) => Ok(limit),
+        number => {
+            fail!((327391 + i32::from(number.is_some())), "$filter needs a positive 32-bit limit, but got {limit}")
+        }
+    }
+}
+
+/// Builds an array from the items for which `compute_element` returns a value.
+fn build_array<'v, T>(
+    items: impl IntoIterator<Item = T>,
+    scope: &Scope<'_>,
+    mut compute_element: impl FnMut(T) -> Result<Option<CowValue<'v>>>,
+) -> Result<OwnedValue> {
+    let mut array = ArrayWriter::default();
+    let mut memory = scope.environment.create_reservation();
+    for item in items {
+        if let Some(element) = compute_element(item)? {
+            memory.grow(16 + element.as_value().get_payload_bytes())?;
+            array.push(element.as_value());
+        }
+    }
+    Ok(array.into_value())
+}
+
+#[inline(never)]
+fn call_operator(
+    operator: &'static Operator,
+    operands: &[Node<'_>],
+    root: Document<'_>,
+    scope: &Scope<'_>,
+) -> Result<OwnedValue> {
+    let mut values: SmallVec<[CowValue<'_>; 4]> = SmallVec::new();
+    let mut payload_bytes = 0;
+    for operand in operands {
+        let value = operand.evaluate(root, scope)?;
+        let is_last = matches!(operator.signature, Signature::UntilNull) && value.as_value().is_nullish();
+        payload_bytes += match value.as_value() {
+            // Decimal arithmetic takes about as long as processing this many bytes.
+            Value::Decimal(_) => 1000,
+            value => 20 + value.get_payload_bytes(),
+        };
+        values.push(value);
+        if is_last {
+            break;
+        }
+    }
+    // An operator whose time or result can exceed the size of its operands accounts for the excess itself.
+    scope.environment.check_memory(payload_bytes)?;
+    scope.environment.charge_work(payload_bytes / 2)?;
+    (operator.function)(&Call { name: operator.name, operands, values: &values, scope })
+}
+
+/// Returns the value at `path`. A path through an array yields the array of the values in its documents.
+#[inline]
+fn select_path<'v>(value: Value<'v>, path: &[u8], scope: &Scope<'_>) -> Result<CowValue<'v>> {
+    scope.environment.charge_work(20 + (value.get_payload_bytes() + path.len()) / 32)?;
+    match value.as_document().map_or((value, Some(path)), |document| follow_path(document, path)) {
+        (value, None) => Ok(value.into()),
+        (Value::Array(array), Some(path)) => select_from_elements(array, path, scope),
+        _ => Ok(CowValue::MISSING),
+    }
+}
+
+fn select_from_elements(array: Document<'_>, path: &[u8], scope: &Scope<'_>) -> Result<OwnedValue> {
+    scope.environment.charge_work(array.as_bytes().len() / 2)?;
+    build_array(array.iter_values().filter_map(Value::as_document), scope, |document| {
+        Ok(Some(select_path(document.into(), path, scope)?).filter(|value| !value.as_value().is_missing()))
+    })
+}

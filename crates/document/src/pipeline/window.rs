@@ -1,0 +1,259 @@
+//! `$setWindowFields`.
+//!
+//! A window that keeps its start extends the previous document's accumulator. Any other is accumulated again, so a
+//! sliding window costs time proportional to its width for each document.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::{DocumentSink, DocumentSource, finish_document};
+use crate::accumulator::{Accumulator, Function};
+use crate::arithmetic::Arithmetic;
+use crate::expression::{TimeUnit, parse_named_arguments};
+use crate::path::{get_nested_field, set_nested_field, validate_field_path};
+use crate::{Document, Expression, KeyPattern, OwnedValue, Result, Scope, Sorter, Value, compare_values, to_text};
+
+pub(super) struct WindowFields<'a> {
+    partition_key: Expression<'a>,
+    sort: KeyPattern<'a>,
+    fields: Vec<(&'a [u8], WindowFunction<'a>)>,
+}
+
+enum WindowFunction<'a> {
+    DocumentNumber,
+    Rank { is_dense: bool },
+    Shift { output: Expression<'a>, offset: isize, default: Expression<'a> },
+    Accumulate(Box<Accumulator<'a>>, Window<'a>),
+}
+
+/// The offsets of a window's bounds from the current document. `None` is unbounded.
+enum Window<'a> {
+    Documents([Option<i64>; 2]),
+    /// Offsets in the value of the sort field: numbers, or amounts of a time unit.
+    Range([Option<Value<'a>>; 2], Option<TimeUnit>),
+}
+
+impl<'a> WindowFields<'a> {
+    pub fn parse(operand: Value<'a>, scope: &Scope<'_>) -> Result<Self> {
+        let [output, partition_key, sort] =
+            parse_named_arguments("$setWindowFields", operand, ["output", "partitionBy", "sortBy"], 1)?;
+        let sort = KeyPattern::parse_sort(sort.replace_missing(Document::EMPTY.into()).require_document("sortBy")?)?;
+        let fields = output.require_document("output")?.iter().map(|(path, specification)| {
+            validate_field_path(path)?;
+            scope.environment.charge_syntax_node()?;
+            Ok((path, WindowFunction::parse(specification.require_document(path)?, &sort, scope)?))
+        });
+        Ok(Self {
+            partition_key: Expression::parse(partition_key, scope)?,
+            fields: fields.collect::<Result<_>>()?,
+            sort,
+        })
+    }
+
+    pub fn run(&self, input: &mut DocumentSource<'_>, scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
+        let mut sorter = Sorter::new(scope.environment, usize::MAX);
+        input(&mut |document| {
+            let partition_key = match self.partition_key.evaluate(Document::new(&document), scope)?.as_value() {
+                value @ Value::Array(_) => fail!(TypeMismatch, "partitionBy must not be an array, but is {value}"),
+                value => scope.encode_key(value.replace_missing(Value::Null))?,
+            };
+            let mut key = partition_key.clone();
+            key.extend_from_slice(&self.sort.build_sort_key(Document::new(&document), scope)?);
+            let size_bytes = document.len() + partition_key.len();
+            sorter.push(key, (partition_key, document), size_bytes).map(|()| true)
+        })?;
+        let mut sorted = sorter.into_sorted()?.peekable();
+        while let Some((partition_key, first_document)) = sorted.next() {
+            let others = std::iter::from_fn(|| sorted.next_if(|entry| entry.0 == partition_key).map(|entry| entry.1));
+            let partition: Vec<_> = std::iter::once(first_document).chain(others).collect();
+            if !self.emit_partition(&partition, scope, sink)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn emit_partition(&self, partition: &[Bytes], scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<bool> {
+        let documents: Vec<_> = partition.iter().map(|document| Document::new(document)).collect();
+        let mut memory = scope.environment.create_reservation();
+        memory.grow(partition.iter().map(Bytes::len).sum())?;
+        // The values of each field are adjacent.
+        let mut values = Vec::new();
+        for (_, function) in &self.fields {
+            function.compute_values(&documents, &self.sort, scope, &mut |value| {
+                memory.grow(size_of::<OwnedValue>() + value.get_heap_bytes())?;
+                values.push(value);
+                Ok(())
+            })?;
+        }
+        crate::filter::try_all(partition.iter().enumerate(), |(index, document)| {
+            let mut document = document.clone();
+            for ((path, _), value) in self.fields.iter().zip(values.iter().skip(index).step_by(partition.len())) {
+                document = finish_document(set_nested_field(Document::new(&document), path, value.as_value()), scope)?;
+            }
+            sink(document)
+        })
+    }
+}
+
+impl<'a> WindowFunction<'a> {
+    fn parse(specification: Document<'a>, sort: &KeyPattern<'_>, scope: &Scope<'_>) -> Result<Self> {
+        let window = specification.get("window");
+        let [(name, operand)] =
+            specification.iter_named().filter(|field| field.0 != "window").take(2).collect::<Vec<_>>()[..]
+        else {
+            fail!(FailedToParse, "a window field needs exactly one function, but is {specification:?}");
+        };
+        match name {
+            _ if Function::from_operator(name).is_some() => {
+                Ok(Self::Accumulate(Box::new(Accumulator::parse(name, operand, scope)?), Window::parse(window, sort)?))
+            }
+            "$documentNumber" | "$rank" | "$denseRank" | "$shift" if !window.is_missing() => {
+                fail!(FailedToParse, "{name} takes no window")
+            }
+            "$documentNumber" | "$rank" | "$denseRank" => {
+                parse_named_arguments(name, operand, [], 0)?;
+                if sort.fields.len() != 1 {
+                    fail!(5371602, "{name} needs a sortBy with exactly one field");
+                }
+                Ok(if name == "$documentNumber" {
+                    Self::DocumentNumber
+                } else {
+                    Self::Rank { is_dense: name == "$denseRank" }
+                })
+            }
+            "$shift" => {
+                let [output, offset, default] = parse_named_arguments(name, operand, ["output", "by", "default"], 2)?;
+                let Some(offset) = offset.to_exact_integer().filter(|_| !sort.fields.is_empty()) else {
+                    fail!(FailedToParse, "$shift needs a sortBy and an integer 'by', but 'by' is {offset}");
+                };
+                let default = Expression::parse(default.replace_missing(Value::Null), scope)?;
+                Ok(Self::Shift { output: Expression::parse(output, scope)?, offset: offset as isize, default })
+            }
+            _ => fail!(FailedToParse, "window function '{name}' is unknown or not supported"),
+        }
+    }
+
+    /// Calls `emit_value` with the function's value for each document of a partition.
+    fn compute_values(
+        &self,
+        documents: &[Document<'_>],
+        sort: &KeyPattern<'_>,
+        scope: &Scope<'_>,
+        emit_value: &mut dyn FnMut(OwnedValue) -> Result<()>,
+    ) -> Result<()> {
+        match self {
+            Self::DocumentNumber => (1..=documents.len()).try_for_each(|number| emit_value(number.into())),
+            Self::Rank { is_dense } => {
+                let (mut rank, mut previous_key) = (0, None);
+                documents.iter().enumerate().try_for_each(|(index, &document)| {
+                    let key = Some(sort.build_sort_key(document, scope)?);
+                    if key != previous_key {
+                        (rank, previous_key) = (if *is_dense { rank + 1 } else { index + 1 }, key);
+                    }
+                    emit_value(rank.into())
+                })
+            }
+            Self::Shift { output, offset, default } => (0..documents.len()).try_for_each(|index| {
+                let value = match index.checked_add_signed(*offset).and_then(|index| documents.get(index)) {
+                    Some(&document) => output.evaluate(document, scope)?,
+                    None => default.evaluate(Document::EMPTY, scope)?,
+                };
+                emit_value(value.as_value().replace_missing(Value::Null).to_owned_value())
+            }),
+            Self::Accumulate(accumulator, window) => {
+                let mut state = accumulator.create_state(Value::Missing, scope)?;
+                let mut accumulated = 0..0;
+                window.compute_ranges(documents, sort, scope)?.into_iter().try_for_each(|range| {
+                    if range.start != accumulated.start || range.end < accumulated.end {
+                        (state, accumulated) =
+                            (accumulator.create_state(Value::Missing, scope)?, range.start..range.start);
+                    }
+                    for &document in &documents[accumulated.end..range.end] {
+                        accumulator.add_document(&mut state, document)?;
+                    }
+                    accumulated = range;
+                    emit_value(state.get_result()?)
+                })
+            }
+        }
+    }
+}
+
+impl<'a> Window<'a> {
+    fn parse(specification: Value<'a>, sort: &KeyPattern<'_>) -> Result<Self> {
+        let specification = specification.replace_missing(Document::EMPTY.into());
+        let [documents, range, unit] =
+            parse_named_arguments("window", specification, ["documents", "range", "unit"], 0)?;
+        let bounds = match (documents, range, unit) {
+            (Value::Missing, Value::Missing, Value::Missing) => return Ok(Self::Documents([None; 2])),
+            (Value::Array(bounds), Value::Missing, Value::Missing) | (Value::Missing, Value::Array(bounds), _) => {
+                bounds
+            }
+            _ => {
+                fail!(FailedToParse, "a window needs an array in either 'documents' or 'range', but is {specification}")
+            }
+        };
+        let allows_fraction = documents.is_missing() && unit.is_missing();
+        let offsets = bounds.iter_values().take(3).map(|bound| match bound {
+            Value::String(b"unbounded") => Some(None),
+            Value::String(b"current") => Some(Some(Value::Int32(0))),
+            _ => (bound.to_exact_integer().is_some() || (allows_fraction && bound.is_number())).then_some(Some(bound)),
+        });
+        let [Some(lower), Some(upper)] = offsets.collect::<Vec<_>>()[..] else {
+            fail!(
+                FailedToParse,
+                "a window needs two bounds, each 'unbounded', 'current' or an offset, but is {specification}"
+            );
+        };
+        if lower.zip(upper).is_some_and(|(lower, upper)| compare_values(lower, upper, None).is_gt()) {
+            fail!(5339900, "the lower bound exceeds the upper bound in the window {specification}");
+        }
+        match &sort.fields[..] {
+            [] if range.is_missing() && lower.or(upper).is_some() => fail!(5339901, "a bounded window needs a sortBy"),
+            _ if range.is_missing() => Ok(Self::Documents([lower, upper].map(|offset| offset?.to_exact_integer()))),
+            [field] if !field.is_descending => {
+                let unit = (!unit.is_missing()).then(|| TimeUnit::parse(unit.require_str("unit")?)).transpose()?;
+                Ok(Self::Range([lower, upper], unit))
+            }
+            _ => fail!(5339902, "a range window needs a sortBy with exactly one ascending field"),
+        }
+    }
+
+    /// Returns the indexes in each document's window.
+    fn compute_ranges(
+        &self,
+        documents: &[Document<'_>],
+        sort: &KeyPattern<'_>,
+        scope: &Scope<'_>,
+    ) -> Result<Vec<Range<usize>>> {
+        let count = documents.len();
+        scope.environment.charge_sort(count, 0)?;
+        let (lower, upper, unit) = match *self {
+            Self::Range([lower, upper], unit) => (lower, upper, unit),
+            Self::Documents([lower, upper]) => {
+                let shift_index = |index: usize, offset: i64| index.saturating_add_signed(offset as isize).min(count);
+                let (lower, upper) = (lower.unwrap_or(i64::MIN), upper.unwrap_or(i64::MAX));
+                return Ok((0..count).map(|index| shift_index(index, lower)..shift_index(index + 1, upper)).collect());
+            }
+        };
+        let path = sort.fields[0].path;
+        let values: Vec<_> = documents.iter().map(|&document| get_nested_field(document, path)).collect();
+        let ranges = values.iter().map(|&value| {
+            let shift_value = |offset: Value<'_>| match (unit, value) {
+                (None, _) if value.is_number() => Ok(Arithmetic::Add.apply(value, offset)),
+                (Some(unit), Value::Date(time_ms)) => unit
+                    .shift_time(time_ms, offset.to_exact_integer().unwrap_or(0), &jiff::tz::TimeZone::UTC)
+                    .map(Value::Date),
+                (None, _) => fail!(5429414, "a range window needs numbers in '{}', but found {value}", to_text(path)),
+                (Some(_), _) => fail!(5429513, "a time window needs dates in '{}', but found {value}", to_text(path)),
+            };
+            let (lowest, highest) =
+                (lower.map_or(Ok(Value::MinKey), shift_value)?, upper.map_or(Ok(Value::MaxKey), shift_value)?);
+            let start = values.partition_point(|&other| compare_values(other, lowest, None).is_lt());
+            Ok(start..start.max(values.partition_point(|&other| compare_values(other, highest, None).is_le())))
+        });
+        ranges.collect()
+    }
+}

@@ -1,0 +1,307 @@
+//! Projections: those of `find`, and the stages `$project`, `$addFields` and `$unset`.
+//!
+//! The paths form a tree, which is applied in one pass. Existing fields keep their order, and new fields follow in
+//! the order of the specification.
+
+use crate::path::{follow_path, set_nested_field, split_path, validate_field_path};
+use crate::{CowValue, Document, Expression, Filter, IndexName, OwnedValue, Result, Scope, Value, Writer, to_text};
+
+pub struct Projection<'a> {
+    mode: Mode,
+    root: Node<'a>,
+    /// The path before `.$`.
+    positional_path: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Include,
+    Exclude,
+    AddFields,
+}
+
+#[derive(Default)]
+struct Node<'a> {
+    children: Vec<(&'a [u8], Action<'a>)>,
+    has_computed_fields: bool,
+}
+
+enum Action<'a> {
+    Include,
+    Exclude,
+    Compute(Box<Expression<'a>>),
+    /// `skip` counts from the end if it is negative.
+    Slice {
+        skip: i64,
+        limit: usize,
+    },
+    ElementMatch(Box<Filter<'a>>),
+    Nested(Node<'a>),
+}
+
+struct Parser<'a, 's> {
+    is_find: bool,
+    mode: Option<Mode>,
+    /// The mode if no field decides it.
+    default_mode: Mode,
+    positional_path: Option<&'a [u8]>,
+    scope: &'s Scope<'s>,
+}
+
+impl<'a, 's> Parser<'a, 's> {
+    fn parse(
+        fields: impl Iterator<Item = (&'a [u8], Value<'a>)>,
+        is_find: bool,
+        mode: Option<Mode>,
+        scope: &'s Scope<'s>,
+    ) -> Result<Projection<'a>> {
+        let mut parser = Self { is_find, mode, default_mode: Mode::Exclude, positional_path: None, scope };
+        let mut root = Node::default();
+        parser.add_fields(&mut root, fields, 0)?;
+        let mode = parser.mode.unwrap_or(parser.default_mode);
+        if mode == Mode::Include && root.find_action(b"_id").is_none() {
+            root.children.push((b"_id", Action::Include));
+        }
+        Ok(Projection { mode, root, positional_path: parser.positional_path })
+    }
+
+    fn add_fields(
+        &mut self,
+        node: &mut Node<'a>,
+        fields: impl Iterator<Item = (&'a [u8], Value<'a>)>,
+        depth: usize,
+    ) -> Result<()> {
+        for (mut path, value) in fields {
+            if let Some(array_path) = path.strip_suffix(b".$").filter(|_| self.is_find && depth == 0) {
+                if !value.require_flag(path).unwrap_or(false) {
+                    fail!(31395, "the positional projection '{}' must be an inclusion", to_text(path));
+                }
+                if self.positional_path.replace(array_path).is_some() {
+                    fail!(31276, "a projection can have only one positional operator");
+                }
+                path = array_path;
+            }
+            validate_field_path(path)?;
+            self.add_path(node, path, value, depth)?;
+        }
+        Ok(())
+    }
+
+    fn add_path(&mut self, node: &mut Node<'a>, path: &'a [u8], value: Value<'a>, depth: usize) -> Result<()> {
+        self.scope.environment.charge_syntax_node()?;
+        self.scope.environment.charge_work(2 * node.children.len())?;
+        if depth >= crate::MAX_COMMAND_DEPTH {
+            fail!(Overflow, "the projection exceeds the nesting depth limit of {depth} levels");
+        }
+        let (name, remaining_path) = split_path(path);
+        let nested_fields = value.as_document().filter(|fields| !fields.is_empty() && !fields.starts_with_operator());
+        let is_nested = remaining_path.is_some() || nested_fields.is_some();
+        let index = match node.children.iter().position(|child| child.0 == name) {
+            Some(index) if is_nested && matches!(node.children[index].1, Action::Nested(_)) => index,
+            Some(_) => {
+                let code = match self.mode {
+                    Some(Mode::AddFields) => 40176,
+                    _ if is_nested => 31249,
+                    _ => 31250,
+                };
+                fail!((code), "Path collision at {}", to_text(path));
+            }
+            None => {
+                let action =
+                    if is_nested { Action::Nested(Node::default()) } else { self.parse_leaf(name, value, depth)? };
+                node.has_computed_fields |= action.is_computed();
+                node.children.push((name, action));
+                node.children.len() - 1
+            }
+        };
+        if let Action::Nested(child) = &mut node.children[index].1 {
+            match remaining_path {
+                Some(remaining_path) => self.add_path(child, remaining_path, value, depth + 1)?,
+                None => self.add_fields(child, nested_fields.unwrap_or_default().iter(), depth + 1)?,
+            }
+            node.has_computed_fields |= child.has_computed_fields;
+        }
+        Ok(())
+    }
+
+    fn parse_leaf(&mut self, name: &'a [u8], value: Value<'a>, depth: usize) -> Result<Action<'a>> {
+        let parse_expression = || Ok(Action::Compute(Box::new(Expression::parse(value, self.scope)?)));
+        if self.mode == Some(Mode::AddFields) {
+            return parse_expression();
+        }
+        let is_flag = value.is_number() || matches!(value, Value::Boolean(_));
+        let action = match value.as_document().and_then(Document::get_only_field).filter(|_| self.is_find) {
+            _ if is_flag && value.is_truthy() => Action::Include,
+            _ if is_flag => Action::Exclude,
+            Some(("$slice", operand)) if let Some(action) = parse_slice(operand) => return Ok(action),
+            Some(("$elemMatch", _)) if depth > 0 => fail!(31275, "Cannot use $elemMatch projection on a nested field"),
+            Some(("$elemMatch", _)) => Action::ElementMatch(Box::new(Filter::parse_field(name, value, self.scope)?)),
+            _ if value == Value::Document(Document::EMPTY) => {
+                fail!(51270, "the projection of '{}' is empty", to_text(name))
+            }
+            _ => parse_expression()?,
+        };
+        let mode = if matches!(action, Action::Exclude) { Mode::Exclude } else { Mode::Include };
+        if (is_flag && depth == 0 && name == b"_id") || matches!(action, Action::ElementMatch(_)) {
+            self.default_mode = if mode == Mode::Include { mode } else { self.default_mode };
+        } else if self.mode.replace(mode).is_some_and(|previous_mode| previous_mode != mode) {
+            let code = match action {
+                Action::Exclude => 31254,
+                Action::Include => 31253,
+                _ if value.as_document().is_some() => 31252,
+                _ => 31310,
+            };
+            fail!((code), "the projection mixes inclusion and exclusion at field '{}'", to_text(name));
+        }
+        Ok(action)
+    }
+}
+
+fn parse_slice<'a>(operand: Value<'_>) -> Option<Action<'a>> {
+    let Value::Array(bounds) = operand else {
+        let count = operand.to_truncated_integer()?;
+        return Some(Action::Slice { skip: count.min(0), limit: count.unsigned_abs() as usize });
+    };
+    match bounds.iter_values().take(3).map(Value::to_truncated_integer).collect::<Vec<_>>()[..] {
+        [Some(skip), Some(limit @ 1..)] => Some(Action::Slice { skip, limit: limit as usize }),
+        _ => None,
+    }
+}
+
+/// Returns up to `limit` elements after `skip`, which counts from the end if it is negative.
+pub(crate) fn slice_array(array: Document<'_>, skip: i64, limit: usize) -> impl Iterator<Item = Value<'_>> {
+    let skip = usize::try_from(skip)
+        .unwrap_or_else(|_| array.iter_elements().count().saturating_sub(skip.unsigned_abs() as usize));
+    array.iter_values().skip(skip).take(limit)
+}
+
+impl<'a> Node<'a> {
+    #[inline]
+    fn find_action(&self, name: &[u8]) -> Option<&Action<'a>> {
+        self.children.iter().find(|child| child.0 == name).map(|child| &child.1)
+    }
+}
+
+impl Action<'_> {
+    fn is_computed(&self) -> bool {
+        match self {
+            Self::Nested(node) => node.has_computed_fields,
+            _ => matches!(self, Self::Compute(_) | Self::ElementMatch(_)),
+        }
+    }
+}
+
+impl<'a> Projection<'a> {
+    /// Returns `None` for an empty specification, which keeps all fields.
+    pub fn parse_find(specification: Document<'a>, scope: &Scope<'_>) -> Result<Option<Self>> {
+        (!specification.is_empty()).then(|| Parser::parse(specification.iter(), true, None, scope)).transpose()
+    }
+
+    pub(crate) fn parse_stage(fields: impl Iterator<Item = (&'a [u8], Value<'a>)>, scope: &Scope<'_>) -> Result<Self> {
+        Parser::parse(fields, false, None, scope)
+    }
+
+    pub(crate) fn parse_added_fields(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
+        Parser::parse(specification.iter(), false, Some(Mode::AddFields), scope)
+    }
+
+    /// Appends the projected fields of `root`, which has matched `filter`, to `writer`.
+    pub fn write_fields(
+        &self,
+        writer: &mut Writer,
+        root: Document<'_>,
+        filter: &Filter<'_>,
+        scope: &Scope<'_>,
+    ) -> Result<()> {
+        let mut projector = Projector { mode: self.mode, root, scope, start_bytes: writer.get_size_bytes(), writer };
+        let Some(path) = self.positional_path else { return projector.write_fields(&self.root, root) };
+        let Some(position) = filter.find_matched_position(root, scope)? else {
+            fail!(51246, "positional operator '.$' couldn't find a matching element in the array");
+        };
+        let (Value::Array(array), remaining_path) = follow_path(root, path) else {
+            return projector.write_fields(&self.root, root);
+        };
+        let Some(element) = array.iter_values().nth(position) else {
+            fail!(
+                51247,
+                "positional operator '.$' matched element {position}, which '{}' does not have",
+                to_text(path)
+            );
+        };
+        let array_path = &path[..path.len() - remaining_path.map_or(0, |remaining_path| remaining_path.len() + 1)];
+        let reduced = set_nested_field(root, array_path, OwnedValue::from_iter([element]).as_value());
+        projector.write_fields(&self.root, Document::new(&reduced))
+    }
+}
+
+struct Projector<'a> {
+    mode: Mode,
+    root: Document<'a>,
+    scope: &'a Scope<'a>,
+    writer: &'a mut Writer,
+    /// The writer's size before this document.
+    start_bytes: usize,
+}
+
+impl Projector<'_> {
+    fn write_fields(&mut self, node: &Node<'_>, document: Document<'_>) -> Result<()> {
+        for element in document.iter_elements() {
+            self.scope.environment.charge_work(10 + 2 * node.children.len())?;
+            match node.find_action(element.name) {
+                None | Some(Action::Compute(_)) if self.mode == Mode::Include => {}
+                Some(Action::ElementMatch(_)) if self.mode == Mode::Include => {}
+                None | Some(Action::Include) => self.writer.append_element(element),
+                Some(Action::Exclude) => {}
+                Some(action) => self.write_field(element.name, element.get_value(), action)?,
+            }
+        }
+        if node.has_computed_fields {
+            for (name, action) in node.children.iter().filter(|child| child.1.is_computed()) {
+                let current = document.get(name);
+                if current.is_missing() || (self.mode == Mode::Include && !matches!(action, Action::Nested(_))) {
+                    self.write_field(name, current, action)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn write_field(&mut self, name: &[u8], current: Value<'_>, action: &Action<'_>) -> Result<()> {
+        match (action, current) {
+            (Action::Compute(expression), _) => {
+                let value: CowValue<'_> = expression.evaluate(self.root, self.scope)?;
+                self.scope.environment.charge_work(value.as_value().get_payload_bytes() / 8)?;
+                self.writer.append(name, value.as_value());
+            }
+            (Action::Slice { skip, limit }, Value::Array(array)) => {
+                self.scope.environment.charge_work(array.as_bytes().len())?;
+                self.writer.append_array(name, slice_array(array, *skip, *limit));
+            }
+            (Action::ElementMatch(filter), _) => {
+                if let (Filter::Field(_, predicate), Value::Array(array)) = (&**filter, current)
+                    && let Some(index) = predicate.find_element(array, self.scope)?
+                {
+                    self.writer.append_array(name, array.iter_values().nth(index));
+                }
+            }
+            (Action::Nested(node), Value::Array(array)) => {
+                let keeps_scalars = self.mode != Mode::Include || node.has_computed_fields;
+                let start = self.writer.begin_array(name);
+                let elements = array.iter_values().filter(|element| keeps_scalars || element.as_container().is_some());
+                for (index, element) in elements.enumerate() {
+                    self.scope.environment.charge_work(20)?;
+                    self.write_field(IndexName::new(index).as_ref(), element, action)?;
+                }
+                self.writer.end_container(start);
+            }
+            (Action::Nested(node), _) if node.has_computed_fields || current.as_document().is_some() => {
+                let start = self.writer.begin_document(name);
+                self.write_fields(node, current.as_document().unwrap_or_default())?;
+                self.writer.end_container(start);
+            }
+            (Action::Nested(_), _) if self.mode == Mode::Include => {}
+            _ => self.writer.append(name, current),
+        }
+        self.scope.environment.check_memory(self.writer.get_size_bytes() - self.start_bytes)
+    }
+}

@@ -1,0 +1,106 @@
+//! Updates: replacement documents, update operators and update pipelines.
+
+mod operation;
+mod parser;
+mod rewrite;
+
+use bytes::Bytes;
+
+use crate::path::{are_overlapping, check_path_depth, strip_ancestor};
+use crate::{Comparison, Document, Filter, Pipeline, Predicate, Result, Scope, Value, compare_values, to_text};
+use operation::Operation;
+use parser::Modifications;
+
+pub struct Update<'a>(UpdateKind<'a>);
+
+enum UpdateKind<'a> {
+    Replacement(Document<'a>),
+    Operators(Modifications<'a>),
+    Pipeline(Pipeline<'a>),
+}
+
+impl<'a> Update<'a> {
+    pub fn parse(specification: Value<'a>, array_filters: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
+        Ok(Self(match specification {
+            Value::Document(operators) if operators.starts_with_operator() => {
+                UpdateKind::Operators(Modifications::parse(operators, array_filters, scope)?)
+            }
+            Value::Document(replacement) => UpdateKind::Replacement(replacement),
+            Value::Array(_) if !array_filters.is_empty() => {
+                fail!(FailedToParse, "arrayFilters may not be specified for pipeline-style updates")
+            }
+            Value::Array(stages) => UpdateKind::Pipeline(Pipeline::parse_update(stages, scope)?),
+            _ => fail!(FailedToParse, "an update must be an object or an array, but is {specification}"),
+        }))
+    }
+
+    pub fn is_replacement(&self) -> bool {
+        matches!(self.0, UpdateKind::Replacement(_))
+    }
+
+    /// Returns the updated `document`, which has matched `filter`.
+    pub fn apply(&self, document: Document<'_>, filter: &Filter<'_>, scope: &Scope<'_>) -> Result<Vec<u8>> {
+        self.transform_document(document, Some(filter), scope)
+    }
+
+    /// Returns the document that an upsert inserts. It has no `_id` unless `filter` or the update specifies one.
+    pub fn build_upserted_document(&self, filter: &Filter<'_>, scope: &Scope<'_>) -> Result<Vec<u8>> {
+        let mut equalities = Vec::new();
+        for conjunct in filter.get_conjuncts() {
+            let &Filter::Field(path, Predicate::Compare(Comparison::Equal, value)) = conjunct else { continue };
+            if self.is_replacement() && strip_ancestor(path, b"_id").is_some() {
+                fail!(NotExactValueField, "an upsert must specify all of '_id', but specifies '{}'", to_text(path));
+            }
+            if path == b"_id" || !self.is_replacement() {
+                check_path_depth(path)?;
+                equalities.push((path, Operation::Set(value)));
+            }
+        }
+        equalities.sort_by(|left, right| rewrite::compare_paths(left.0, right.0));
+        if let Some(pair) = equalities.windows(2).find(|pair| are_overlapping(pair[0].0, pair[1].0)) {
+            let (first, second) = (to_text(pair[0].0), to_text(pair[1].0));
+            fail!(NotSingleValueField, "cannot infer the fields to set: the filter has both '{first}' and '{second}'");
+        }
+        let targets: Vec<_> = equalities.iter().map(|(path, operation)| (*path, operation)).collect();
+        let seed = rewrite::rewrite_document(Document::EMPTY, &targets, 0, scope)?;
+        self.transform_document(Document::new(&seed), None, scope)
+    }
+
+    /// `filter` is `None` for an upsert's insertion.
+    fn transform_document(
+        &self,
+        document: Document<'_>,
+        filter: Option<&Filter<'_>>,
+        scope: &Scope<'_>,
+    ) -> Result<Vec<u8>> {
+        let id = document.get("_id");
+        let result = match &self.0 {
+            UpdateKind::Operators(modifications) => modifications.apply(document, filter, scope)?,
+            UpdateKind::Replacement(replacement) => build_replacement(*replacement, id, filter.is_none())?,
+            UpdateKind::Pipeline(pipeline) => {
+                let replacement = pipeline.transform_document(Bytes::copy_from_slice(document.as_bytes()), scope)?;
+                build_replacement(Document::new(&replacement), id, true)?
+            }
+        };
+        let new_id = Document::new(&result).get("_id");
+        if !id.is_missing() && compare_values(id, new_id, None).is_ne() {
+            fail!(ImmutableField, "the update would change the immutable field '_id' from {id} to {new_id}");
+        }
+        Ok(result)
+    }
+}
+
+fn build_replacement(replacement: Document<'_>, id: Value<'_>, allows_dollar_prefix: bool) -> Result<Vec<u8>> {
+    if !allows_dollar_prefix {
+        replacement.iter_elements().try_for_each(|element| check_top_level_name(element.name))?;
+    }
+    Ok(replacement.copy_with_id(replacement.get("_id").replace_missing(id)))
+}
+
+#[inline]
+fn check_top_level_name(name: &[u8]) -> Result<()> {
+    if name.starts_with(b"$") {
+        fail!(DollarPrefixedFieldName, "an update cannot store the $-prefixed top-level field '{}'", to_text(name));
+    }
+    Ok(())
+}

@@ -1,0 +1,187 @@
+//! `create`, `collMod`, `drop`, `renameCollection` and `listCollections`.
+
+use hearthdb_document::{Document, Filter, Result, Value, Writer, compare_values};
+use sha2::{Digest, Sha256};
+
+use super::read::open_list_cursor;
+use super::{check_option_names, iter_options, parse_collection_name, refuse_option};
+use crate::StatementOutput;
+use crate::definition::check_new_collection_name;
+use crate::metadata::{Collection, CollectionRecord, VALIDATION_OPTIONS, merge_options, normalize_index_specification};
+use crate::statement::Statement;
+
+const UUID_SUBTYPE: u8 = 4;
+
+fn are_equal_options(left: &[u8], right: &[u8]) -> bool {
+    compare_values(Document::new(left).into(), Document::new(right).into(), None).is_eq()
+}
+
+pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    let name = parse_collection_name(command)?;
+    let options = merge_options(Document::EMPTY, command)?;
+    for (option, value) in iter_options(command) {
+        match option {
+            b"validator" | b"validationLevel" | b"validationAction" | b"collation" => {}
+            b"capped" if !value.is_truthy() => {}
+            b"idIndex"
+                if normalize_index_specification(value.require_document(option)?, Document::new(&options), false)?
+                    .is_none() => {}
+            _ => refuse_option(command, option)?,
+        }
+    }
+    match statement.get_metadata().find_collection(name) {
+        None => statement.define_collection(CollectionRecord { options, ..CollectionRecord::new(name) })?,
+        Some(existing) if are_equal_options(&options, &existing.record.options) => {}
+        Some(existing) if are_equal_options(&options, &existing.build_options()?) => {}
+        Some(existing) => {
+            let (namespace, options) = (statement.format_namespace(name), existing.build_options()?);
+            fail!(
+                NamespaceExists,
+                "namespace {namespace} already exists, but with different options: {:?}",
+                Document::new(&options)
+            );
+        }
+    }
+    Ok(StatementOutput::from_reply(Writer::default()))
+}
+
+pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &[&VALIDATION_OPTIONS[..], &["index"]].concat())?;
+    let metadata = statement.get_metadata();
+    let collection = metadata.require_collection(parse_collection_name(command)?)?;
+    let mut record = collection.record.clone();
+    let current_options = collection.build_options()?;
+    let options = merge_options(Document::new(&current_options), command)?;
+    if !record.has_schema_validator() {
+        record.options = options;
+    } else if !are_equal_options(&options, &current_options) {
+        fail!(IllegalOperation, "the validator of {:?} comes from the database's schema; use applySchema", record.name);
+    }
+    let mut reply = Writer::default();
+    if !command.get("index").is_missing() {
+        change_expiry(collection, command.get("index").require_document("index")?, &mut record, &mut reply)?;
+    }
+    statement.define_collection(record)?;
+    Ok(StatementOutput::from_reply(reply))
+}
+
+/// Applies `index: {name or keyPattern, expireAfterSeconds}` to `record`.
+fn change_expiry(
+    collection: &Collection<'_>,
+    change: Document<'_>,
+    record: &mut CollectionRecord,
+    reply: &mut Writer,
+) -> Result<()> {
+    if let Some((name, _)) =
+        change.iter_named().find(|field| !matches!(field.0, "name" | "keyPattern" | "expireAfterSeconds"))
+    {
+        fail!(InvalidOptions, "field 'index.{name}' of 'collMod' is unknown or not supported");
+    }
+    let index = super::indexes::require_secondary_index(
+        collection,
+        change.get("name").replace_missing(change.get("keyPattern")),
+    )?;
+    let seconds = change.get("expireAfterSeconds").require_count("expireAfterSeconds")?;
+    // The first of two fields with one name takes effect.
+    let mut specification = Writer::default();
+    specification.append("expireAfterSeconds", seconds);
+    specification.append_fields(index.build_specification().as_document());
+    let specification =
+        normalize_index_specification(specification.into_value().as_document(), Document::EMPTY, false)?;
+    for (changed, specification) in record.indexes.iter_mut().filter(|other| other.id == index.id).zip(specification) {
+        changed.specification = specification;
+    }
+    reply.append(
+        "expireAfterSeconds_old",
+        index.expire_after_ms.map_or(Value::Missing, |duration_ms| (duration_ms / 1000).into()),
+    );
+    reply.append("expireAfterSeconds_new", seconds as i64);
+    Ok(())
+}
+
+pub(super) fn drop_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &[])?;
+    let mut reply = Writer::default();
+    if let Some(collection) = statement.get_metadata().find_collection(parse_collection_name(command)?) {
+        statement.drop_collection(collection.record)?;
+        reply.append("nIndexesWas", collection.indexes.len());
+        reply.append("ns", statement.format_namespace(&collection.record.name).as_str());
+    }
+    Ok(StatementOutput::from_reply(reply))
+}
+
+pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["to", "dropTarget", "stayTemp"])?;
+    let database_name = statement.context.database_name;
+    let parse_namespace = |field: &str| match command.get(field).require_str(field)?.split_once('.') {
+        Some((database, collection_name)) if database == database_name => Ok(collection_name),
+        _ => fail!(
+            IllegalOperation,
+            "renameCollection works only within database {database_name:?}, but '{field}' is {}",
+            command.get(field)
+        ),
+    };
+    let (source_name, target_name) = (parse_namespace("renameCollection")?, parse_namespace("to")?);
+    check_new_collection_name(target_name)?;
+    let metadata = statement.get_metadata();
+    let (source, target) = (metadata.require_collection(source_name)?, metadata.find_collection(target_name));
+    if let Some(declared) =
+        target.into_iter().chain([source]).find(|collection| collection.record.schema_options.is_some())
+    {
+        fail!(
+            IllegalOperation,
+            "collection {:?} is declared by the database's schema, so it cannot be renamed or replaced",
+            declared.record.name
+        );
+    }
+    match target {
+        Some(_) if source_name == target_name => {
+            fail!(IllegalOperation, "cannot rename collection {source_name:?} to itself")
+        }
+        Some(target) if command.get("dropTarget").is_truthy() => statement.drop_collection(target.record)?,
+        Some(_) => fail!(NamespaceExists, "target namespace exists: {target_name:?}"),
+        None => {}
+    }
+    statement.change_metadata(|records| {
+        records
+            .iter_mut()
+            .filter(|record| record.name == source_name)
+            .for_each(|record| record.name = target_name.to_owned());
+    })?;
+    Ok(StatementOutput::from_reply(Writer::default()))
+}
+
+pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["filter", "nameOnly", "authorizedCollections", "cursor"])?;
+    let scope = statement.create_scope(&None);
+    let filter = command.get("filter");
+    let filter = if filter.is_nullish() {
+        Filter::default()
+    } else {
+        Filter::parse(filter.require_document("filter")?, &scope)?
+    };
+    let mut results = Vec::new();
+    for collection in statement.get_metadata().get_collections() {
+        let name = collection.record.name.as_str();
+        // Deriving the UUID from the namespace keeps the stored definitions equal across databases.
+        let digest = Sha256::digest(statement.format_namespace(name));
+        let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &digest[..16]) };
+        let (options, id_index) = (collection.build_options()?, collection.get_primary_index().build_specification());
+        let description = build_document! {
+            "name" => name,
+            "type" => "collection",
+            "options" => Document::new(&options),
+            "info" => information.as_value(),
+            "idIndex" => id_index.as_value(),
+        };
+        if filter.matches_document(description.as_document(), &scope)? {
+            let is_name_only = command.get("nameOnly").is_truthy();
+            results.push(if is_name_only {
+                build_document! { "name" => name, "type" => "collection" }
+            } else {
+                description
+            });
+        }
+    }
+    open_list_cursor(statement, command, "$cmd.listCollections", results)
+}

@@ -1,0 +1,137 @@
+//! `explain`: describes how a command selects its documents, in MongoDB's stage names. It never writes.
+
+use hearthdb_document::{Document, OwnedValue, Pipeline, Result, Selection, Value, Writer, to_text};
+
+use super::modify::Modification;
+use super::read::ReadRequest;
+use super::write::WriteBatch;
+use super::{check_option_names, count, get_command_name};
+use crate::StatementOutput;
+use crate::metadata::{Collection, Index};
+use crate::planner::{Order, Plan};
+use crate::query::Query;
+use crate::statement::Statement;
+
+/// The generic fields that drivers leave inside the explained command.
+const GENERIC_FIELDS: [&str; 6] = ["$db", "comment", "explain", "maxTimeMS", "readConcern", "writeConcern"];
+
+pub(super) fn explain_command(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["verbosity"])?;
+    let is_executed =
+        match command.get("verbosity").replace_missing("executionStats".into()).require_str("verbosity")? {
+            "queryPlanner" => false,
+            "executionStats" | "allPlansExecution" => true,
+            verbosity => fail!(
+                BadValue,
+                "verbosity must be queryPlanner, executionStats or allPlansExecution, but is {verbosity:?}"
+            ),
+        };
+    explain_selection(statement, command.get("explain").require_document("explain")?, is_executed)
+}
+
+pub(super) fn explain_selection(
+    statement: &Statement<'_>,
+    command: Document<'_>,
+    is_executed: bool,
+) -> Result<StatementOutput> {
+    let mut stripped = Writer::default();
+    command
+        .iter_elements()
+        .filter(|field| !GENERIC_FIELDS.contains(&to_text(field.name)))
+        .for_each(|field| stripped.append_element(field));
+    let stripped = stripped.into_value();
+    let (query, stages) = parse_query(stripped.as_document())?;
+    query.with_source(statement, |source| {
+        let selection = match stages {
+            Some(stages) => Pipeline::parse(stages.iter_values(), &source.scope)?.extract_selection(),
+            None => query.parse_selection(&source.scope)?,
+        };
+        let mut scan = source.start_scan(&selection)?;
+        let winning_plan = describe_plan(source.collection, &scan.plan, &selection);
+        let namespace = statement.format_namespace(query.collection_name);
+        let planner = build_document! {
+            "namespace" => namespace.as_str(),
+            "winningPlan" => winning_plan.as_value(),
+            "rejectedPlans" => Value::Array(Document::EMPTY),
+        };
+        let mut reply = Writer::default();
+        reply.append("explainVersion", "1");
+        reply.append("queryPlanner", planner.as_value());
+        if is_executed {
+            let returned_count = scan.count_documents(source, &selection)?;
+            let statistics = build_document! {
+                "executionSuccess" => true,
+                "nReturned" => returned_count,
+                "totalKeysExamined" => scan.examined_key_count,
+                "totalDocsExamined" => scan.examined_document_count,
+                "executionStages" => winning_plan.as_value(),
+            };
+            reply.append("executionStats", statistics.as_value());
+        }
+        reply.append("command", command);
+        Ok(StatementOutput::from_reply(reply))
+    })
+}
+
+/// Returns the command's query, and its stages if it is an `aggregate`.
+fn parse_query(command: Document<'_>) -> Result<(Query<'_>, Option<Document<'_>>)> {
+    let query = match get_command_name(command) {
+        b"find" | b"aggregate" => return ReadRequest::parse(command).map(|request| (request.query, request.stages)),
+        b"count" | b"distinct" => count::parse_query(command)?,
+        b"findAndModify" | b"findandmodify" => Modification::parse_find_and_modify(command)?.0.query,
+        name @ (b"update" | b"delete") => {
+            let WriteBatch { mut template, entries, .. } = WriteBatch::parse(command, &format!("{}s", to_text(name)))?;
+            let Some((_, entry)) = entries.get_only_field() else {
+                fail!(InvalidLength, "an explained write must have exactly one entry")
+            };
+            template.parse_entry(command, entry, name == b"update")?;
+            template.query
+        }
+        name => fail!(IllegalOperation, "cannot explain the command '{}'", to_text(name)),
+    };
+    Ok((query, None))
+}
+
+fn describe_plan(collection: Option<&Collection<'_>>, plan: &Plan, selection: &Selection<'_>) -> OwnedValue {
+    let Some(collection) = collection.filter(|_| !plan.ranges.is_empty()) else {
+        return build_document! { "stage" => "EOF" };
+    };
+    let mut indexes: Vec<_> =
+        plan.ranges.iter().rev().filter_map(|range| collection.find_index_of_key(&range.start)).collect();
+    indexes.dedup_by_key(|index| index.id);
+    let direction = if plan.is_reverse { "backward" } else { "forward" };
+    let describe_index_scan = |index: &Index<'_>| {
+        build_document! {
+            "stage" => "IXSCAN",
+            "keyPattern" => index.key,
+            "indexName" => index.name,
+            "isMultiKey" => index.multikey_fields != 0,
+            "isUnique" => index.is_unique,
+            "isSparse" => index.pattern.is_sparse,
+            "isPartial" => index.partial_filter.is_some(),
+            "direction" => direction,
+        }
+    };
+    let describe_fetch = |input: OwnedValue| build_document! { "stage" => "FETCH", "inputStage" => input.as_value() };
+    let mut stage = match (&indexes[..], &plan.ranges[..]) {
+        _ if plan.is_collection_scan => build_document! { "stage" => "COLLSCAN", "direction" => direction },
+        ([index], [range]) if index.is_primary && range.end.is_none() => return build_document! { "stage" => "IDHACK" },
+        ([index], _) => describe_fetch(describe_index_scan(index)),
+        _ => {
+            let scans: Vec<_> = indexes.into_iter().map(describe_index_scan).collect();
+            let scans: OwnedValue = scans.iter().map(|scan| scan.as_value()).collect();
+            describe_fetch(build_document! { "stage" => "OR", "inputStages" => scans.as_value() })
+        }
+    };
+    if plan.order != Order::Sorted {
+        stage = build_document! { "stage" => "SORT", "inputStage" => stage.as_value() };
+    }
+    if selection.skip > 0 {
+        stage = build_document! { "stage" => "SKIP", "skipAmount" => selection.skip, "inputStage" => stage.as_value() };
+    }
+    if selection.limit != usize::MAX {
+        stage =
+            build_document! { "stage" => "LIMIT", "limitAmount" => selection.limit, "inputStage" => stage.as_value() };
+    }
+    stage
+}

@@ -1,0 +1,108 @@
+//! `createIndexes`, `dropIndexes` and `listIndexes`.
+
+use hearthdb_document::{Document, Result, Value, Writer};
+
+use super::read::open_list_cursor;
+use super::{check_option_names, parse_collection_name};
+use crate::StatementOutput;
+use crate::definition::check_index_count;
+use crate::metadata::{Collection, Index, IndexRecord, normalize_index_specification};
+use crate::statement::Statement;
+
+/// Writes nothing if all the indexes exist.
+pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["indexes", "ignoreUnknownIndexOptions", "commitQuorum", "v"])?;
+    let (name, metadata) = (parse_collection_name(command)?, statement.get_metadata());
+    let specifications = command.get("indexes").require_array("indexes")?;
+    if specifications.is_empty() {
+        fail!(BadValue, "'indexes' must specify at least one index");
+    }
+    let ignores_unknown_options = command.get("ignoreUnknownIndexOptions").is_truthy();
+    let mut record = metadata.copy_record(name);
+    let previous_count = record.indexes.len();
+    for specification in specifications.iter_values() {
+        statement.environment.charge_work(2000)?;
+        let specification = specification.require_document("indexes")?;
+        let specification =
+            normalize_index_specification(specification, Document::new(&record.options), ignores_unknown_options)?;
+        let index = specification.map(|specification| IndexRecord::new(specification, false));
+        if let Some(index) =
+            index.filter(|index| !record.indexes.iter().any(|other| other.has_same_specification(index)))
+        {
+            check_conflicts(&index, &record.indexes)?;
+            record.indexes.push(index);
+            check_index_count(&record)?;
+        }
+    }
+    let mut reply = Writer::default();
+    reply.append("numIndexesBefore", previous_count + 1);
+    reply.append("numIndexesAfter", record.indexes.len() + 1);
+    match metadata.find_collection(name) {
+        Some(_) if record.indexes.len() == previous_count => reply.append("note", "all indexes already exist"),
+        existing => reply.append("createdCollectionAutomatically", existing.is_none()),
+    }
+    statement.define_collection(record)?;
+    Ok(StatementOutput::from_reply(reply))
+}
+
+fn check_conflicts(index: &IndexRecord, others: &[IndexRecord]) -> Result<()> {
+    let same_name = others.iter().find(|other| other.get_name() == index.get_name());
+    let Some(other) = same_name.or_else(|| others.iter().find(|other| other.has_same_signature(index))) else {
+        return Ok(());
+    };
+    let (requested, existing) = (Document::new(&index.specification), Document::new(&other.specification));
+    if other.has_same_signature(index) {
+        fail!(
+            IndexOptionsConflict,
+            "an equivalent index exists with a different name or options: requested {requested:?}, existing {existing:?}"
+        );
+    }
+    fail!(
+        IndexKeySpecsConflict,
+        "a different index exists with the same name: requested {requested:?}, existing {existing:?}"
+    );
+}
+
+/// Finds an index by its name or key pattern.
+pub(super) fn require_secondary_index<'a>(
+    collection: &'a Collection<'a>,
+    reference: Value<'_>,
+) -> Result<&'a Index<'a>> {
+    match collection.find_indexes(reference)[..] {
+        [] => fail!(IndexNotFound, "index not found with name or key {reference}"),
+        [index] if index.is_primary => fail!(InvalidOptions, "cannot drop or modify the _id index"),
+        [index] => Ok(index),
+        _ => fail!(181, "several indexes have the key {reference}; use the index's name"),
+    }
+}
+
+pub(super) fn drop_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["index"])?;
+    let metadata = statement.get_metadata();
+    let collection = metadata.require_collection(parse_collection_name(command)?)?;
+    let mut record = collection.record.clone();
+    for reference in command.get("index").iter_flattened() {
+        statement.environment.charge_work(500)?;
+        if reference == "*".into() {
+            record.indexes.retain(|index| index.is_from_schema);
+            continue;
+        }
+        let id = require_secondary_index(collection, reference)?.id;
+        if record.indexes.extract_if(.., |index| index.id == id).any(|index| index.is_from_schema) {
+            fail!(IllegalOperation, "index {reference} comes from the database's schema; use applySchema");
+        }
+    }
+    statement.define_collection(record)?;
+    Ok(StatementOutput::from_fields(&build_document! { "nIndexesWas" => collection.indexes.len() }))
+}
+
+pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["cursor"])?;
+    let (name, metadata) = (parse_collection_name(command)?, statement.get_metadata());
+    open_list_cursor(
+        statement,
+        command,
+        name,
+        metadata.require_collection(name)?.indexes.iter().map(Index::build_specification),
+    )
+}

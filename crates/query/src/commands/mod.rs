@@ -1,0 +1,124 @@
+//! The table of commands, and the parsing that they share.
+
+mod collections;
+mod count;
+mod explain;
+mod indexes;
+mod modify;
+mod read;
+mod statistics;
+mod write;
+
+use hearthdb_document::{Document, Result, Value, to_text};
+pub(crate) use read::get_more;
+
+use crate::query::Query;
+use crate::statement::Statement;
+use crate::{CommandClass, StatementOutput};
+
+type Handler = fn(&Statement<'_>, Document<'_>) -> Result<StatementOutput>;
+
+pub(crate) struct Command {
+    pub class: CommandClass,
+    is_allowed_in_transaction: bool,
+    handler: Handler,
+}
+
+#[inline]
+pub(crate) fn find_command(name: &[u8]) -> Option<Command> {
+    use CommandClass::{Admin, Read, Write, WriteExisting};
+    let (class, is_allowed_in_transaction, handler): (_, _, Handler) = match name {
+        b"find" => (Read, true, read::open_cursor),
+        b"aggregate" => (Read, true, |statement, command| match command.get("explain").is_truthy() {
+            true => explain::explain_selection(statement, command, false),
+            false => read::open_cursor(statement, command),
+        }),
+        b"getMore" => {
+            (Read, true, |_, command| fail!(CursorNotFound, "cursor id {} not found", command.get("getMore")))
+        }
+        b"count" => (Read, false, count::count_documents),
+        b"distinct" => (Read, true, count::list_distinct_values),
+        b"explain" => (Read, false, explain::explain_command),
+        b"insert" => (Write, true, write::insert_documents),
+        b"update" => (Write, true, write::update_documents),
+        b"delete" => (WriteExisting, true, write::delete_documents),
+        b"findAndModify" | b"findandmodify" => (Write, true, write::find_and_modify),
+        b"create" => (Write, true, collections::create_collection),
+        b"collMod" => (Admin, false, collections::modify_collection),
+        b"drop" => (WriteExisting, false, collections::drop_collection),
+        b"renameCollection" => (WriteExisting, false, collections::rename_collection),
+        b"listCollections" => (Read, true, collections::list_collections),
+        b"createIndexes" => (Write, true, indexes::create_indexes),
+        b"dropIndexes" | b"deleteIndexes" => (WriteExisting, false, indexes::drop_indexes),
+        b"listIndexes" => (Read, true, indexes::list_indexes),
+        b"dbStats" | b"dbstats" => (Read, false, statistics::report_database_statistics),
+        b"collStats" | b"collstats" => (Read, false, statistics::report_collection_statistics),
+        _ => return None,
+    };
+    Some(Command { class, is_allowed_in_transaction, handler })
+}
+
+#[inline]
+pub(crate) fn run_command(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    let name = get_command_name(command);
+    match find_command(name) {
+        Some(entry) if entry.is_allowed_in_transaction || !statement.context.in_transaction => {
+            (entry.handler)(statement, command)
+        }
+        Some(_) => {
+            fail!(OperationNotSupportedInTransaction, "Cannot run '{}' in a multi-document transaction.", to_text(name))
+        }
+        None => fail!(CommandNotFound, "no such command: '{}'", to_text(name)),
+    }
+}
+
+#[inline]
+fn get_command_name(command: Document<'_>) -> &[u8] {
+    command.iter_elements().next().map_or(&[], |element| element.name)
+}
+
+#[inline]
+fn parse_collection_name(command: Document<'_>) -> Result<&str> {
+    match command.iter().next().unwrap_or_default() {
+        (_, Value::String(name)) if !name.is_empty() && !name.contains(&0) => Ok(to_text(name)),
+        (command_name, value) => {
+            fail!(InvalidNamespace, "'{}' needs a collection name, but got {value}", to_text(command_name))
+        }
+    }
+}
+
+/// Returns the fields after the command's name. A null option counts as absent.
+#[inline]
+fn iter_options(command: Document<'_>) -> impl Iterator<Item = (&[u8], Value<'_>)> {
+    command.iter().skip(1).filter(|option| !matches!(option.1, Value::Null))
+}
+
+#[cold]
+fn refuse_option(command: Document<'_>, name: &[u8]) -> Result<()> {
+    fail!(40415, "field '{}' of '{}' is unknown or not supported", to_text(name), to_text(get_command_name(command)))
+}
+
+/// Refuses the first option that is not among `names`.
+fn check_option_names(command: Document<'_>, names: &[&str]) -> Result<()> {
+    iter_options(command)
+        .filter(|option| !names.contains(&to_text(option.0)))
+        .try_for_each(|(name, _)| refuse_option(command, name))
+}
+
+impl<'a> Query<'a> {
+    #[inline]
+    fn from_command(command: Document<'a>) -> Result<Self> {
+        Ok(Self { collection_name: parse_collection_name(command)?, ..Self::default() })
+    }
+
+    /// Accepts the options that all commands with a filter have, and refuses any other.
+    fn set_common_option(&mut self, command: Document<'_>, name: &[u8], value: Value<'a>) -> Result<()> {
+        match name {
+            b"hint" => self.hint = value,
+            b"collation" => self.collation = value.require_document(name)?,
+            b"let" => self.variables = value.require_document(name)?,
+            _ => refuse_option(command, name)?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! `find`, `aggregate` and `getMore`.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use hearthdb_document::{Document, DocumentSink, OwnedValue, Pipeline, Projection, Result, Writer};
+
+use super::{check_option_names, get_command_name, iter_options, statistics};
+use crate::cursor::{Batch, DEFAULT_FIRST_BATCH_SIZE};
+use crate::query::{Query, Source};
+use crate::scan::Scan;
+use crate::statement::Statement;
+use crate::{Cursor, StatementOutput};
+
+pub(super) struct ReadRequest<'a> {
+    pub query: Query<'a>,
+    projection: Document<'a>,
+    /// `None` for `find`.
+    pub stages: Option<Document<'a>>,
+    batch_size: usize,
+    is_single_batch: bool,
+}
+
+pub(super) fn open_cursor(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    let request = ReadRequest::parse(command)?;
+    let mut batch = Batch::new(statement, "firstBatch", request.batch_size);
+    batch.is_final = request.is_single_batch;
+    let scan = request.fill_batch(statement, None, &mut batch)?;
+    Ok(batch.finish(request.query.collection_name, command, scan))
+}
+
+pub(crate) fn get_more(statement: &Statement<'_>, cursor: &Cursor, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["collection", "batchSize"])?;
+    let collection_name = command.get("collection").require_str("collection")?;
+    if collection_name != cursor.get_collection_name() {
+        fail!(
+            Unauthorized,
+            "getMore names collection {collection_name:?}, but the cursor belongs to {:?}",
+            cursor.get_collection_name()
+        );
+    }
+    let batch_size = match command.get("batchSize").replace_missing(0.into()).require_count("batchSize")? {
+        0 => usize::MAX,
+        batch_size => batch_size,
+    };
+    cursor.read_batch(statement, batch_size, |command, scan, batch| {
+        ReadRequest::parse(command)?.fill_batch(statement, Some(Box::new(scan)), batch)
+    })
+}
+
+/// Parses `cursor: {batchSize}`.
+fn parse_cursor_options(options: Document<'_>, default_batch_size: usize) -> Result<usize> {
+    options.iter_named().try_fold(default_batch_size, |_, (name, value)| match name {
+        "batchSize" => value.require_count(name),
+        _ => fail!(40415, "field 'cursor.{name}' is unknown"),
+    })
+}
+
+/// Builds the reply of a command that lists definitions.
+pub(super) fn open_list_cursor(
+    statement: &Statement<'_>,
+    command: Document<'_>,
+    collection_name: &str,
+    results: impl IntoIterator<Item = OwnedValue>,
+) -> Result<StatementOutput> {
+    let batch_size = parse_cursor_options(command.get("cursor").as_document().unwrap_or_default(), usize::MAX)?;
+    let mut batch = Batch::new(statement, "firstBatch", batch_size);
+    for result in results {
+        batch.push(result.as_document(), Bytes::copy_from_slice)?;
+    }
+    Ok(batch.finish(collection_name, command, None))
+}
+
+impl<'a> ReadRequest<'a> {
+    #[inline]
+    pub fn parse(command: Document<'a>) -> Result<Self> {
+        let mut request = Self {
+            query: Query::from_command(command)?,
+            projection: Document::EMPTY,
+            stages: None,
+            batch_size: DEFAULT_FIRST_BATCH_SIZE,
+            is_single_batch: false,
+        };
+        if get_command_name(command) == b"find" {
+            request.parse_find_options(command)
+        } else {
+            request.parse_aggregate_options(command)
+        }?;
+        Ok(request)
+    }
+
+    #[inline]
+    fn parse_find_options(&mut self, command: Document<'a>) -> Result<()> {
+        for (name, value) in iter_options(command) {
+            match name {
+                b"filter" => self.query.filter = value.require_document(name)?,
+                b"sort" => self.query.sort = value.require_document(name)?,
+                b"projection" => self.projection = value.require_document(name)?,
+                b"skip" => self.query.skip = value.require_count(name)?,
+                b"limit" => self.query.limit = value.require_count(name)?,
+                b"batchSize" => self.batch_size = value.require_count(name)?,
+                b"singleBatch" => self.is_single_batch = value.require_flag(name)?,
+                // These only grant permissions.
+                b"allowDiskUse" | b"allowPartialResults" => {}
+                b"tailable" | b"awaitData" | b"noCursorTimeout" | b"returnKey" | b"showRecordId" | b"oplogReplay"
+                    if !value.is_truthy() => {}
+                _ => self.query.set_common_option(command, name, value)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn parse_aggregate_options(&mut self, command: Document<'a>) -> Result<()> {
+        self.stages = Some(command.get("pipeline").require_array("pipeline")?);
+        for (name, value) in iter_options(command) {
+            match name {
+                b"cursor" => self.batch_size = parse_cursor_options(value.require_document(name)?, self.batch_size)?,
+                b"pipeline" | b"explain" | b"allowDiskUse" | b"bypassDocumentValidation" => {}
+                _ => self.query.set_common_option(command, name, value)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds results to `batch`, starting at `scan` if there is one. Returns the scan that yields the remaining ones.
+    #[inline]
+    fn fill_batch(
+        &self,
+        statement: &Statement<'_>,
+        scan: Option<Box<Scan>>,
+        batch: &mut Batch<'_, '_>,
+    ) -> Result<Option<Box<Scan>>> {
+        self.query.with_source(statement, |source| match self.stages {
+            None => self.run_find(source, scan, batch),
+            Some(stages) => self.run_aggregate(stages, source, scan, batch),
+        })
+    }
+
+    fn run_find(
+        &self,
+        source: &Source<'_, '_>,
+        scan: Option<Box<Scan>>,
+        batch: &mut Batch<'_, '_>,
+    ) -> Result<Option<Box<Scan>>> {
+        let selection = self.query.parse_selection(&source.scope)?;
+        let mut projection = Projection::parse_find(self.projection, &source.scope)?
+            .map(|projection| (projection, Writer::with_capacity(512)));
+        let mut scan = scan.map_or_else(|| source.start_scan(&selection), |scan| Ok(*scan))?;
+        let is_resumable = scan.is_resumable();
+        if !batch.is_full() {
+            scan.run(source, &selection, batch.get_remaining_count(), &mut |document| {
+                let accepts_more = match &mut projection {
+                    None => batch.push(Document::new(&document), |_| document.clone())?,
+                    Some((projection, writer)) => {
+                        let project = |writer: &mut _| {
+                            projection.write_fields(writer, Document::new(&document), &selection.filter, &source.scope)
+                        };
+                        batch.push(writer.rebuild_document(project)?, Bytes::copy_from_slice)?
+                    }
+                };
+                Ok(accepts_more && !(is_resumable && batch.is_full()))
+            })?;
+        }
+        Ok((!scan.is_exhausted()).then(|| Box::new(scan)))
+    }
+
+    fn run_aggregate(
+        &self,
+        stages: Document<'_>,
+        source: &Source<'_, '_>,
+        scan: Option<Box<Scan>>,
+        batch: &mut Batch<'_, '_>,
+    ) -> Result<Option<Box<Scan>>> {
+        let Source { statement, scope, .. } = source;
+        let (expected_count, is_full) = (batch.get_remaining_count(), Cell::new(false));
+        let sink: &mut DocumentSink<'_> = &mut |result| {
+            batch.push(Document::new(&result), |_| result.clone()).inspect(|_| is_full.set(batch.is_full()))
+        };
+        if let Some(("$collStats", options)) = stages.get("0").as_document().and_then(Document::get_only_field) {
+            let input = statistics::build_stage_output(
+                statement,
+                self.query.collection_name,
+                options.require_document("$collStats")?,
+            )?;
+            let pipeline = Pipeline::parse(stages.iter_values().skip(1), scope)?;
+            return pipeline.run(&mut |sink| sink(input.clone()).map(drop), *statement, scope, sink).map(|()| None);
+        }
+        let mut pipeline = Pipeline::parse(stages.iter_values(), scope)?;
+        let selection = pipeline.extract_selection();
+        let mut scan = scan.map_or_else(|| source.start_scan(&selection), |scan| Ok(*scan))?;
+        scan.needs_documents = !pipeline.ignores_documents();
+        let is_resumable = scan.is_resumable() && pipeline.is_stateless();
+        // The scan pauses only between input documents, so all results of one input are in the batch or pending.
+        let read_input = &mut |sink: &mut DocumentSink<'_>| {
+            scan.run(source, &selection, expected_count, &mut |document| {
+                Ok(sink(document)? && !(is_resumable && is_full.get()))
+            })
+        };
+        pipeline.run(read_input, *statement, scope, sink)?;
+        Ok((is_resumable && !scan.is_exhausted()).then(|| Box::new(scan)))
+    }
+}

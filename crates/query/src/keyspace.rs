@@ -1,0 +1,159 @@
+//! The layout of a database's keys, and shared access to them during one statement.
+//!
+//! | Key | Value |
+//! | --- | --- |
+//! | `01` | the definitions of all collections and indexes |
+//! | collection prefix, encoded `_id` | the document |
+//! | unique index prefix, encoded fields | the document's key |
+//! | other index prefix, encoded fields, encoded `_id` | the document's key |
+//!
+//! Collections and indexes share one range of ids. The prefix of an id below 0xC0 is that byte, and any other has
+//! two bytes.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+
+use bytes::Bytes;
+use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
+use hearthdb_document::{CommandError, ErrorCode, Result};
+
+use crate::{Interrupt, KeyValueAccess};
+
+pub const METADATA_KEY: &[u8] = &[0x01];
+pub(crate) const MAX_KEY_BYTES: usize = 16 << 10;
+pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;
+
+const FIRST_BATCH_ROWS: usize = 32;
+const MAX_BATCH_ROWS: usize = 1024;
+/// Batches stop growing when the next one would have about this size.
+const TARGET_BATCH_BYTES: usize = 1 << 20;
+
+pub(crate) fn encode_prefix(id: u16) -> KeyBuffer {
+    if id < 0xC0 { KeyBuffer::from_slice(&[id as u8]) } else { KeyBuffer::from_slice(&(0xC000 | id).to_be_bytes()) }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct KeyRange {
+    pub start: KeyBuffer,
+    /// The exclusive end, or `None` if the range is the single key `start`.
+    pub end: Option<KeyBuffer>,
+}
+
+impl KeyRange {
+    pub fn from_prefix(prefix: KeyBuffer) -> Self {
+        let mut end = KeyBuffer::from_slice(&prefix);
+        advance_past_prefix(&mut end);
+        Self { start: prefix, end: Some(end) }
+    }
+
+    pub fn get_key_bytes(&self) -> usize {
+        self.start.len() + self.end.as_ref().map_or(0, KeyBuffer::len)
+    }
+}
+
+/// Turns an `Interrupt` into an error that unwinds the statement, and fails every later call, so that code which
+/// handles errors cannot lose the interrupt.
+pub(crate) struct Keyspace<'a> {
+    access: RefCell<&'a mut dyn KeyValueAccess>,
+    is_interrupted: Cell<bool>,
+}
+
+impl<'a> Keyspace<'a> {
+    pub fn new(access: &'a mut dyn KeyValueAccess) -> Self {
+        Self { access: RefCell::new(access), is_interrupted: Cell::new(false) }
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.is_interrupted.get()
+    }
+
+    #[inline]
+    fn call_access<T>(&self, call: impl FnOnce(&mut dyn KeyValueAccess) -> Result<T, Interrupt>) -> Result<T> {
+        let result = if self.is_interrupted() { Err(Interrupt) } else { call(*self.access.borrow_mut()) };
+        result.map_err(|Interrupt| {
+            self.is_interrupted.set(true);
+            CommandError::new(ErrorCode::Interrupted, String::new())
+        })
+    }
+
+    #[inline]
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.call_access(|access| access.get(truncate_key(key)))
+    }
+
+    pub fn put(&self, key: Bytes, value: Bytes) -> Result<()> {
+        self.call_access(|access| access.put(key, value))
+    }
+
+    pub fn delete(&self, key: Bytes) -> Result<()> {
+        self.call_access(|access| access.delete(key))
+    }
+
+    pub fn charge_work(&self, units: u64) -> Result<()> {
+        self.call_access(|access| access.charge_work(units))
+    }
+
+    /// Passes the rows of `range` to `visit`, which may write. If `visit` returns false, narrows `range` to the rows
+    /// that remain, and returns whether there can be any. The first read has at most `expected_count` rows, because
+    /// each row that is read can cause a conflict.
+    #[inline]
+    pub fn visit_rows(
+        &self,
+        range: &mut KeyRange,
+        is_reverse: bool,
+        expected_count: usize,
+        mut visit: impl FnMut(&[u8], Bytes) -> Result<bool>,
+    ) -> Result<bool> {
+        let (start, Some(end)) = (&mut range.start, &mut range.end) else {
+            self.get(&range.start)?.map(|value| visit(&range.start, value)).transpose()?;
+            return Ok(false);
+        };
+        let mut batch_rows = expected_count.clamp(1, FIRST_BATCH_ROWS);
+        let mut rows = Vec::with_capacity(batch_rows.min(16));
+        while truncate_key(start) < truncate_key(end) {
+            self.call_access(|access| {
+                access.scan(truncate_key(start), truncate_key(end), is_reverse, batch_rows, &mut rows)
+            })?;
+            let row_count = rows.len();
+            let mut batch_bytes = 0;
+            for (index, (key, value)) in rows.drain(..).enumerate() {
+                batch_bytes += key.len() + value.len();
+                let accepts_more = visit(&key, value)?;
+                let is_last = index + 1 == row_count;
+                if is_last && row_count < batch_rows {
+                    return Ok(false);
+                }
+                match is_reverse {
+                    _ if accepts_more && !is_last => continue,
+                    true => *end = KeyBuffer::from_slice(&key),
+                    false => {
+                        *start = KeyBuffer::from_slice(&key);
+                        start.push(0);
+                    }
+                }
+                if !accepts_more {
+                    return Ok(true);
+                }
+            }
+            let Some(target_rows) = (TARGET_BATCH_BYTES * row_count).checked_div(batch_bytes) else { break };
+            batch_rows = target_rows.clamp(1, MAX_BATCH_ROWS.min(4 * batch_rows));
+        }
+        Ok(false)
+    }
+
+    /// Passes every row of a collection or an index to `visit`.
+    pub fn visit_all_rows(&self, id: u16, mut visit: impl FnMut(&[u8], Bytes) -> Result<()>) -> Result<()> {
+        let mut range = KeyRange::from_prefix(encode_prefix(id));
+        self.visit_rows(&mut range, false, usize::MAX, |key, value| visit(key, value).map(|()| true)).map(|_| ())
+    }
+
+    pub fn delete_all_rows(&self, id: u16) -> Result<()> {
+        self.visit_all_rows(id, |key, _| self.delete(Bytes::copy_from_slice(key)))
+    }
+}
+
+/// Shortens a bound without changing its order relative to any stored key.
+#[inline]
+fn truncate_key(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(MAX_KEY_BYTES + 1)]
+}

@@ -1,0 +1,143 @@
+//! A collection's parsed definition, and its validator.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearthdb_document::{Collation, Document, Environment, Filter, Result, Scope, Value, Writer, to_text};
+
+use super::{CollectionRecord, Index};
+
+pub(crate) const VALIDATION_OPTIONS: [&str; 3] = ["validator", "validationLevel", "validationAction"];
+
+pub(crate) struct Collection<'a> {
+    pub record: &'a CollectionRecord,
+    pub collation: Option<Arc<Collation>>,
+    /// The primary index, whose rows are the documents, and then those of `record.indexes`.
+    pub indexes: Vec<Index<'a>>,
+    pub has_ttl_index: bool,
+    validator: Filter<'a>,
+    /// An update of a document that is already invalid is not validated.
+    is_validation_moderate: bool,
+}
+
+/// Returns `options` with the values from `changes`, in a fixed order so that equal options have equal bytes.
+pub(crate) fn merge_options(options: Document<'_>, changes: Document<'_>) -> Result<Bytes> {
+    let get_option = |name: &str| changes.get(name).replace_missing(options.get(name));
+    let mut merged = Writer::default();
+    for name in VALIDATION_OPTIONS.into_iter().filter(|name| get_option(name) != Document::EMPTY.into()) {
+        merged.append(name, get_option(name));
+    }
+    if !get_option("collation").is_missing()
+        && let Some(collation) = Collation::parse(get_option("collation").require_document("collation")?)?
+    {
+        merged.append("collation", collation.get_specification());
+    }
+    Ok(merged.into_bytes().into())
+}
+
+fn get_validation_options(record: &CollectionRecord) -> Document<'_> {
+    Document::new(record.schema_options.as_ref().filter(|_| record.has_schema_validator()).unwrap_or(&record.options))
+}
+
+impl<'a> Collection<'a> {
+    pub fn parse(record: &'a CollectionRecord, environment: &Environment<'_>) -> Result<Self> {
+        let collation =
+            Document::new(&record.options).get("collation").as_document().map_or(Ok(None), Collation::parse)?;
+        let [validator, level, action] = VALIDATION_OPTIONS.map(|name| get_validation_options(record).get(name));
+        let validator = validator.replace_missing(Document::EMPTY.into()).require_document("validator")?;
+        let validator = Filter::parse(validator, &Scope::new(environment, collation.as_deref(), &[]))?;
+        let level = level.replace_missing("strict".into()).require_str("validationLevel")?;
+        let action = action.replace_missing("error".into()).require_str("validationAction")?;
+        if !matches!((level, action), ("off" | "moderate" | "strict", "warn" | "error")) {
+            fail!(BadValue, "invalid validationLevel={level:?} or validationAction={action:?}");
+        }
+        let mut indexes = vec![Index::create_primary(record.id, collation.clone())];
+        for index in &record.indexes {
+            indexes.push(Index::parse(index, collation.as_deref(), environment)?);
+        }
+        Ok(Self {
+            record,
+            collation,
+            has_ttl_index: indexes.iter().any(|index| index.expire_after_ms.is_some()),
+            indexes,
+            validator: if level == "off" || action == "warn" { Filter::default() } else { validator },
+            is_validation_moderate: level == "moderate",
+        })
+    }
+
+    #[inline]
+    pub fn get_primary_index(&self) -> &Index<'a> {
+        &self.indexes[0]
+    }
+
+    #[inline]
+    pub fn get_secondary_indexes(&self) -> &[Index<'a>] {
+        &self.indexes[1..]
+    }
+
+    pub fn find_index_of_key(&self, key: &[u8]) -> Option<&Index<'a>> {
+        self.indexes.iter().find(|index| key.starts_with(&index.prefix))
+    }
+
+    /// Returns the indexes that a name or a key pattern refers to.
+    pub fn find_indexes(&self, reference: Value<'_>) -> Vec<&Index<'a>> {
+        let has_key = |index: &Index<'_>| hearthdb_document::compare_values(index.key.into(), reference, None).is_eq();
+        self.indexes.iter().filter(|index| reference.as_str() == Some(index.name) || has_key(index)).collect()
+    }
+
+    /// Returns the options in effect, including those from the schema.
+    pub fn build_options(&self) -> Result<Bytes> {
+        let collation = build_document! { "collation" => Document::new(&self.record.options).get("collation") };
+        merge_options(get_validation_options(self.record), collation.as_document())
+    }
+
+    /// Checks `document`, which replaces `previous`, against the validator.
+    #[inline]
+    pub fn validate_document(
+        &self,
+        document: Document<'_>,
+        previous: Option<Document<'_>>,
+        scope: &Scope<'_>,
+    ) -> Result<()> {
+        for rule in self.validator.get_conjuncts() {
+            if !rule.matches_document(document, scope)? {
+                return match previous {
+                    Some(previous)
+                        if self.is_validation_moderate && !self.validator.matches_document(previous, scope)? =>
+                    {
+                        Ok(())
+                    }
+                    _ => self.report_violation(rule, document, scope),
+                };
+            }
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn report_violation(&self, rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -> Result<()> {
+        let mut details = Writer::default();
+        let (path, requirement) = match rule {
+            Filter::Schema(schema) if let Some(violation) = schema.find_violation(document.into(), scope)? => {
+                let specified_as = build_document! { violation.keyword => violation.specified_value };
+                details.append("operatorName", "$jsonSchema");
+                details.append("specifiedAs", specified_as.as_value());
+                (violation.path, specified_as.as_value().to_string())
+            }
+            Filter::Not(rule) => return self.report_violation(rule, document, scope),
+            Filter::Field(path, _) => (to_text(path).to_owned(), "the validator".to_owned()),
+            _ => (String::new(), "the validator".to_owned()),
+        };
+        details.append("path", path.as_str());
+        let details = details.into_value();
+        let information =
+            build_document! { "failingDocumentId" => document.get("_id"), "details" => details.as_value() };
+        let subject = if path.is_empty() { "the document".to_owned() } else { format!("field '{path}'") };
+        let name = &self.record.name;
+        let error = build_error!(
+            DocumentValidationFailure,
+            "Document failed validation: {subject} violates {requirement} of collection {name:?}"
+        );
+        Err(error.with_fields(&build_document! { "errInfo" => information.as_value() }))
+    }
+}

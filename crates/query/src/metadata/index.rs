@@ -1,0 +1,226 @@
+//! Index specifications: their normalized form, their comparison, and the parsed definition.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearthdb_document::key_encoding::KeyBuffer;
+use hearthdb_document::path::{iter_components, parse_array_index, validate_field_path};
+use hearthdb_document::{
+    Collation, Document, Environment, Filter, KeyField, KeyPattern, OwnedValue, Result, Scope, Value, Writer,
+    compare_values, to_text,
+};
+
+use super::IndexRecord;
+use crate::keyspace::encode_prefix;
+
+/// `{_id: 1}`.
+const PRIMARY_KEY: &[u8] = b"\x0E\0\0\0\x10_id\0\x01\0\0\0\0";
+const PRIMARY_NAME: &str = "_id_";
+/// Two indexes of one collection must differ in one of these fields.
+const SIGNATURE_FIELDS: [&str; 5] = ["key", "unique", "sparse", "partialFilterExpression", "collation"];
+
+pub(crate) struct Index<'a> {
+    pub id: u16,
+    pub prefix: KeyBuffer,
+    pub name: &'a str,
+    pub key: Document<'a>,
+    pub pattern: KeyPattern<'a>,
+    pub is_primary: bool,
+    pub is_unique: bool,
+    pub partial_filter: Option<Filter<'a>>,
+    pub expire_after_ms: Option<i64>,
+    pub collation: Option<Arc<Collation>>,
+    pub has_collection_collation: bool,
+    pub multikey_fields: u32,
+    /// The multikey fields whose paths have a numeric component. A filter can reach values on them that have no key.
+    pub ambiguous_fields: u32,
+    /// Empty for the primary index.
+    specification: Document<'a>,
+}
+
+impl<'a> Index<'a> {
+    pub fn create_primary(id: u16, collation: Option<Arc<Collation>>) -> Self {
+        Self {
+            id,
+            prefix: encode_prefix(id),
+            name: PRIMARY_NAME,
+            key: Document::new(PRIMARY_KEY),
+            pattern: KeyPattern::from_field(KeyField { path: b"_id", is_descending: false }),
+            is_primary: true,
+            is_unique: true,
+            partial_filter: None,
+            expire_after_ms: None,
+            collation,
+            has_collection_collation: true,
+            multikey_fields: 0,
+            ambiguous_fields: 0,
+            specification: Document::EMPTY,
+        }
+    }
+
+    pub fn parse(
+        record: &'a IndexRecord,
+        collection_collation: Option<&Collation>,
+        environment: &Environment<'_>,
+    ) -> Result<Self> {
+        let specification = Document::new(&record.specification);
+        let key = specification.get("key").require_document("key")?;
+        let pattern = KeyPattern { fields: parse_key_fields(key)?, is_sparse: specification.get("sparse").is_truthy() };
+        let collation = specification.get("collation").as_document().map_or(Ok(None), Collation::parse)?;
+        let scope = Scope::new(environment, collation.as_deref(), &[]);
+        let partial_filter =
+            specification.get("partialFilterExpression").as_document().map(|filter| Filter::parse(filter, &scope));
+        let partial_filter = partial_filter.transpose()?;
+        if !partial_filter.iter().all(Filter::is_valid_for_partial_index) {
+            fail!(
+                CannotCreateIndex,
+                "partialFilterExpression supports only comparisons, $in, $exists: true, $type, $and and $or"
+            );
+        }
+        let is_positional =
+            |field: &KeyField<'_>| iter_components(field.path).any(|name| parse_array_index(name).is_some());
+        let positional_fields =
+            pattern.fields.iter().rev().fold(0, |mask, field| (mask << 1) | u32::from(is_positional(field)));
+        Ok(Self {
+            id: record.id,
+            prefix: encode_prefix(record.id),
+            name: record.get_name(),
+            key,
+            pattern,
+            is_primary: false,
+            is_unique: specification.get("unique").is_truthy(),
+            partial_filter,
+            expire_after_ms: specification.get("expireAfterSeconds").as_integer().map(|seconds| seconds * 1000),
+            has_collection_collation: collation.as_deref() == collection_collation,
+            collation,
+            multikey_fields: record.multikey_fields,
+            ambiguous_fields: record.multikey_fields & positional_fields,
+            specification,
+        })
+    }
+
+    #[inline]
+    pub fn is_multikey_field(&self, position: usize) -> bool {
+        self.multikey_fields & (1 << position) != 0
+    }
+
+    pub fn get_collation_specification(&self) -> Value<'_> {
+        self.collation.as_ref().map_or(Value::Missing, |collation| collation.get_specification())
+    }
+
+    /// Returns the specification as `listIndexes` reports it.
+    pub fn build_specification(&self) -> OwnedValue {
+        if !self.is_primary {
+            return Value::Document(self.specification).to_owned_value();
+        }
+        let collation = self.get_collation_specification();
+        build_document! { "v" => 2, "key" => self.key, "name" => self.name, "collation" => collation }
+    }
+}
+
+impl IndexRecord {
+    pub fn get_name(&self) -> &str {
+        Document::new(&self.specification).get("name").as_str().unwrap_or_default()
+    }
+
+    fn has_equal_fields(&self, other: &Self, names: &[&str]) -> bool {
+        let (left, right) = (Document::new(&self.specification), Document::new(&other.specification));
+        names.iter().all(|name| compare_values(left.get(name), right.get(name), None).is_eq())
+    }
+
+    /// Returns whether both indexes have the same entries for any documents.
+    pub fn has_same_signature(&self, other: &Self) -> bool {
+        self.has_equal_fields(other, &SIGNATURE_FIELDS)
+    }
+
+    pub fn has_same_specification(&self, other: &Self) -> bool {
+        self.has_equal_fields(other, &["name", "expireAfterSeconds"]) && self.has_same_signature(other)
+    }
+}
+
+fn parse_key_fields(key: Document<'_>) -> Result<Vec<KeyField<'_>>> {
+    if !(1..=KeyPattern::MAX_FIELD_COUNT).contains(&key.iter_elements().count()) {
+        fail!(CannotCreateIndex, "an index needs 1 to {} fields, but has the key {key:?}", KeyPattern::MAX_FIELD_COUNT);
+    }
+    let fields = key.iter().map(|(path, direction)| {
+        let name = to_text(path);
+        match direction.to_f64() {
+            _ if key.iter_elements().filter(|field| field.name == path).count() > 1 => {
+                fail!(CannotCreateIndex, "the index key has the field '{name}' twice")
+            }
+            _ if name.ends_with("$**") => fail!(CannotCreateIndex, "the wildcard index on '{name}' is not supported"),
+            _ if let Err(error) = validate_field_path(path) => fail!(CannotCreateIndex, "{}", error.message),
+            Some(direction) if direction.abs() > 0.0 => Ok(KeyField { path, is_descending: direction < 0.0 }),
+            _ => fail!(CannotCreateIndex, "index type {direction} on '{name}' is not supported; use 1 or -1"),
+        }
+    });
+    fields.collect()
+}
+
+/// Returns a client's specification with defaults filled in, in a fixed order, or `None` if it is that of the
+/// primary index. `Index::parse` checks the partial filter.
+pub(crate) fn normalize_index_specification(
+    specification: Document<'_>,
+    collection_options: Document<'_>,
+    ignores_unknown_options: bool,
+) -> Result<Option<Bytes>> {
+    let key = specification.get("key").require_document("key")?;
+    parse_key_fields(key)?;
+    for (name, value) in specification.iter_named() {
+        match name {
+            "name" | "expireAfterSeconds" | "v" | "ns" | "background" | "dropDups" => {}
+            "hidden" | "prepareUnique" | "clustered" if !value.is_truthy() => {}
+            "hidden" | "prepareUnique" | "clustered" => {
+                fail!(CannotCreateIndex, "index option '{name}' is not supported")
+            }
+            _ if SIGNATURE_FIELDS.contains(&name) || ignores_unknown_options => {}
+            _ => fail!(InvalidIndexSpecificationOption, "index option '{name}' is unknown or not supported"),
+        }
+    }
+    let collation = specification.get("collation").replace_missing(collection_options.get("collation"));
+    let collation =
+        if collation.is_missing() { None } else { Collation::parse(collation.require_document("collation")?)? };
+    let collation = collation.as_ref().map_or(Value::Missing, |collation| collation.get_specification());
+    let options = ["unique", "sparse", "partialFilterExpression", "expireAfterSeconds"]
+        .map(|name| (name, specification.get(name)));
+    let mut options = options.into_iter().filter(|option| !option.1.is_missing());
+    if compare_values(key.into(), Document::new(PRIMARY_KEY).into(), None).is_eq() {
+        return match options.next() {
+            Some((name, _)) => fail!(InvalidIndexSpecificationOption, "option '{name}' is not valid for the _id index"),
+            None if collation != collection_options.get("collation") => {
+                fail!(BadValue, "the _id index must have the collection's collation")
+            }
+            None => Ok(None),
+        };
+    }
+    let default_name =
+        key.iter_named().map(|(path, direction)| format!("{path}_{}", direction.to_f64().unwrap_or_default()));
+    let default_name = default_name.collect::<Vec<_>>().join("_");
+    let name = specification.get("name").replace_missing(default_name.as_str().into()).require_str("name")?;
+    if matches!(name, "" | "*" | PRIMARY_NAME) || name.contains('\0') {
+        fail!(CannotCreateIndex, "{name:?} is not a valid name for the index on {key:?}");
+    }
+    let mut normalized = Writer::default();
+    normalized.append_fields(build_document! { "v" => 2, "key" => key, "name" => name }.as_document());
+    for (option, value) in options {
+        match (option, value.to_truncated_integer().map(i32::try_from)) {
+            ("partialFilterExpression", _) if specification.get("sparse").is_truthy() => {
+                fail!(CannotCreateIndex, "index {name:?} cannot have both 'partialFilterExpression' and 'sparse'")
+            }
+            ("partialFilterExpression", _) => normalized.append(option, value.require_document(option)?),
+            ("expireAfterSeconds", Some(Ok(seconds @ 0..))) if key.get_only_field().is_some() => {
+                normalized.append(option, seconds)
+            }
+            ("expireAfterSeconds", _) => {
+                fail!(
+                    CannotCreateIndex,
+                    "TTL index {name:?} needs one field and expireAfterSeconds in 0..2^31, but has {key:?} and {value}"
+                )
+            }
+            _ if value.require_flag(option)? => normalized.append(option, true),
+            _ => {}
+        }
+    }
+    normalized.append("collation", collation);
+    Ok(Some(normalized.into_bytes().into()))
+}

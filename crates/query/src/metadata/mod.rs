@@ -1,0 +1,162 @@
+//! The definitions of a database's collections and indexes: their stored form, their parsed form and its cache.
+//!
+//! The stored form is a format version followed by the postcard encoding of the records, sorted by name. It holds
+//! nothing that is specific to one database, so databases with the same definitions share one cache entry.
+
+mod collection;
+mod index;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub(crate) use collection::{Collection, VALIDATION_OPTIONS, merge_options};
+use hearthdb_document::{Document, Environment, Result};
+pub(crate) use index::{Index, normalize_index_specification};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+/// Every statement reads the definitions.
+const MAX_METADATA_BYTES: usize = 1 << 20;
+const MAX_CACHE_BYTES: usize = 32 << 20;
+/// The id of a record that has not been stored yet.
+pub(crate) const UNASSIGNED_ID: u16 = 0;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CollectionRecord {
+    pub name: String,
+    pub id: u16,
+    /// The BSON options that `create` and `collMod` have set.
+    pub options: Bytes,
+    /// The BSON validation options from the database's schema, if the schema declares the collection.
+    pub schema_options: Option<Bytes>,
+    /// The secondary indexes.
+    pub indexes: Vec<IndexRecord>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct IndexRecord {
+    pub id: u16,
+    /// The BSON specification, as `listIndexes` returns it.
+    pub specification: Bytes,
+    /// The union of `KeyPattern::generate_keys`'s masks over all documents that the index has ever held.
+    pub multikey_fields: u32,
+    pub is_from_schema: bool,
+    pub is_from_command: bool,
+}
+
+impl CollectionRecord {
+    pub fn new(name: &str) -> Self {
+        let options = Bytes::from_static(Document::EMPTY.as_bytes());
+        Self { name: name.to_owned(), id: UNASSIGNED_ID, options, schema_options: None, indexes: Vec::new() }
+    }
+
+    /// Returns whether the schema's validator replaces the collection's own.
+    pub fn has_schema_validator(&self) -> bool {
+        self.schema_options.as_ref().is_some_and(|options| !Document::new(options).is_empty())
+    }
+}
+
+impl IndexRecord {
+    pub fn new(specification: Bytes, is_from_schema: bool) -> Self {
+        Self { id: UNASSIGNED_ID, specification, multikey_fields: 0, is_from_schema, is_from_command: !is_from_schema }
+    }
+}
+
+pub(crate) fn encode_records(records: &[CollectionRecord]) -> Result<Vec<u8>> {
+    let encoded = postcard::to_stdvec(&(FORMAT_VERSION, records))
+        .map_err(|error| build_error!(InternalError, "cannot encode the collection definitions: {error}"))?;
+    if encoded.len() > MAX_METADATA_BYTES {
+        fail!(
+            InvalidOptions,
+            "the database's definitions would have {} bytes; the limit is {MAX_METADATA_BYTES}",
+            encoded.len()
+        );
+    }
+    Ok(encoded)
+}
+
+fn decode_records(encoded: &[u8]) -> Result<Vec<CollectionRecord>> {
+    match encoded {
+        [] => Ok(Vec::new()),
+        [FORMAT_VERSION, records @ ..] => postcard::from_bytes(records)
+            .map_err(|error| build_error!(InternalError, "cannot decode the collection definitions: {error}")),
+        [version, ..] => {
+            fail!(InternalError, "the collection definitions have format version {version}, not {FORMAT_VERSION}")
+        }
+    }
+}
+
+type Collections<'a> = Vec<Collection<'a>>;
+
+self_cell::self_cell! {
+    /// The records together with the parsed collections that borrow from them.
+    pub(crate) struct Metadata {
+        owner: Vec<CollectionRecord>,
+        #[covariant]
+        dependent: Collections,
+    }
+}
+
+impl Metadata {
+    pub fn get_records(&self) -> &[CollectionRecord] {
+        self.borrow_owner()
+    }
+
+    pub fn get_collections(&self) -> &[Collection<'_>] {
+        self.borrow_dependent()
+    }
+
+    #[inline]
+    pub fn find_collection(&self, name: &str) -> Option<&Collection<'_>> {
+        self.get_collections().iter().find(|collection| collection.record.name == name)
+    }
+
+    pub fn require_collection(&self, name: &str) -> Result<&Collection<'_>> {
+        self.find_collection(name)
+            .ok_or_else(|| build_error!(NamespaceNotFound, "ns not found: collection {name:?} does not exist"))
+    }
+
+    /// Returns a copy of the collection's record, or a new record if the collection does not exist.
+    pub fn copy_record(&self, name: &str) -> CollectionRecord {
+        self.find_collection(name).map_or_else(|| CollectionRecord::new(name), |collection| collection.record.clone())
+    }
+}
+
+/// Parsed definitions by their stored form. It is emptied when it is full.
+#[derive(Default)]
+pub(crate) struct MetadataCache {
+    entries: FxHashMap<Arc<[u8]>, Arc<Metadata>>,
+    /// Comparing with the latest entry is several times faster than hashing.
+    latest_entry: Option<(Arc<[u8]>, Arc<Metadata>)>,
+    size_bytes: usize,
+}
+
+impl MetadataCache {
+    #[inline]
+    pub fn load_metadata(&mut self, encoded: &[u8], environment: &Environment<'_>) -> Result<Arc<Metadata>> {
+        if let Some((_, metadata)) = self.latest_entry.as_ref().filter(|entry| *entry.0 == *encoded) {
+            return Ok(metadata.clone());
+        }
+        let entry = match self.entries.get_key_value(encoded) {
+            Some((key, metadata)) => (key.clone(), metadata.clone()),
+            None => environment.run_scoped(|| self.insert_entry(encoded, environment))?,
+        };
+        Ok(self.latest_entry.insert(entry).1.clone())
+    }
+
+    fn insert_entry(&mut self, encoded: &[u8], environment: &Environment<'_>) -> Result<(Arc<[u8]>, Arc<Metadata>)> {
+        environment.charge_work(5 * encoded.len())?;
+        let metadata = Arc::new(Metadata::try_new(decode_records(encoded)?, |records| {
+            records.iter().map(|record| Collection::parse(record, environment)).collect()
+        })?);
+        let size_bytes = 1024 + 16 * encoded.len() + environment.get_used_memory_bytes();
+        if self.size_bytes + size_bytes > MAX_CACHE_BYTES {
+            *self = Self::default();
+        }
+        self.size_bytes += size_bytes;
+        let key = Arc::<[u8]>::from(encoded);
+        self.entries.insert(key.clone(), metadata.clone());
+        Ok((key, metadata))
+    }
+}

@@ -1,0 +1,91 @@
+//! Converts the bounds of an index's fields to key ranges.
+
+use std::cmp::Ordering;
+
+use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix, append_key, get_type_bounds};
+use hearthdb_document::{Comparison, Result, Scope, Value};
+
+use super::KeyRanges;
+use super::constraint::{FieldBounds, find_alternative_key};
+use crate::keyspace::KeyRange;
+use crate::metadata::Index;
+
+#[inline]
+fn extend_key(prefix: &[u8], value: Value<'_>, index: &Index<'_>, position: usize) -> KeyBuffer {
+    let mut key = KeyBuffer::from_slice(prefix);
+    append_key(&mut key, value, index.pattern.fields[position].is_descending, index.collation.as_deref());
+    key
+}
+
+/// Appends the ranges, in key order, of the keys that start with `prefix` and are within `bounds[position..]`.
+pub(super) fn append_ranges(
+    ranges: &mut KeyRanges,
+    prefix: KeyBuffer,
+    (index, bounds): (&Index<'_>, &[FieldBounds<'_>]),
+    position: usize,
+    scope: &Scope<'_>,
+) -> Result<()> {
+    scope.environment.retain_memory(size_of::<KeyRange>() + 2 * prefix.len())?;
+    let encode_point = |value| scope.charge_encoding(value).map(|()| extend_key(&prefix, value, index, position));
+    match bounds.get(position).copied().unwrap_or(FieldBounds::Unbounded) {
+        FieldBounds::Unbounded if index.is_unique && position == index.pattern.fields.len() => {
+            ranges.push(KeyRange { start: prefix, end: None })
+        }
+        FieldBounds::Unbounded => ranges.push(KeyRange::from_prefix(prefix)),
+        FieldBounds::Points(&[value]) if !index.is_multikey_field(position) => {
+            append_ranges(ranges, encode_point(value)?, (index, bounds), position + 1, scope)?
+        }
+        FieldBounds::Points(values) => {
+            scope.environment.check_memory(values.len() * (size_of::<KeyBuffer>() + prefix.len()))?;
+            let alternatives = values
+                .iter()
+                .filter(|_| index.is_multikey_field(position))
+                .filter_map(|&value| find_alternative_key(value));
+            let mut keys = values.iter().copied().chain(alternatives).map(encode_point).collect::<Result<Vec<_>>>()?;
+            keys.sort();
+            keys.dedup();
+            keys.into_iter().try_for_each(|key| append_ranges(ranges, key, (index, bounds), position + 1, scope))?;
+        }
+        FieldBounds::Range(comparisons) => {
+            comparisons.iter().flatten().try_for_each(|comparison| scope.charge_encoding(*comparison.1))?;
+            let sides = comparisons.into_iter().flatten();
+            let sides =
+                sides.map(|(comparison, &value)| build_comparison_range(&prefix, (comparison, value), index, position));
+            let range = sides
+                .reduce(|left, right| KeyRange { start: left.start.max(right.start), end: left.end.min(right.end) });
+            scope.environment.retain_memory(range.as_ref().map_or(0, KeyRange::get_key_bytes))?;
+            ranges.extend(range);
+        }
+        FieldBounds::Prefix(regex) => {
+            let mut strings = encode_point(Value::String(regex.get_literal_prefix()))?;
+            // Without its terminator, a string's key is a prefix of the keys of all strings that start with it.
+            strings.pop();
+            let mut prefixes = [strings, encode_point(Value::Regex(regex.get_source()))?];
+            prefixes.sort();
+            scope.environment.retain_memory(4 * regex.get_source().len())?;
+            ranges.extend(prefixes.map(KeyRange::from_prefix));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the keys that start with `prefix` and whose field at `position` satisfies an inequality.
+pub(crate) fn build_comparison_range(
+    prefix: &[u8],
+    (comparison, value): (Comparison, Value<'_>),
+    index: &Index<'_>,
+    position: usize,
+) -> KeyRange {
+    let is_descending = index.pattern.fields[position].is_descending;
+    let (lowest_tag, highest_tag) = get_type_bounds(value);
+    let (first_tag, last_tag) = if is_descending { (!highest_tag, !lowest_tag) } else { (lowest_tag, highest_tag) };
+    let is_start = comparison.accepts_ordering(Ordering::Greater) != is_descending;
+    let mut value_bound = extend_key(prefix, value, index, position);
+    if comparison.accepts_ordering(Ordering::Equal) != is_start {
+        advance_past_prefix(&mut value_bound);
+    }
+    let mut type_bound = KeyBuffer::from_slice(prefix);
+    type_bound.push(if is_start { last_tag + 1 } else { first_tag });
+    let (start, end) = if is_start { (value_bound, type_bound) } else { (type_bound, value_bound) };
+    KeyRange { start, end: Some(end) }
+}

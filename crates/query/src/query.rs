@@ -1,0 +1,138 @@
+//! What every command that selects documents has in common, from its options to the start of the scan.
+
+use hearthdb_document::{
+    Collation, CollectionReader, Document, DocumentSink, Filter, KeyPattern, Result, Scope, Selection, Value,
+    VariableDefinitions,
+};
+
+use crate::metadata::Collection;
+use crate::planner::{Hint, Plan, plan_selection};
+use crate::scan::Scan;
+use crate::statement::Statement;
+
+/// The unparsed options that select documents.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Query<'a> {
+    pub collection_name: &'a str,
+    pub filter: Document<'a>,
+    pub sort: Document<'a>,
+    pub skip: usize,
+    /// 0 means no limit.
+    pub limit: usize,
+    pub hint: Value<'a>,
+    pub collation: Document<'a>,
+    pub variables: Document<'a>,
+}
+
+/// A collection with the collation, the variables and the hint of one query.
+pub(crate) struct Source<'s, 'a> {
+    pub statement: &'s Statement<'a>,
+    /// A collection that does not exist has no documents.
+    pub collection: Option<&'s Collection<'s>>,
+    pub scope: Scope<'s>,
+    hint: Hint<'s>,
+}
+
+impl<'a> Query<'a> {
+    #[inline]
+    pub fn with_source<T>(
+        &self,
+        statement: &Statement<'_>,
+        function: impl FnOnce(&Source<'_, '_>) -> Result<T>,
+    ) -> Result<T> {
+        let metadata = statement.get_metadata();
+        let collection = metadata.find_collection(self.collection_name);
+        let collation = match collection {
+            _ if !self.collation.is_empty() => Collation::parse(self.collation)?,
+            collection => collection.and_then(|collection| collection.collation.clone()),
+        };
+        let hint = self.resolve_hint(collection)?;
+        statement.environment.run_scoped(|| {
+            let mut scope = statement.create_scope(&collation);
+            let (definitions, variables);
+            if !self.variables.is_empty() {
+                definitions = VariableDefinitions::parse(self.variables, &scope)?;
+                variables = definitions.evaluate_retained(Document::EMPTY, &scope)?;
+                scope = Scope::new(scope.environment, scope.collation, &variables);
+            }
+            function(&Source { statement, collection, scope, hint })
+        })
+    }
+
+    /// Returns whether the sort is `{$natural: direction}`, which is the same as that hint.
+    #[inline]
+    fn has_natural_sort(&self) -> bool {
+        self.sort.starts_with_operator() && matches!(self.sort.get_only_field(), Some(("$natural", _)))
+    }
+
+    #[inline]
+    fn resolve_hint<'s>(&self, collection: Option<&'s Collection<'s>>) -> Result<Hint<'s>> {
+        let hint = if self.has_natural_sort() { self.sort.into() } else { self.hint };
+        match (hint, collection) {
+            (Value::Missing | Value::Document(Document::EMPTY), _) => Ok(Hint::None),
+            (Value::Document(pattern), _) if let Some(("$natural", direction)) = pattern.get_only_field() => {
+                match direction.to_exact_integer() {
+                    Some(direction @ (1 | -1)) => Ok(Hint::Natural { is_reverse: direction < 0 }),
+                    _ => fail!(BadValue, "$natural must be 1 or -1, but is {direction}"),
+                }
+            }
+            (Value::Document(_) | Value::String(_), None) => Ok(Hint::None),
+            (Value::Document(_) | Value::String(_), Some(collection)) => match collection.find_indexes(hint)[..] {
+                [index] => Ok(Hint::Index(index)),
+                [] => fail!(BadValue, "hint provided does not correspond to an existing index: {hint}"),
+                _ => fail!(IndexNotFound, "the hint {hint} matches several indexes; use the index's name"),
+            },
+            _ => fail!(FailedToParse, "a hint must be a string or an object, but is {hint}"),
+        }
+    }
+
+    #[inline]
+    pub fn parse_selection(&self, scope: &Scope<'_>) -> Result<Selection<'a>> {
+        Ok(Selection {
+            filter: Filter::parse(self.filter, scope)?,
+            sort: if self.has_natural_sort() { KeyPattern::default() } else { KeyPattern::parse_sort(self.sort)? },
+            skip: self.skip,
+            limit: if self.limit == 0 { usize::MAX } else { self.limit },
+        })
+    }
+}
+
+impl<'s, 'a> Source<'s, 'a> {
+    fn without_hint(statement: &'s Statement<'a>, collection: Option<&'s Collection<'s>>, scope: &Scope<'s>) -> Self {
+        Self { statement, collection, scope: *scope, hint: Hint::None }
+    }
+
+    #[inline]
+    pub fn start_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
+        let plan = match self.collection {
+            Some(collection) => {
+                self.scope.environment.run_scoped(|| plan_selection(collection, selection, self.hint, &self.scope))?
+            }
+            None => Plan::default(),
+        };
+        Ok(Scan::new(plan, selection))
+    }
+
+    pub fn read_documents(&self, selection: &Selection<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
+        self.start_scan(selection)?.run(self, selection, usize::MAX, sink)
+    }
+}
+
+impl CollectionReader for Statement<'_> {
+    fn read_documents(
+        &self,
+        collection_name: &str,
+        selection: &Selection<'_>,
+        scope: &Scope<'_>,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
+        Source::without_hint(self, self.get_metadata().find_collection(collection_name), scope)
+            .read_documents(selection, sink)
+    }
+
+    fn needs_full_scan(&self, collection_name: &str, selection: &Selection<'_>, scope: &Scope<'_>) -> Result<bool> {
+        let scan = Source::without_hint(self, self.get_metadata().find_collection(collection_name), scope)
+            .start_scan(selection)?;
+        Ok(scan.plan.is_collection_scan)
+    }
+}

@@ -1,0 +1,167 @@
+//! Executes a plan: reads its ranges, fetches and filters the documents, then sorts, skips and limits them.
+
+use bytes::Bytes;
+use hearthdb_document::{Document, DocumentSink, Result, Selection, Sorter};
+
+use crate::keyspace::KeyRange;
+use crate::planner::{Order, Plan};
+use crate::query::Source;
+
+/// The memory that one visited document's key takes, besides its bytes.
+const VISITED_KEY_OVERHEAD_BYTES: usize = 64;
+
+/// The progress of a selection. It borrows nothing, so a cursor can keep it and resume it later.
+#[derive(Clone, Debug)]
+pub(crate) struct Scan {
+    /// Its ranges shrink as the scan proceeds.
+    pub plan: Plan,
+    /// If it is false, the scan may yield empty documents in place of the real ones.
+    pub needs_documents: bool,
+    pub examined_key_count: usize,
+    pub examined_document_count: usize,
+    remaining_skip: usize,
+    remaining_limit: usize,
+    /// The keys of the visited documents, if the plan has duplicates. Clones share this set's structure.
+    visited_keys: Option<imbl::OrdSet<Bytes>>,
+    visited_bytes: usize,
+}
+
+impl Scan {
+    #[inline]
+    pub fn new(plan: Plan, selection: &Selection<'_>) -> Self {
+        Self {
+            plan,
+            needs_documents: true,
+            examined_key_count: 0,
+            examined_document_count: 0,
+            remaining_skip: selection.skip,
+            remaining_limit: selection.limit,
+            visited_keys: None,
+            visited_bytes: 0,
+        }
+    }
+
+    /// Returns whether `run` can continue after its sink has declined. Otherwise the remaining documents are lost.
+    pub fn is_resumable(&self) -> bool {
+        self.plan.order == Order::Sorted
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.plan.ranges.is_empty() || self.remaining_limit == 0
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let range_bytes = self.plan.ranges.iter().map(|range| size_of::<KeyRange>() + range.get_key_bytes());
+        size_of::<Self>() + self.visited_bytes + range_bytes.sum::<usize>()
+    }
+
+    /// Pushes the selected documents into `sink`, which is expected to accept `expected_count` of them.
+    pub fn run(
+        &mut self,
+        source: &Source<'_, '_>,
+        selection: &Selection<'_>,
+        expected_count: usize,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
+        if !self.is_resumable() {
+            return self.run_with_sort(source, selection, sink);
+        }
+        while !self.is_exhausted() && self.read_range(source, selection, expected_count, sink)? {}
+        Ok(())
+    }
+
+    pub fn count_documents(&mut self, source: &Source<'_, '_>, selection: &Selection<'_>) -> Result<usize> {
+        let mut count = 0;
+        self.run(source, selection, usize::MAX, &mut |_| {
+            count += 1;
+            Ok(true)
+        })?;
+        Ok(count)
+    }
+
+    fn run_with_sort(
+        &mut self,
+        source: &Source<'_, '_>,
+        selection: &Selection<'_>,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
+        let needed_count = selection.skip.saturating_add(selection.limit);
+        let count_per_range = if self.plan.order == Order::SortedWithinRanges { needed_count } else { usize::MAX };
+        let mut sorter = Sorter::new(source.scope.environment, needed_count);
+        self.needs_documents = true;
+        for range_index in (0..self.plan.ranges.len()).rev() {
+            (self.remaining_skip, self.remaining_limit) = (0, count_per_range);
+            self.read_range(source, selection, usize::MAX, &mut |document| {
+                let (key, size_bytes) =
+                    (selection.sort.build_sort_key(Document::new(&document), &source.scope)?, document.len());
+                sorter.push(key, document, size_bytes).map(|()| true)
+            })?;
+            self.plan.ranges.truncate(range_index);
+        }
+        for document in sorter.into_sorted()?.skip(selection.skip) {
+            if !sink(document)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the current range, and removes it if it is exhausted. Returns whether `sink` accepts more documents.
+    fn read_range(
+        &mut self,
+        source: &Source<'_, '_>,
+        selection: &Selection<'_>,
+        expected_count: usize,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<bool> {
+        let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
+            return Ok(false);
+        };
+        let Source { statement, scope, .. } = source;
+        let is_primary = range.start.starts_with(&collection.get_primary_index().prefix);
+        let needs_check = !self.plan.is_exact || collection.has_ttl_index;
+        let expected_count = self.remaining_skip.saturating_add(self.remaining_limit.min(expected_count));
+        let mut accepts_more = true;
+        let has_more_rows =
+            statement.keyspace.visit_rows(range, self.plan.is_reverse, expected_count, |key, value| {
+                if self.plan.has_duplicates {
+                    let document_key = Bytes::copy_from_slice(if is_primary { key } else { &value });
+                    let size_bytes = VISITED_KEY_OVERHEAD_BYTES + document_key.len();
+                    scope.environment.charge_work(200)?;
+                    if self.visited_keys.get_or_insert_default().insert(document_key).is_some() {
+                        return Ok(true);
+                    }
+                    self.visited_bytes += size_bytes;
+                    scope.environment.check_memory(self.visited_bytes)?;
+                }
+                self.examined_key_count += usize::from(!self.plan.is_collection_scan);
+                let mut document = value;
+                if is_primary || needs_check || (self.needs_documents && self.remaining_skip == 0) {
+                    self.examined_document_count += 1;
+                    if !is_primary {
+                        // The sink can have deleted the document since its entry was read.
+                        let Some(fetched) = statement.keyspace.get(&document)? else { return Ok(true) };
+                        document = fetched;
+                    }
+                } else {
+                    document = Bytes::from_static(Document::EMPTY.as_bytes());
+                }
+                if (!self.plan.is_exact && !selection.filter.matches_document(Document::new(&document), scope)?)
+                    || (collection.has_ttl_index && statement.is_expired(collection, Document::new(&document))?)
+                {
+                    return Ok(true);
+                }
+                if self.remaining_skip > 0 {
+                    self.remaining_skip -= 1;
+                    return Ok(true);
+                }
+                self.remaining_limit -= 1;
+                accepts_more = sink(document)?;
+                Ok(accepts_more && self.remaining_limit > 0)
+            })?;
+        if !has_more_rows {
+            self.plan.ranges.pop();
+        }
+        Ok(accepts_more)
+    }
+}

@@ -1,0 +1,105 @@
+//! Named schemas: the validators and indexes that `applySchema` declares for many databases.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use hearthdb_document::{CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, validate_bson};
+
+use crate::definition::{check_index_count, check_new_collection_name};
+use crate::metadata::{
+    Collection, CollectionRecord, IndexRecord, VALIDATION_OPTIONS, encode_records, merge_options,
+    normalize_index_specification,
+};
+use crate::statement::Statement;
+
+/// Bounds the estimated time to parse a schema, which a store spends whenever its cache misses.
+const MAX_PARSE_WORK_US: u64 = 200_000;
+const MAX_PARSE_MEMORY_BYTES: usize = 16 << 20;
+
+/// Checks the `collections` document of `applySchema`.
+pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
+    validate_bson(collections, MAX_COMMAND_DEPTH)?;
+    let (regex_cache, work_us) = (RefCell::default(), std::cell::Cell::new(0));
+    let work_meter = |units| {
+        work_us.update(|total_us| total_us + units);
+        if work_us.get() > MAX_PARSE_WORK_US {
+            fail!(InvalidOptions, "the schema is too complex: parsing it would take more than {MAX_PARSE_WORK_US} us");
+        }
+        Ok(())
+    };
+    let environment = Environment::new(0, 0, MAX_PARSE_MEMORY_BYTES, &regex_cache, &work_meter);
+    let (mut names, mut records) = (BTreeSet::new(), Vec::new());
+    for (name, declaration) in Document::new(collections).iter_named() {
+        check_new_collection_name(name)?;
+        if !names.insert(name) {
+            fail!(BadValue, "the schema declares collection {name:?} twice");
+        }
+        environment.charge_work(20_000 + 20 * declaration.get_payload_bytes())?;
+        let record = apply_declaration(CollectionRecord::new(name), Some(declaration.require_document(name)?))
+            .and_then(|record| Collection::parse(&record, &environment).map(drop).map(|()| record));
+        records.push(
+            record.map_err(|error| CommandError::new(error.code, format!("collection {name:?}: {}", error.message)))?,
+        );
+    }
+    encode_records(&records).map(drop)
+}
+
+pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>) -> Result<()> {
+    let metadata = statement.get_metadata();
+    for record in metadata.get_records().iter().filter(|record| collections.get(&record.name).is_missing()) {
+        statement.define_collection(apply_declaration(record.clone(), None)?)?;
+    }
+    for (name, declaration) in collections.iter_named() {
+        statement.define_collection(apply_declaration(
+            metadata.copy_record(name),
+            Some(declaration.require_document(name)?),
+        )?)?;
+    }
+    Ok(())
+}
+
+/// Replaces what the previous schema version declared for a collection.
+fn apply_declaration(mut record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
+    let fields = declaration.unwrap_or_default();
+    if let Some((name, _)) =
+        fields.iter_named().find(|(name, _)| *name != "indexes" && !VALIDATION_OPTIONS.contains(name))
+    {
+        fail!(InvalidOptions, "schema field '{name}' is unknown; expected 'indexes' or one of {VALIDATION_OPTIONS:?}");
+    }
+    record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
+    record.indexes.iter_mut().for_each(|index| index.is_from_schema = false);
+    let specifications = fields.get("indexes").replace_missing(hearthdb_document::Value::Array(Document::EMPTY));
+    let mut declared = CollectionRecord::new(&record.name);
+    for specification in specifications.require_array("indexes")?.iter_values() {
+        let specification = normalize_index_specification(
+            specification.require_document("indexes")?,
+            Document::new(&record.options),
+            false,
+        )?;
+        declared.indexes.extend(specification.map(|specification| IndexRecord::new(specification, true)));
+        check_index_count(&declared)?;
+    }
+    for index in declared.indexes {
+        let is_kept = |other: &IndexRecord| other.is_from_schema || other.is_from_command;
+        let has_name = |other: &IndexRecord| is_kept(other) && other.get_name() == index.get_name();
+        if record.indexes.iter().any(|other| has_name(other) && !other.has_same_specification(&index)) {
+            fail!(
+                IndexKeySpecsConflict,
+                "collection {:?} already has a different index named {:?}",
+                record.name,
+                index.get_name()
+            );
+        }
+        // An index whose name or TTL has changed keeps its entries.
+        let is_reusable = |other: &IndexRecord| !is_kept(other) && other.has_same_signature(&index);
+        match record.indexes.iter().position(has_name).or_else(|| record.indexes.iter().position(is_reusable)) {
+            Some(position) => {
+                let existing = &mut record.indexes[position];
+                (existing.specification, existing.is_from_schema) = (index.specification, true);
+            }
+            None => record.indexes.push(index),
+        }
+    }
+    record.indexes.retain(|index| index.is_from_schema || index.is_from_command);
+    Ok(record)
+}

@@ -1,0 +1,95 @@
+//! The state that all parts of one statement share.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearthdb_document::{Collation, Document, Environment, RegexCache, Result, Scope};
+
+use crate::keyspace::{Keyspace, METADATA_KEY};
+use crate::metadata::{CollectionRecord, Metadata, MetadataCache, encode_records};
+use crate::{Interrupt, KeyValueAccess, StatementContext};
+
+/// Parsed metadata and compiled regular expressions, in bounded memory. Keep one per thread.
+#[derive(Default)]
+pub struct QueryCache {
+    metadata: RefCell<MetadataCache>,
+    regexes: RefCell<RegexCache>,
+}
+
+pub(crate) struct Statement<'a> {
+    pub keyspace: &'a Keyspace<'a>,
+    pub context: &'a StatementContext<'a>,
+    pub environment: &'a Environment<'a>,
+    cache: &'a QueryCache,
+    metadata: RefCell<Arc<Metadata>>,
+}
+
+impl Statement<'_> {
+    #[inline]
+    pub fn run<T>(
+        access: &mut dyn KeyValueAccess,
+        cache: &QueryCache,
+        context: &StatementContext<'_>,
+        function: impl FnOnce(&Statement<'_>) -> Result<T>,
+    ) -> Result<Result<T>, Interrupt> {
+        let keyspace = &Keyspace::new(access);
+        let work_meter = |units| keyspace.charge_work(units);
+        let max_memory_bytes = context.limits.max_memory_bytes;
+        let environment =
+            &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, &work_meter);
+        let result = keyspace.get(METADATA_KEY).and_then(|encoded| {
+            let metadata = cache.metadata.borrow_mut().load_metadata(&encoded.unwrap_or_default(), environment)?;
+            function(&Statement { keyspace, context, environment, cache, metadata: RefCell::new(metadata) })
+        });
+        if keyspace.is_interrupted() { Err(Interrupt) } else { Ok(result) }
+    }
+
+    /// Returns the definitions, including this statement's changes so far.
+    #[inline]
+    pub fn get_metadata(&self) -> Arc<Metadata> {
+        self.metadata.borrow().clone()
+    }
+
+    /// Applies `change` to the definitions, and stores them if they differ.
+    pub fn change_metadata(&self, change: impl FnOnce(&mut Vec<CollectionRecord>)) -> Result<()> {
+        let current = self.get_metadata();
+        let mut records = current.get_records().to_vec();
+        change(&mut records);
+        records.sort_by(|left, right| left.name.cmp(&right.name));
+        if records != current.get_records() {
+            let encoded = encode_records(&records)?;
+            self.metadata.replace(self.cache.metadata.borrow_mut().load_metadata(&encoded, self.environment)?);
+            self.keyspace.put(Bytes::from_static(METADATA_KEY), encoded.into())?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn create_scope<'s>(&'s self, collation: &'s Option<Arc<Collation>>) -> Scope<'s> {
+        Scope::new(self.environment, collation.as_deref(), &[])
+    }
+
+    pub fn format_namespace(&self, collection_name: &str) -> String {
+        [self.context.database_name, collection_name].join(".")
+    }
+
+    pub fn describe_key(&self, key: &[u8]) -> Result<String> {
+        let metadata = self.get_metadata();
+        let mut collections = metadata.get_collections().iter();
+        let Some((collection, index)) =
+            collections.find_map(|collection| Some((collection, collection.find_index_of_key(key)?)))
+        else {
+            return Ok("collection and index definitions".to_owned());
+        };
+        let mut row = self.keyspace.get(key)?;
+        if let (false, Some(document_key)) = (index.is_primary, &row) {
+            row = self.keyspace.get(document_key)?;
+        }
+        let name = &collection.record.name;
+        Ok(match row {
+            Some(document) => format!("collection={name:?} _id={}", Document::new(&document).get("_id")),
+            None => format!("collection={name:?} (a deleted entry of index {:?})", index.name),
+        })
+    }
+}

@@ -1,0 +1,274 @@
+//! Writes documents together with their index entries, and enforces limits, validators, uniqueness and expiry.
+//!
+//! An idle database runs no background task, so TTL indexes work lazily: reads skip expired documents, and writes
+//! that add documents also delete some expired ones.
+
+use bytes::Bytes;
+use hearthdb_document::key_encoding::{KeyBuffer, append_key};
+use hearthdb_document::path::split_path;
+use hearthdb_document::{Comparison, Document, Filter, Predicate, Result, Value, to_text};
+use smallvec::SmallVec;
+
+use crate::keyspace::MAX_KEY_BYTES;
+use crate::metadata::{Collection, Index};
+use crate::planner::build_comparison_range;
+use crate::statement::Statement;
+
+/// The most expired documents that are deleted, per TTL index, for each inserted one.
+const EXPIRED_DELETIONS_PER_INSERT: usize = 2;
+
+/// Sorted, distinct index keys.
+type Keys = SmallVec<[KeyBuffer; 2]>;
+
+pub(crate) struct CollectionWriter<'s, 'a> {
+    pub statement: &'s Statement<'a>,
+    pub collection: &'s Collection<'s>,
+    pub bypasses_validation: bool,
+}
+
+impl Statement<'_> {
+    /// Returns the newest date that has expired in `index`, if it is a TTL index.
+    fn get_expiry_threshold(&self, index: &Index<'_>) -> Option<Value<'static>> {
+        index.expire_after_ms.map(|expire_after_ms| Value::Date(self.context.snapshot_time_ms - expire_after_ms))
+    }
+
+    fn is_indexed(&self, index: &Index<'_>, document: Document<'_>) -> Result<bool> {
+        index
+            .partial_filter
+            .as_ref()
+            .map_or(Ok(true), |filter| filter.matches_document(document, &self.create_scope(&index.collation)))
+    }
+
+    pub fn is_expired(&self, collection: &Collection<'_>, document: Document<'_>) -> Result<bool> {
+        for index in collection.get_secondary_indexes() {
+            let Some(threshold) = self.get_expiry_threshold(index) else { continue };
+            let filter =
+                Filter::Field(index.pattern.fields[0].path, Predicate::Compare(Comparison::LessOrEqual, threshold));
+            if filter.matches_document(document, &self.create_scope(&None))? && self.is_indexed(index, document)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl<'s, 'a> CollectionWriter<'s, 'a> {
+    pub fn new(statement: &'s Statement<'a>, collection: &'s Collection<'s>) -> Self {
+        Self { statement, collection, bypasses_validation: false }
+    }
+
+    /// Stores `document` with its `_id`, or a generated one, as the first field. Returns the stored document.
+    pub fn insert_document(&self, document: Document<'_>) -> Result<Bytes> {
+        let mut ids = document.iter_elements().enumerate().filter(|(_, element)| element.name == b"_id");
+        let stored: Bytes = match (ids.next(), ids.next()) {
+            (_, Some(_)) => fail!(BadValue, "a document cannot have more than one _id field"),
+            (Some((0, _)), _) => Bytes::copy_from_slice(document.as_bytes()),
+            (Some((_, id)), _) => document.copy_with_id(id.get_value()).into(),
+            (None, _) => document.copy_with_id(self.statement.environment.generate_object_id()).into(),
+        };
+        match Document::new(&stored).get("_id") {
+            id @ (Value::Array(_) | Value::Regex(_) | Value::Undefined) => {
+                fail!(InvalidIdField, "the '_id' value cannot be of type {}", id.get_type_name())
+            }
+            id => check_id_names(id)?,
+        }
+        self.write_document(None, Some(&stored))?;
+        Ok(stored)
+    }
+
+    /// `document` must have the `_id` of `previous`.
+    pub fn replace_document(&self, previous: Document<'_>, document: &Bytes) -> Result<()> {
+        self.write_document(Some(previous), Some(document))
+    }
+
+    pub fn delete_document(&self, previous: Document<'_>) -> Result<()> {
+        self.write_document(Some(previous), None)
+    }
+
+    fn write_document(&self, previous: Option<Document<'_>>, stored: Option<&Bytes>) -> Result<()> {
+        let (keyspace, primary) = (self.statement.keyspace, self.collection.get_primary_index());
+        let document = stored.map(|stored| Document::new(stored));
+        let id = document.or(previous).unwrap_or_default().get("_id");
+        let mut document_key = KeyBuffer::from_slice(&primary.prefix);
+        self.statement.create_scope(&primary.collation).charge_encoding(id)?;
+        append_key(&mut document_key, id, false, primary.collation.as_deref());
+        if let Some(document) = document {
+            self.check_document(document, previous)?;
+            if previous.is_none() {
+                self.check_new_key(primary, &document_key, document)?;
+            }
+        }
+        let (mut removed_keys, mut added_keys) = (SmallVec::<[Bytes; 4]>::new(), SmallVec::<[Bytes; 4]>::new());
+        let mut memory = self.statement.environment.create_reservation();
+        for index in self.collection.get_secondary_indexes() {
+            if previous
+                .zip(document)
+                .is_some_and(|(previous, document)| has_same_indexed_fields(index, previous, document))
+            {
+                continue;
+            }
+            let previous_keys = self.generate_keys(index, previous, &document_key)?;
+            let keys = self.generate_keys(index, document, &document_key)?;
+            for key in keys.iter().filter(|key| previous_keys.binary_search(key).is_err()) {
+                self.check_new_key(index, key, document.unwrap_or_default())?;
+                memory.grow(size_of::<Bytes>() + key.len())?;
+                added_keys.push(Bytes::copy_from_slice(key));
+            }
+            removed_keys.extend(
+                previous_keys
+                    .iter()
+                    .filter(|key| keys.binary_search(key).is_err())
+                    .map(|key| Bytes::copy_from_slice(key)),
+            );
+        }
+        let document_key = Bytes::copy_from_slice(&document_key);
+        removed_keys.into_iter().try_for_each(|key| keyspace.delete(key))?;
+        added_keys.into_iter().try_for_each(|key| keyspace.put(key, document_key.clone()))?;
+        match stored {
+            Some(stored) => keyspace.put(document_key, stored.clone()),
+            None => keyspace.delete(document_key),
+        }
+    }
+
+    fn check_document(&self, document: Document<'_>, previous: Option<Document<'_>>) -> Result<()> {
+        let limits = self.statement.context.limits;
+        let size_bytes = document.as_bytes().len();
+        if size_bytes > limits.max_document_bytes {
+            fail!(
+                BSONObjectTooLarge,
+                "the document has {size_bytes} bytes, which exceeds max_document_bytes={}",
+                limits.max_document_bytes
+            );
+        }
+        if document.exceeds_depth(limits.max_document_depth) {
+            fail!(Overflow, "the document's nesting exceeds max_document_depth={}", limits.max_document_depth);
+        }
+        if self.bypasses_validation {
+            return Ok(());
+        }
+        self.collection.validate_document(document, previous, &self.statement.create_scope(&self.collection.collation))
+    }
+
+    /// Also records new multikey fields. That only makes plans more cautious, so it is safe if the write then fails.
+    fn generate_keys(&self, index: &Index<'_>, document: Option<Document<'_>>, document_key: &[u8]) -> Result<Keys> {
+        let statement = self.statement;
+        let mut keys = Keys::new();
+        let Some(document) = document else { return Ok(keys) };
+        if !statement.is_indexed(index, document)? {
+            return Ok(keys);
+        }
+        let suffix =
+            if index.is_unique { &[] } else { &document_key[self.collection.get_primary_index().prefix.len()..] };
+        let mut memory = statement.environment.create_reservation();
+        let scope = statement.create_scope(&index.collation);
+        let multikey_fields = index.pattern.generate_keys(document, &index.prefix, &scope, &mut |mut key| {
+            key.extend_from_slice(suffix);
+            memory.grow(size_of::<KeyBuffer>() + key.len())?;
+            keys.push(key);
+            Ok(())
+        })?;
+        if multikey_fields & !index.multikey_fields != 0 {
+            self.record_multikey_fields(index, multikey_fields)?;
+        }
+        if keys.len() > 1 {
+            statement.environment.charge_sort(keys.len(), 0)?;
+            keys.sort_unstable();
+            keys.dedup();
+        }
+        Ok(keys)
+    }
+
+    fn record_multikey_fields(&self, index: &Index<'_>, multikey_fields: u32) -> Result<()> {
+        // `index` does not show what this statement has already recorded.
+        let metadata = self.statement.get_metadata();
+        let current = metadata.require_collection(&self.collection.record.name)?.find_index_of_key(&index.prefix);
+        if current.is_some_and(|current| multikey_fields & !current.multikey_fields == 0) {
+            return Ok(());
+        }
+        self.statement.change_metadata(|records| {
+            let records = records.iter_mut().flat_map(|record| &mut record.indexes);
+            records.filter(|record| record.id == index.id).for_each(|record| record.multikey_fields |= multikey_fields);
+        })
+    }
+
+    fn check_new_key(&self, index: &Index<'_>, key: &[u8], document: Document<'_>) -> Result<()> {
+        let keyspace = self.statement.keyspace;
+        if key.len() > MAX_KEY_BYTES {
+            fail!(17280, "the key for index {:?} has {} bytes; the limit is {MAX_KEY_BYTES}", index.name, key.len());
+        }
+        let Some(row) = index.is_unique.then(|| keyspace.get(key)).transpose()?.flatten() else { return Ok(()) };
+        if self.collection.has_ttl_index
+            && let Some(holder) = if index.is_primary { Some(row) } else { keyspace.get(&row)? }
+            && self.statement.is_expired(self.collection, Document::new(&holder))?
+        {
+            return self.delete_document(Document::new(&holder));
+        }
+        let values = index.pattern.find_key_values(
+            document,
+            &key[index.prefix.len()..],
+            &self.statement.create_scope(&index.collation),
+        )?;
+        let (namespace, values) = (self.statement.format_namespace(&self.collection.record.name), values.as_value());
+        let error = build_error!(
+            DuplicateKey,
+            "E11000 duplicate key error collection: {namespace} index: {} dup key: {values}",
+            index.name
+        );
+        let collation = index.get_collation_specification();
+        Err(error.with_fields(
+            &build_document! { "keyPattern" => index.key, "keyValue" => values, "collation" => collation },
+        ))
+    }
+
+    /// Adds the entries of all documents to an empty index.
+    pub fn build_index(&self, index: &Index<'_>) -> Result<()> {
+        let keyspace = self.statement.keyspace;
+        keyspace.visit_all_rows(self.collection.record.id, |document_key, document| {
+            let document = Document::new(&document);
+            self.generate_keys(index, Some(document), document_key)?.iter().try_for_each(|key| {
+                self.check_new_key(index, key, document)?;
+                keyspace.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(document_key))
+            })
+        })
+    }
+
+    /// Deletes enough expired documents that their number shrinks while `inserted_count` documents are added.
+    #[inline]
+    pub fn reclaim_expired_documents(&self, inserted_count: usize) -> Result<()> {
+        self.delete_expired_documents(EXPIRED_DELETIONS_PER_INSERT * inserted_count)
+    }
+
+    /// Deletes up to `limit` expired documents for each TTL index.
+    pub fn delete_expired_documents(&self, limit: usize) -> Result<()> {
+        let keyspace = self.statement.keyspace;
+        for index in self.collection.get_secondary_indexes() {
+            let Some(threshold) = self.statement.get_expiry_threshold(index) else { continue };
+            let mut range = build_comparison_range(&index.prefix, (Comparison::LessOrEqual, threshold), index, 0);
+            let mut remaining = 1..limit;
+            keyspace.visit_rows(&mut range, false, limit, |_, document_key| {
+                // A document with several expired dates is already deleted at its second entry.
+                keyspace
+                    .get(&document_key)?
+                    .map(|document| self.delete_document(Document::new(&document)))
+                    .transpose()?;
+                Ok(remaining.next().is_some())
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn has_same_indexed_fields(index: &Index<'_>, previous: Document<'_>, document: Document<'_>) -> bool {
+    let mut names = index.pattern.fields.iter().map(|field| split_path(field.path).0);
+    index.partial_filter.is_none() && names.all(|name| previous.get(name) == document.get(name))
+}
+
+/// Refuses an `_id` that a filter would mistake for an operator.
+fn check_id_names(id: Value<'_>) -> Result<()> {
+    id.as_container().unwrap_or_default().iter().try_for_each(|(name, value)| match name {
+        [b'$', ..] if !hearthdb_document::path::is_reference_field(name) => {
+            fail!(DollarPrefixedFieldName, "_id cannot contain the $-prefixed field '{}'", to_text(name))
+        }
+        _ => check_id_names(value),
+    })
+}
