@@ -4,6 +4,7 @@
 //! - A leader appends a membership only when the previous one and an entry of its own term are committed, so the
 //!   memberships that can elect or commit at any moment differ by at most one voter.
 //! - A node becomes a voter only when it is recovered, and the leader is always a voter.
+//! - A voter is removed only when the previous change no longer depends on its disk, which nobody repairs afterwards.
 
 use super::progress::Progress;
 use super::{Group, Role};
@@ -39,6 +40,9 @@ impl Group {
                 membership.voters.push(node);
             }
             MembershipChange::RemoveNode(_) if node == host.node => return Err(LeaderError::InvalidTarget),
+            MembershipChange::RemoveNode(_) if !self.is_membership_held_without(host, node) => {
+                return Err(LeaderError::QuorumAtRisk);
+            }
             MembershipChange::RemoveNode(_) => {}
         }
         if !self.is_quorum_reachable(host, &membership.voters) {
@@ -46,6 +50,18 @@ impl Group {
         }
         self.append_membership(host, membership);
         Ok(())
+    }
+
+    /// Returns whether the current membership is on a majority of its voters other than `node`, or on all of those.
+    fn is_membership_held_without(&self, host: &Host, node: NodeId) -> bool {
+        let Membership { voters, position, .. } = self.entries.get_membership();
+        let is_holder = |voter| {
+            voter == host.node
+                || self.get_follower(voter).is_some_and(|progress| progress.match_index >= position.index)
+        };
+        let remaining = voters.iter().filter(|&&voter| voter != node);
+        let holder_count = remaining.clone().filter(|&&voter| is_holder(voter)).count();
+        holder_count > voters.len() / 2 || holder_count == remaining.count()
     }
 
     pub(super) fn exclude_nodes(&self, nodes: &[NodeId]) -> Membership {

@@ -73,3 +73,13 @@ fn refuse_unsafe_changes() {
     cluster.advance_time(100);
     assert_eq!(try_change(&mut cluster, PromoteLearner(D)), Err(LeaderError::TargetNotReady));
 }
+
+#[test]
+fn keep_voter_while_previous_change_depends_on_its_disk() {
+    let mut cluster = Cluster::with_group(6);
+    cluster.isolate_node(B);
+    cluster.change_membership(AddLearner(D));
+    cluster.change_membership(PromoteLearner(D));
+    assert_eq!(try_change(&mut cluster, RemoveNode(C)), Err(LeaderError::QuorumAtRisk));
+    assert_eq!(try_change(&mut cluster, RemoveNode(B)), Ok(()));
+}

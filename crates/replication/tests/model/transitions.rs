@@ -124,6 +124,9 @@ impl Model {
         if changed_voter != leader {
             require(campaign.commit_index? >= campaign.change_index || self.mutation == Mutation::OverlappingChanges)?;
             campaign.change_index = length;
+            let is_removal = state.nodes[changed_voter].is_voter(index, length);
+            let is_unchecked = !is_removal || self.mutation == Mutation::OverlappingChanges;
+            require(is_unchecked || is_membership_held_without(state, index, changed_voter))?;
             state.nodes[changed_voter].voter_bits[index] ^= 1 << length;
             let voter_count = state.get_nodes().iter().filter(|node| node.is_voter(index, length)).count();
             require(
@@ -147,6 +150,16 @@ impl Model {
 
 fn require(condition: bool) -> Option<()> {
     condition.then_some(())
+}
+
+fn is_membership_held_without(state: &State, campaign: usize, removed: usize) -> bool {
+    let is_change = |entry: &u8| {
+        state.get_nodes().iter().any(|node| node.is_voter(campaign, *entry) != node.is_voter(campaign, entry - 1))
+    };
+    let change_index = (1..=state.campaigns[campaign].length).rfind(is_change).unwrap_or(0);
+    let mut remaining = *state;
+    remaining.nodes[removed].acknowledged_lengths[campaign] = 0;
+    remaining.has_quorum(campaign, |node| (node.acknowledged_lengths[campaign] >= change_index, true))
 }
 
 fn start_campaign(state: &mut State, candidate: usize) -> Option<()> {
