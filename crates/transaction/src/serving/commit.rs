@@ -14,8 +14,7 @@ use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, TransactionHandle, TransactionId};
 use hearthdb_protocol::service::{ProposalId, WritePressure};
-
-const METADATA_KEY: &[u8] = &[1];
+use hearthdb_query::METADATA_KEY;
 
 impl ServingCopy {
     pub(super) fn commit_transaction(

@@ -100,7 +100,7 @@ impl ServingCopy {
             (Footprint::default(), Budget { mode: ReadMode::NonBlocking, work_units: MAX_INLINE_WORK_UNITS });
         let mut access = Access::new(&self.executor.settings, view, &mut footprint, budget);
         let subject =
-            hearthdb_query::KeyValueAccess::get(&mut access, &conflict.key).map(|_| format!("key={:?}", conflict.key));
+            hearthdb_query::describe_key(&mut access, &mut shard.resources.query_cache.borrow_mut(), &conflict.key);
         let message = format!(
             "write conflict: a concurrent commit changed what this transaction read: database={:?} {}",
             self.get_name(),

@@ -18,11 +18,16 @@ fn read_one_snapshot_despite_writes_and_resends() {
     let (mut writer, mut actual) = (Session::new(1), Vec::new());
     let mut next_operation = Some(build_read(&doc! {"find": "habits", "batchSize": 7}));
     while let Some(operation) = next_operation {
-        shard.run_operation(operation.clone());
+        let response = shard.run_operation(operation.clone());
         writer.run_write(shard, &build_increment(29));
-        let response = shard.run_operation(operation);
+        let repeated = shard.run_operation(operation);
         actual.extend(decode_documents(&response));
         next_operation = build_get_more(&response);
+        match next_operation {
+            Some(_) => assert_eq!(decode_documents(&repeated), decode_documents(&response)),
+            // The last batch frees the cursor.
+            None => assert_eq!(get_error_code(&repeated), Some(43)),
+        }
     }
     assert_eq!(actual, expected);
 }
