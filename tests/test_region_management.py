@@ -8,7 +8,17 @@ from pymongo.errors import OperationFailure
 
 from harness import Cluster, Database, run_hearthdb, wait_until
 from journal_writers import check_entries, run_writers, write_entry
-from region_helpers import REGION, add_store, count_data_leaders, create_databases, list_stores, run_region, wait_for_layout, wait_for_members, wait_until_ready
+from region_helpers import (
+    REGION,
+    add_store,
+    count_data_leaders,
+    create_databases,
+    list_stores,
+    run_region,
+    wait_for_layout,
+    wait_for_members,
+    wait_until_ready,
+)
 
 
 class FailureRecorder(monitoring.CommandListener):
@@ -132,7 +142,9 @@ def test_shards_wait_for_lost_stores_until_the_operator_overrides(private_cluste
         return len(shards) == 8 and all(f"recovering=[{restarted_store}]" in shard["waitingFor"] for shard in shards)
 
     wait_until(is_wait_explained, "every shard says why it waits")
-    run_hearthdb("cluster", "restart", restarted_store, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_stores))
+    run_hearthdb(
+        "cluster", "restart", restarted_store, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_stores)
+    )
     for node in [restarted_store, *(front.name for front in cluster.list_nodes("front", REGION))]:
         wait_until_ready(cluster, node)
     acknowledged.append(write_entry(database))

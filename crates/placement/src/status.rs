@@ -16,10 +16,13 @@ struct StoreCounts {
 pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness) -> RegionStatus {
     let mut counts: FxHashMap<NodeId, StoreCounts> = FxHashMap::default();
     for (shard, entry) in state.iterate_shards() {
-        entry.record.list_nodes().iter().for_each(|node| counts.entry(*node).or_default().replica_count += 1);
+        let mut nodes = entry.record.list_nodes();
         if let Some(known) = liveness.get_leader_report(shard) {
             counts.entry(known.leader).or_default().leader_count += 1;
+            let members = known.report.replicas.iter().map(|replica| replica.node);
+            nodes = ShardRecord { voters: members.collect(), ..entry.record.clone() }.list_nodes();
         }
+        nodes.iter().for_each(|node| counts.entry(*node).or_default().replica_count += 1);
     }
     let get_counts = |node| counts.get(node).copied().unwrap_or_default();
     RegionStatus {

@@ -85,6 +85,9 @@ impl Handover {
                 host.send_to_peer(context, peer, StoreMessage::LeadershipRefusal { is_stopping });
             }
         }
+        if (condition == Condition::DiskFull) != (self.condition == Condition::DiskFull) {
+            tracing::warn!(is_disk_full = host.is_disk_full(), "disk space changed");
+        }
         self.condition = condition;
     }
 

@@ -99,8 +99,6 @@ impl StoreWorker {
         } else if let Some(founding) = &self.founding {
             let names: Vec<_> = founding.silent_nodes.iter().map(|node| host.get_node_name(*node)).collect();
             Some(format!("the first start needs all configured nodes: missing=[{}]", names.join(", ")))
-        } else if host.is_disk_full() {
-            Some("the disk is full".to_owned())
         } else if host.settings.node.role == NodeRole::Catalog {
             explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)
         } else if let Some(shards) = self.placement_client.get_assigned_shards() {
