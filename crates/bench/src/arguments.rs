@@ -99,8 +99,11 @@ pub struct CreateArguments {
     /// Text before the index in each name
     #[arg(long, default_value = "idle_")]
     pub prefix: String,
+    /// Names per request
+    #[arg(long, default_value_t = 500, value_parser = parse_count(10_000))]
+    pub batch_size: usize,
     /// Concurrent requests; each takes a few round trips between regions
-    #[arg(long, default_value_t = 4096, value_parser = parse_count(100_000))]
+    #[arg(long, default_value_t = 32, value_parser = parse_count(100_000))]
     pub connections: usize,
 }
 

@@ -6,8 +6,8 @@ use crate::model_table::{Dataset, ModelTable};
 use crate::statements::{build_insert, check_write_count};
 use crate::target::Target;
 use crate::threads::{BulkReport, run_for_each, run_with_session};
-use anyhow::{Context, Result, ensure};
-use bson::{RawDocumentBuf, raw::cstr, rawdoc};
+use anyhow::{Context, Result, bail, ensure};
+use bson::{RawArrayBuf, RawDocumentBuf, raw::cstr, rawdoc};
 use hearthdb_client::Session;
 use rand::distr::{Alphanumeric, SampleString};
 use std::time::{Duration, Instant};
@@ -95,22 +95,38 @@ pub fn load_databases(common: &CommonArguments, arguments: &LoadArguments) -> Re
     Ok(report)
 }
 
-/// Creates empty databases, then users. The model file is not involved.
+fn build_user(name: String) -> RawDocumentBuf {
+    let password = Alphanumeric.sample_string(&mut rand::rng(), 24);
+    rawdoc! {"user": name.as_str(), "pwd": password, "roles": [{"role": "readWrite", "db": name.as_str()}]}
+}
+
+/// Creates empty databases, then users, in batches. The model file is not involved.
 pub fn create_names(common: &CommonArguments, arguments: &CreateArguments) -> Result<BulkReport> {
     let target = Target::new(common)?;
     let region = target.region.as_deref().context("`bench create` requires --region or --dir")?;
-    let get_name = |index: usize| format!("{}{}", arguments.prefix, arguments.first_index as usize + index);
-    let database_count = arguments.databases as usize;
-    let count = database_count + arguments.users as usize;
-    run_for_each(&target, "Databases and users created", count, arguments.connections, async |index, session| {
-        let name = get_name(index.checked_sub(database_count).unwrap_or(index));
-        let command = if index < database_count {
-            rawdoc! {"createDatabase": name.as_str(), "region": region}
-        } else {
-            let password = Alphanumeric.sample_string(&mut rand::rng(), 24);
-            rawdoc! {"createUser": name.as_str(), "pwd": password, "roles": [{"role": "readWrite", "db": name.as_str()}]}
+    let [database_count, user_count] = [arguments.databases, arguments.users].map(|count| count as usize);
+    let list_names = |batch_index: usize, name_count: usize| {
+        let indexes = (batch_index * arguments.batch_size..name_count).take(arguments.batch_size);
+        indexes.map(|index| format!("{}{}", arguments.prefix, arguments.first_index as usize + index))
+    };
+    let database_batch_count = database_count.div_ceil(arguments.batch_size);
+    let send_batch = async |batch_index: usize, session: &mut Session| {
+        let command = match batch_index.checked_sub(database_batch_count) {
+            None => {
+                let names = RawArrayBuf::from_iter(list_names(batch_index, database_count));
+                rawdoc! {"createDatabases": names, "region": region}
+            }
+            Some(batch_index) => {
+                rawdoc! {"createUsers": RawArrayBuf::from_iter(list_names(batch_index, user_count).map(build_user))}
+            }
         };
-        let result = retry_on_overload(async || session.run_command("admin", &command).await).await;
-        result.map(drop).with_context(|| format!("cannot create {name}"))
-    })
+        let reply = retry_on_overload(async || session.run_command("admin", &command).await).await?;
+        match reply.get_array("errors")?.get_document(0) {
+            Ok(error) => bail!("cannot create {}: {}", error.get_str("name")?, error.get_str("errmsg")?),
+            Err(_is_empty) => Ok(()),
+        }
+    };
+    let batch_count = database_batch_count + user_count.div_ceil(arguments.batch_size);
+    let report = run_for_each(&target, "Batches created", batch_count, arguments.connections, send_batch)?;
+    Ok(BulkReport { operation: "Databases and users created", count: database_count + user_count, ..report })
 }

@@ -50,9 +50,9 @@ pub fn run_with_session<T: Send>(target: &Target, task: impl AsyncFn(&mut Sessio
 
 #[derive(serde::Serialize)]
 pub struct BulkReport {
-    operation: &'static str,
-    count: usize,
-    seconds: f64,
+    pub(crate) operation: &'static str,
+    pub(crate) count: usize,
+    pub(crate) seconds: f64,
 }
 
 impl std::fmt::Display for BulkReport {
