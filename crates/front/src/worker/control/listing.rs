@@ -8,13 +8,15 @@ use super::{ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_u
 use crate::arguments::{Arguments, FromField, build_unsupported_error};
 use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
-use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope};
 use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User};
 use hearthdb_protocol::worker::Context;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
 /// A page ends at the first name after this many bytes.
 const MAX_PAGE_BYTES: usize = 12 << 20;
+const MAX_FILTER_WORK_US: u64 = 500_000;
 
 /// One name, or all names with a prefix. A prefix sorts before the names that it covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +38,7 @@ impl NameRange {
 struct Listing {
     build_query: fn(PageRequest) -> Query,
     field_name: &'static CStr,
+    filter: RawDocumentBuf,
     is_name_only: bool,
     /// Sorted and disjoint.
     ranges: VecDeque<NameRange>,
@@ -55,9 +58,7 @@ pub fn list_databases(worker: &mut FrontWorker, context: &mut dyn Context, reque
     let mut listing =
         Listing::new(arguments, list_visible_ranges(&request.user), Query::ListDatabases, cstr!("databases"))?;
     listing.is_name_only = arguments.get_optional("nameOnly")?.unwrap_or(false);
-    if arguments.get_optional::<&RawDocument>("filter")?.is_some_and(|filter| !filter.is_empty()) {
-        return Err(build_unsupported_error("listDatabases.filter"));
-    }
+    listing.filter = arguments.get_optional("filter")?.map(RawDocument::to_owned).unwrap_or_default();
     listing.fetch_next_page(worker, context, request.respond);
     Ok(())
 }
@@ -146,26 +147,26 @@ impl Listing {
             ranges.retain(|range| *after < *range.prefix || (!range.is_exact && range.contains_name(after)));
         }
         let (after, items) = (after.map(String::from), RawArrayBuf::new());
-        Ok(Self { build_query, field_name, is_name_only: false, ranges, after, limit, name_count: 0, items })
+        let filter = RawDocumentBuf::new();
+        Ok(Self { build_query, field_name, filter, is_name_only: false, ranges, after, limit, name_count: 0, items })
     }
 
     fn fetch_next_page(mut self, worker: &mut FrontWorker, context: &mut dyn Context, respond: Responder) {
         let remaining_count = self.limit.unwrap_or(MAX_PAGE_ITEMS).saturating_sub(self.name_count);
         let Some(range) = self.ranges.front().filter(|_| remaining_count > 0 && !self.is_full()).cloned() else {
-            return respond(worker, context, self.build_reply());
+            let (now_ms, random_seed) = (context.get_unix_time_ms(), context.generate_random());
+            return worker.continuations.await_job(context, move || self.build_reply(now_ms, random_seed), respond);
         };
         let limit = if range.is_exact { 1 } else { remaining_count };
         let after = self.after.clone().filter(|after| *after >= range.prefix);
         let query = (self.build_query)(PageRequest { prefix: range.prefix.clone(), after, limit });
         let ticket = worker.directory.start_query(worker.now, query);
-        worker.continuations.await_ticket(ticket, move |worker, context, result| {
-            match result.and_then(|reply| build_items(reply, self.is_name_only)) {
-                Ok(page) => {
-                    self.append_page(&range, page);
-                    self.fetch_next_page(worker, context, respond);
-                }
-                Err(error) => respond(worker, context, Err(error)),
+        worker.continuations.await_ticket(ticket, move |worker, context, result| match result.and_then(build_items) {
+            Ok(page) => {
+                self.append_page(&range, page);
+                self.fetch_next_page(worker, context, respond);
             }
+            Err(error) => respond(worker, context, Err(error)),
         });
     }
 
@@ -190,9 +191,32 @@ impl Listing {
         self.items.as_bytes().len() >= MAX_PAGE_BYTES
     }
 
-    fn build_reply(self) -> ReplyFields {
+    fn select_items(&self, now_ms: i64, random_seed: u64) -> Result<RawArrayBuf> {
+        let (regex_cache, work_us) = (RefCell::default(), Cell::new(0));
+        let charge_work = |duration_us| {
+            work_us.update(|total_us| total_us + duration_us);
+            if work_us.get() <= MAX_FILTER_WORK_US {
+                return Ok(());
+            }
+            let message = format!("the filter exceeds the work limit of {MAX_FILTER_WORK_US} microseconds");
+            Err(CommandError::new(ErrorCode::BadValue, message))
+        };
+        let environment = Environment::new(now_ms, random_seed, MAX_PAGE_BYTES, &regex_cache, &charge_work);
+        let scope = Scope::new(&environment, None, &[]);
+        let filter = Filter::parse(Document::new(self.filter.as_bytes()), &scope)?;
+        let mut selected_items = RawArrayBuf::new();
+        for item in self.items.into_iter().flatten().filter_map(RawBsonRef::as_document) {
+            if filter.matches_document(Document::new(item.as_bytes()), &scope)? {
+                let fields = item.iter().flatten().filter(|(name, _)| !self.is_name_only || name.as_str() == "name");
+                selected_items.push(fields.collect::<RawDocumentBuf>());
+            }
+        }
+        Ok(selected_items)
+    }
+
+    fn build_reply(self, now_ms: i64, random_seed: u64) -> ReplyFields {
         let mut reply = RawDocumentBuf::new();
-        reply.append(self.field_name, self.items);
+        reply.append(self.field_name, self.select_items(now_ms, random_seed)?);
         if let Some(next) = self.after.filter(|_| !self.ranges.is_empty()) {
             if self.limit.is_none() {
                 let message = format!("the listing exceeds one page of {} names; use limit and after", self.name_count);
@@ -204,14 +228,11 @@ impl Listing {
     }
 }
 
-fn build_items(reply: Reply, is_name_only: bool) -> Result<NamedItems> {
+fn build_items(reply: Reply) -> Result<NamedItems> {
     fn convert_page<T>(page: Page<T>, convert_item: impl Fn(T) -> (String, RawDocumentBuf)) -> NamedItems {
         (page.items.into_iter().map(convert_item).collect(), page.next)
     }
     Ok(match reply {
-        Reply::Databases(page) if is_name_only => {
-            convert_page(page, |item| (item.name.clone(), rawdoc! { "name": item.name }))
-        }
         Reply::Databases(page) => convert_page(page, |item| {
             // Typed drivers require `sizeOnDisk` and `empty`, which the catalog does not track.
             let mut description = rawdoc! { "name": item.name.as_str(), "sizeOnDisk": 0_i64, "empty": false };
