@@ -1,0 +1,150 @@
+"""A habit tracker with one HearthDB database per user and per family, on unmodified PyMongo."""
+
+import argparse
+import datetime
+import uuid
+from typing import Any
+
+from pymongo import MongoClient
+from pymongo.client_session import ClientSession
+from pymongo.database import Database
+
+Document = dict[str, Any]
+
+SCHEMAS: dict[str, Document] = {
+    "pulsewell_user": {
+        "checkins": {
+            "validator": {
+                "$jsonSchema": {
+                    "required": ["habit", "day", "streak"],
+                    "properties": {"habit": {"bsonType": "string", "minLength": 1}},
+                }
+            },
+            "indexes": [{"key": {"habit": 1, "day": 1}, "name": "by_habit_and_day", "unique": True}],
+        }
+    },
+    "pulsewell_family": {"entries": {"indexes": [{"key": {"created_at": -1}, "name": "by_time"}]}},
+}
+
+
+class Pulsewell:
+    """The application's operations. `client` is connected to the fronts of any one region."""
+
+    def __init__(self, client: MongoClient[Document]) -> None:
+        self.client = client
+
+    def apply_schemas(self) -> None:
+        """Runs once per deployment, as a root user. It reaches all databases, existing and future."""
+        for name, collections in SCHEMAS.items():
+            self.client.admin.command("applySchema", name, collections=collections)
+
+    def get_user_database(self, user_id: str) -> Database[Document]:
+        return self.client[f"user_{user_id}"]
+
+    def get_family_database(self, family_id: str) -> Database[Document]:
+        return self.client[f"family_{family_id}"]
+
+    def create_account(self, user_id: str, name: str, region: str) -> None:
+        """Both steps are idempotent, so an interrupted sign-up can be repeated."""
+        database = self.get_user_database(user_id)
+        self.client.admin.command("createDatabase", database.name, region=region, schema="pulsewell_user")
+        database.profile.update_one({"_id": user_id}, {"$setOnInsert": {"name": name, "families": []}}, upsert=True)
+
+    def record_check_in(self, user_id: str, habit: str, day: datetime.date) -> int:
+        """Returns the length in days of the streak that ends on `day`. Repeating a check-in changes nothing."""
+        database = self.get_user_database(user_id)
+
+        def run_statements(session: ClientSession) -> int:
+            previous_day = (day - datetime.timedelta(days=1)).isoformat()
+            previous = database.checkins.find_one({"habit": habit, "day": previous_day}, session=session)
+            streak: int = previous["streak"] + 1 if previous else 1
+            key = {"habit": habit, "day": day.isoformat()}
+            database.checkins.update_one(key, {"$set": {"streak": streak}}, upsert=True, session=session)
+            database.habits.update_one({"_id": habit}, {"$max": {"best_streak": streak}}, upsert=True, session=session)
+            return streak
+
+        with self.client.start_session() as session:
+            return session.with_transaction(run_statements)
+
+    def create_family(self, family_id: str, region: str) -> None:
+        name = self.get_family_database(family_id).name
+        self.client.admin.command("createDatabase", name, region=region, schema="pulsewell_family")
+
+    def join_family(self, user_id: str, family_id: str) -> None:
+        """No transaction spans two databases. The profile is written first, so `delete_account` misses no family."""
+        self.get_user_database(user_id).profile.update_one({"_id": user_id}, {"$addToSet": {"families": family_id}})
+        journal = self.get_family_database(family_id).journal
+        journal.update_one({"_id": family_id}, {"$addToSet": {"members": user_id}}, upsert=True)
+
+    def append_entry(self, user_id: str, family_id: str, text: str) -> None:
+        """Raises `PermissionError` unless the user is a member of the family."""
+        database = self.get_family_database(family_id)
+
+        def run_statements(session: ClientSession) -> None:
+            # The projection excludes `entry_count`, so concurrent appends do not abort each other.
+            if not database.journal.find_one({"_id": family_id, "members": user_id}, ["_id"], session=session):
+                raise PermissionError(f"user {user_id} is not a member of family {family_id}")
+            entry = {"author": user_id, "text": text, "created_at": datetime.datetime.now(datetime.timezone.utc)}
+            database.entries.insert_one(entry, session=session)
+            database.journal.update_one({"_id": family_id}, {"$inc": {"entry_count": 1}}, session=session)
+
+        with self.client.start_session() as session:
+            session.with_transaction(run_statements)
+
+    def list_entries(self, family_id: str, limit: int = 10) -> list[str]:
+        """Returns the newest texts first."""
+        entries = self.get_family_database(family_id).entries.find().sort("created_at", -1).limit(limit)
+        return [entry["text"] for entry in entries]
+
+    def relocate_user(self, user_id: str, region: str) -> None:
+        """Returns once `region` serves the database. The user's requests keep succeeding meanwhile."""
+        self.client.admin.command("moveDatabase", self.get_user_database(user_id).name, toRegion=region)
+
+    def get_home_region(self, user_id: str) -> str:
+        return str(self.client.admin.command("describeDatabase", self.get_user_database(user_id).name)["region"])
+
+    def delete_account(self, user_id: str) -> None:
+        """Deletes the user's database last, so an interrupted deletion can be repeated."""
+        database = self.get_user_database(user_id)
+        for family_id in database.profile.distinct("families"):
+            self._remove_member(user_id, family_id)
+        self.client.drop_database(database)
+
+    def _remove_member(self, user_id: str, family_id: str) -> None:
+        database = self.get_family_database(family_id)
+
+        def run_statements(session: ClientSession) -> None:
+            deleted_count = database.entries.delete_many({"author": user_id}, session=session).deleted_count
+            update = {"$pull": {"members": user_id}, "$inc": {"entry_count": -deleted_count}}
+            database.journal.update_one({"_id": family_id}, update, session=session)
+
+        with self.client.start_session() as session:
+            session.with_transaction(run_statements)
+
+
+def run_demonstration(application: Pulsewell, first_region: str, second_region: str) -> None:
+    user_id = family_id = uuid.uuid4().hex[:8]
+    application.apply_schemas()
+    application.create_account(user_id, "Ada", first_region)
+    print(f"signed up in {application.get_home_region(user_id)}")
+    for days_ago in (2, 1, 0):
+        day = datetime.date.today() - datetime.timedelta(days=days_ago)
+        print(f"checked in on {day}: streak {application.record_check_in(user_id, 'swim', day)}")
+    application.create_family(family_id, first_region)
+    application.join_family(user_id, family_id)
+    application.append_entry(user_id, family_id, "We are moving.")
+    print(f"family journal: {application.list_entries(family_id)}")
+    application.relocate_user(user_id, second_region)
+    print(f"relocated to {application.get_home_region(user_id)}")
+    application.delete_account(user_id)
+    print(f"account deleted; family journal: {application.list_entries(family_id)}")
+    application.client.drop_database(application.get_family_database(family_id))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("uri", help="a connection string that `hearthdb cluster start` printed")
+    parser.add_argument("--regions", nargs=2, default=["us-east", "eu-west"], help="the first and the second home")
+    arguments = parser.parse_args()
+    with MongoClient[Document](arguments.uri) as root_client:
+        run_demonstration(Pulsewell(root_client), *arguments.regions)

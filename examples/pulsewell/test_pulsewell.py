@@ -1,0 +1,71 @@
+"""Runs the example application against a three-region cluster."""
+
+import datetime
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from pulsewell import Pulsewell
+from pymongo.errors import OperationFailure
+
+from harness import Cluster
+
+
+def get_day(day_of_month: int) -> datetime.date:
+    return datetime.date(2027, 1, day_of_month)
+
+
+@pytest.fixture(scope="module")
+def application(cluster: Cluster) -> Pulsewell:
+    root_client = cluster.connect_client()
+    Pulsewell(root_client).apply_schemas()
+    roles = [{"role": "dbOwner", "db": pattern} for pattern in ("user_*", "family_*")]
+    root_client.admin.command("createUser", "pulsewell", pwd="password", roles=roles)
+    return Pulsewell(cluster.connect_client(username="pulsewell", password="password"))
+
+
+def test_count_streaks(application: Pulsewell) -> None:
+    application.create_account("ada", "Ada", "us-east")
+    assert [application.record_check_in("ada", "swim", get_day(day)) for day in (1, 2, 2, 3, 5)] == [1, 2, 2, 3, 1]
+    assert application.get_user_database("ada").habits.find_one() == {"_id": "swim", "best_streak": 3}
+    with pytest.raises(OperationFailure, check=lambda error: error.code == 121):
+        application.record_check_in("ada", "", get_day(1))
+
+
+def test_check_in_during_relocation(application: Pulsewell) -> None:
+    application.create_account("ben", "Ben", "us-east")
+    with ThreadPoolExecutor() as executor:
+        relocation = executor.submit(application.relocate_user, "ben", "eu-west")
+        streak = 0
+        while not relocation.done():
+            streak += 1
+            assert application.record_check_in("ben", "run", get_day(1) + datetime.timedelta(streak)) == streak
+        relocation.result()
+    assert application.get_home_region("ben") == "eu-west"
+    assert application.get_user_database("ben").checkins.count_documents({}) == streak
+
+
+def test_append_concurrently_and_delete_account(application: Pulsewell) -> None:
+    application.create_family("lee", "us-east")
+    for user_id in ("cy", "di"):
+        application.create_account(user_id, user_id.title(), "ap-south")
+        application.join_family(user_id, "lee")
+    with ThreadPoolExecutor(20) as executor:
+        list(executor.map(lambda user_id: application.append_entry(user_id, "lee", user_id), ["cy", "di"] * 20))
+
+    application.delete_account("cy")
+    assert application.list_entries("lee", limit=100) == ["di"] * 20
+    journal = application.get_family_database("lee").journal.find_one()
+    assert journal == {"_id": "lee", "members": ["di"], "entry_count": 20}
+    assert "user_cy" not in application.client.list_database_names()
+    with pytest.raises(PermissionError):
+        application.append_entry("cy", "lee", "text")
+
+
+def test_run_script(cluster: Cluster) -> None:
+    script_path = Path(__file__).with_name("pulsewell.py")
+    output = subprocess.check_output([sys.executable, script_path, cluster.get_uri()], text=True)
+    assert "streak 3" in output
+    assert output.endswith("relocated to eu-west\naccount deleted; family journal: []\n")
