@@ -1,0 +1,150 @@
+//! Checks one database's history for durability, exactly-once effects and strict serializability.
+//!
+//! Attempts are the nodes of a graph. An edge says that one must precede another: it wrote an earlier version, wrote
+//! what the other read, did not see what the other wrote, or ended before the other began. The history is strictly
+//! serializable if the graph has no cycle. An aborted attempt takes part as a reader, which checks its snapshot.
+
+use crate::history::{Attempt, Key, Lists, Operation, Outcome, Predicate, Value};
+use petgraph::algo::kosaraju_scc;
+use petgraph::graph::DiGraph;
+use rustc_hash::FxHashMap;
+
+struct Dependencies<'a> {
+    final_lists: &'a Lists,
+    writers: FxHashMap<(Key, Value), usize>,
+    edges: Vec<(usize, usize)>,
+}
+
+pub fn check_history(attempts: &[Attempt], final_lists: &Lists) -> Result<(), String> {
+    let mut graph = Dependencies { final_lists, writers: FxHashMap::default(), edges: Vec::new() };
+    let mut end_times = Vec::new();
+    for (index, attempt) in attempts.iter().enumerate() {
+        let is_applied = graph.add_writer(index, attempt).map_err(|problem| format!("{problem}: {attempt:?}"))?;
+        if !(is_applied && attempt.outcome == Outcome::Unknown) {
+            end_times.push((attempt.end_time, index));
+        }
+    }
+    for (key, values) in final_lists {
+        let writers: Option<Vec<_>> = values.iter().map(|value| graph.writers.get(&(*key, *value))).collect();
+        let writers = writers.ok_or_else(|| format!("a value that nobody wrote: key={key} values={values:?}"))?;
+        graph.edges.extend(writers.windows(2).map(|pair| (*pair[0], *pair[1])));
+    }
+    for (index, attempt) in attempts.iter().enumerate() {
+        let mut own_appends = Lists::new();
+        for operation in &attempt.operations {
+            match operation {
+                Operation::Append(key, value) => own_appends.entry(*key).or_default().push(*value),
+                Operation::Read(predicate, result) => graph
+                    .add_read(index, *predicate, result, &own_appends)
+                    .map_err(|problem| format!("{problem}: {attempt:?}"))?,
+            }
+        }
+    }
+    // One node per end time, chained, keeps the number of real-time edges linear.
+    end_times.sort_unstable();
+    for (time_node, (_, index)) in (attempts.len()..).zip(&end_times) {
+        graph.edges.extend([(*index, time_node), (time_node, time_node + 1)]);
+    }
+    for (index, attempt) in attempts.iter().enumerate() {
+        let earlier_count = end_times.partition_point(|(end_time, _)| *end_time < attempt.start_time);
+        graph.edges.extend(earlier_count.checked_sub(1).map(|rank| (attempts.len() + rank, index)));
+    }
+    let components = kosaraju_scc(&DiGraph::<(), (), usize>::from_edges(&graph.edges));
+    let Some(cycle) = components.iter().filter(|nodes| nodes.len() > 1).min_by_key(|nodes| nodes.len()) else {
+        return Ok(());
+    };
+    let members: Vec<_> = cycle.iter().filter_map(|node| attempts.get(node.index())).collect();
+    Err(format!("dependency cycle among {} attempts: {members:?}", members.len()))
+}
+
+impl Dependencies<'_> {
+    /// Returns whether the attempt's appends are in the final state.
+    fn add_writer(&mut self, index: usize, attempt: &Attempt) -> Result<bool, &'static str> {
+        let mut counts = Vec::new();
+        for operation in &attempt.operations {
+            if let Operation::Append(key, value) = operation {
+                self.writers.insert((*key, *value), index);
+                counts.push(self.final_lists.get(key).into_iter().flatten().filter(|item| *item == value).count());
+            }
+        }
+        match (attempt.outcome, counts.contains(&1), counts.contains(&0)) {
+            _ if counts.iter().any(|count| *count > 1) => Err("a write was applied twice"),
+            (Outcome::Committed, _, true) => Err("an acknowledged write is lost"),
+            (Outcome::Aborted, true, _) => Err("an aborted write was applied"),
+            (_, true, true) => Err("a transaction was applied in part"),
+            (_, is_applied, _) => Ok(is_applied),
+        }
+    }
+
+    fn add_read(
+        &mut self,
+        index: usize,
+        predicate: Predicate,
+        result: &Lists,
+        own_appends: &Lists,
+    ) -> Result<(), String> {
+        let keys = predicate.first_key..=predicate.last_key;
+        if result.iter().any(|(key, values)| !keys.contains(key) || values.len() < predicate.min_length) {
+            return Err("a result does not satisfy its predicate".into());
+        }
+        for key in keys {
+            let [final_values, own_values] =
+                [self.final_lists, own_appends].map(|lists| lists.get(&key).map_or(&[][..], Vec::as_slice));
+            let max_seen_length = match result.get(&key) {
+                Some(values) => {
+                    let seen = values.strip_suffix(own_values).filter(|seen| final_values.starts_with(seen));
+                    let seen = seen.ok_or_else(|| format!("a read of key={key} is no prefix of {final_values:?}"))?;
+                    self.edges.extend(seen.last().map(|value| (self.writers[&(key, *value)], index)));
+                    seen.len()
+                }
+                None => (predicate.min_length - 1).checked_sub(own_values.len()).ok_or("a read lacks its own write")?,
+            };
+            self.edges.extend(final_values.get(max_seen_length).map(|value| (index, self.writers[&(key, *value)])));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Operation::Append;
+    use Outcome::{Aborted, Committed, Unknown};
+
+    fn build_read(key: Key, values: &[Value]) -> Operation {
+        let result = Lists::from_iter((!values.is_empty()).then(|| (key, values.to_vec())));
+        Operation::Read(Predicate { first_key: key, last_key: key, min_length: 1 }, result)
+    }
+
+    /// Each attempt lasts 5 time units, and the final state is `{1: [10], 2: [20]}`.
+    fn check_attempts(attempts: &[(u64, Outcome, &[Operation])]) -> Result<(), String> {
+        let attempts = attempts.iter().map(|&(start_time, outcome, operations)| Attempt {
+            start_time,
+            end_time: start_time + 5,
+            operations: operations.to_vec(),
+            outcome,
+        });
+        check_history(&attempts.collect::<Vec<_>>(), &Lists::from([(1, vec![10]), (2, vec![20])]))
+    }
+
+    #[test]
+    fn detect_each_anomaly() {
+        let both = &[Append(1, 10), Append(2, 20)][..];
+        let write_skew = [[build_read(2, &[]), Append(1, 10)], [build_read(1, &[]), Append(2, 20)]];
+        let results = [
+            ("cycle", check_attempts(&[(0, Committed, &write_skew[0]), (0, Committed, &write_skew[1])])),
+            ("cycle", check_attempts(&[(0, Committed, both), (9, Committed, &[build_read(1, &[])])])),
+            (
+                "cycle",
+                check_attempts(&[(0, Committed, both), (0, Aborted, &[build_read(1, &[]), build_read(2, &[20])])]),
+            ),
+            ("lost", check_attempts(&[(0, Committed, both), (0, Committed, &[Append(1, 11)])])),
+            ("aborted", check_attempts(&[(0, Aborted, both)])),
+            ("prefix", check_attempts(&[(0, Committed, both), (0, Committed, &[build_read(1, &[11])])])),
+        ];
+        for (expected, result) in results {
+            assert!(result.as_ref().is_err_and(|problem| problem.contains(expected)), "{expected}: {result:?}");
+        }
+        assert_eq!(check_attempts(&[(0, Unknown, both), (9, Committed, &[build_read(1, &[])])]), Ok(()));
+    }
+}

@@ -1,0 +1,133 @@
+//! A client's authenticated connection to one front at a time.
+
+use crate::executor::Simulation;
+use crate::layout::PASSWORD;
+use crate::network::{MILLISECOND, NodeIndex, SECOND, WorkerEvent};
+use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
+use hearthdb_client::scram::{KeyCache, ScramClient};
+use hearthdb_client::{Credentials, wire};
+use hearthdb_protocol::topology::NodeRole;
+use hearthdb_protocol::worker::ConnectionId;
+use std::rc::Rc;
+
+/// Once the faults have ended, the cluster must do anything that it is asked within this time.
+pub const RECOVERY_TIMEOUT: u64 = 120 * SECOND;
+
+#[derive(Debug)]
+pub enum Failure {
+    /// No connection could be authenticated.
+    NotSent,
+    /// The connection was lost or timed out after the command was sent.
+    NoReply,
+    Reply(Document),
+}
+
+impl Failure {
+    pub fn get_code(&self) -> Option<i32> {
+        let Self::Reply(reply) = self else { return None };
+        reply.get_i32("code").ok()
+    }
+
+    pub fn has_label(&self, label: &str) -> bool {
+        let Self::Reply(reply) = self else { return false };
+        reply.get_array("errorLabels").is_ok_and(|labels| labels.iter().any(|item| item.as_str() == Some(label)))
+    }
+
+    /// Returns whether the documented meaning of this failure allows the command to take effect.
+    pub fn is_indeterminate(&self) -> bool {
+        matches!(self, Self::NoReply) || matches!(self.get_code(), Some(6 | 50 | 262))
+    }
+}
+
+pub struct Driver {
+    pub simulation: Rc<Simulation>,
+    pub socket_timeout: u64,
+    fronts: Vec<NodeIndex>,
+    credentials: Credentials,
+    key_cache: KeyCache,
+    connection: Option<ConnectionId>,
+}
+
+impl Driver {
+    pub fn new(simulation: &Rc<Simulation>, region: &str, user: &str) -> Self {
+        let fronts = simulation
+            .get_world()
+            .find_nodes(|node| node.descriptor.role == NodeRole::Front && node.descriptor.region == region);
+        Self {
+            simulation: simulation.clone(),
+            socket_timeout: 20 * SECOND,
+            fronts,
+            credentials: Credentials { user: user.into(), password: PASSWORD.into() },
+            key_cache: KeyCache::default(),
+            connection: None,
+        }
+    }
+
+    /// Makes the next command choose a front again.
+    pub fn close_connection(&mut self) {
+        if let Some(id) = self.connection.take() {
+            let mut world = self.simulation.get_world();
+            world.send_client_event(id, WorkerEvent::ClientDisconnected(id));
+            world.connections.remove(&id);
+        }
+    }
+
+    pub async fn run_command(&mut self, database: &str, command: &Document) -> Result<Document, Failure> {
+        if self.connection.is_none() && self.connect_to_front().await.is_none() {
+            self.close_connection();
+            self.simulation.sleep_up_to(200 * MILLISECOND).await;
+            return Err(Failure::NotSent);
+        }
+        tracing::debug!(database, "request {:.400}", command.to_string());
+        let Some(reply) = self.exchange_message(database, &RawDocumentBuf::try_from(command).unwrap()).await else {
+            tracing::debug!("no reply");
+            self.close_connection();
+            return Err(Failure::NoReply);
+        };
+        let reply = Document::try_from(reply).expect("a reply is valid BSON");
+        tracing::debug!("reply {:.600}", reply.to_string());
+        assert!(!reply.contains_key("writeErrors"), "unexpected write error: {reply}");
+        if reply.get_f64("ok").is_ok_and(|ok| ok == 1.0) { Ok(reply) } else { Err(Failure::Reply(reply)) }
+    }
+
+    /// Repeats an idempotent command until `is_expected` accepts its reply. Panics after `RECOVERY_TIMEOUT`.
+    pub async fn run_until(
+        &mut self,
+        database: &str,
+        command: &Document,
+        is_expected: impl Fn(&Document) -> bool,
+    ) -> Document {
+        let deadline = self.simulation.get_time() + RECOVERY_TIMEOUT;
+        loop {
+            let last_result = match self.run_command(database, command).await {
+                Ok(reply) if is_expected(&reply) => return reply,
+                Ok(reply) | Err(Failure::Reply(reply)) => reply.to_string(),
+                Err(failure) => format!("{failure:?}"),
+            };
+            assert!(self.simulation.get_time() < deadline, "no recovery: command={command} result={last_result}");
+            self.simulation.sleep_for(300 * MILLISECOND).await;
+        }
+    }
+
+    async fn connect_to_front(&mut self) -> Option<()> {
+        let front = self.simulation.choose_value(&self.fronts);
+        self.connection = self.simulation.get_world().open_connection(front, self.simulation.get_current_task());
+        let mut scram = ScramClient::new(&self.credentials, self.simulation.draw_number(0..u64::MAX).to_string());
+        let reply = self.exchange_message("admin", &scram.build_start_command()).await?;
+        let command = scram.handle_start_reply(&reply, &mut self.key_cache).ok()?;
+        scram.verify_final_reply(&self.exchange_message("admin", &command).await?).ok()
+    }
+
+    async fn exchange_message(&self, database: &str, command: &RawDocument) -> Option<RawDocumentBuf> {
+        let (id, mut request) = (self.connection?, Vec::new());
+        wire::encode_request(&mut request, 1, &[command, &rawdoc! {"$db": database}]);
+        self.simulation.get_world().send_client_event(id, WorkerEvent::ClientData(id, request));
+        let reply = self.simulation.wait_until(self.socket_timeout, |world| {
+            let Some(connection) = world.connections.get_mut(&id) else { return Some(None) };
+            let body = wire::decode_reply(&connection.received).expect("a reply is well formed")?.body.to_owned();
+            connection.received.clear();
+            Some(Some(body))
+        });
+        reply.await.flatten()
+    }
+}

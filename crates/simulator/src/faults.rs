@@ -1,0 +1,305 @@
+//! The faults. Each runs as a task of its own, so faults overlap.
+//!
+//! Any number of nodes may crash, pause or be cut off at once. Only a minority of each group, chosen at the start,
+//! may lose or corrupt synced data, because that is the limit of the durability promise.
+
+use crate::control::{choose_home_region, create_root_driver};
+use crate::executor::Simulation;
+use crate::layout::REGION_NAMES;
+use crate::network::{LinkFaults, MILLISECOND, NodeIndex, SECOND};
+use bson::doc;
+use hearthdb_base::MemoryFileSystem;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use rand::seq::SliceRandom;
+use std::rc::Rc;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    CrashGroup,
+    GracefulRestart,
+    Pause,
+    IsolateNode,
+    IsolateRegion,
+    SplitGroup,
+    OneWayPartition,
+    UnreliableLinks,
+    ClockJump,
+    SlowDisk,
+    FullDisk,
+    EmptyDisk,
+    RolledBackDisk,
+    FlippedBit,
+    FailedSync,
+    StaleMajority,
+    AddStore,
+    DecommissionStore,
+    ConfigureRegion,
+}
+
+const FAULTS: [Fault; 20] = {
+    use Fault::*;
+    [
+        Crash,
+        CrashGroup,
+        GracefulRestart,
+        Pause,
+        IsolateNode,
+        IsolateRegion,
+        SplitGroup,
+        OneWayPartition,
+        UnreliableLinks,
+        ClockJump,
+        SlowDisk,
+        FullDisk,
+        EmptyDisk,
+        RolledBackDisk,
+        FlippedBit,
+        FailedSync,
+        StaleMajority,
+        AddStore,
+        DecommissionStore,
+        ConfigureRegion,
+    ]
+};
+
+/// The stores of one region, or the catalog nodes.
+struct Group {
+    region: Option<&'static str>,
+    /// In random order. The first `bad_disk_count` may lose data.
+    nodes: Vec<NodeIndex>,
+    bad_disk_count: usize,
+}
+
+struct Injector {
+    simulation: Rc<Simulation>,
+    groups: Vec<Group>,
+    end_time: u64,
+}
+
+/// Starts faults until `end_time`. Each is undone by then, or shortly after.
+pub async fn inject_faults(simulation: Rc<Simulation>, end_time: u64) {
+    let groups =
+        REGION_NAMES.map(Some).into_iter().chain([None]).map(|region| draw_group(&simulation, region)).collect();
+    let injector = Rc::new(Injector { simulation: simulation.clone(), groups, end_time });
+    // A subset of the faults reaches deeper states than all of them at once.
+    let share = simulation.choose_value(&[0.15, 0.4, 1.0]);
+    let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| simulation.draw_bool(share)).collect();
+    faults.push(simulation.choose_value(&FAULTS));
+    let max_interval = simulation.choose_value(&[SECOND, 2 * SECOND, 4 * SECOND]);
+    loop {
+        simulation.sleep_up_to(max_interval).await;
+        if simulation.get_time() >= end_time {
+            return;
+        }
+        let (injector, fault) = (injector.clone(), simulation.choose_value(&faults));
+        simulation.history.borrow_mut().count_event(format!("{fault:?}"));
+        simulation.spawn_task(async move { injector.run_fault(fault).await });
+    }
+}
+
+fn draw_group(simulation: &Simulation, region: Option<&'static str>) -> Group {
+    let mut world = simulation.get_world();
+    let mut nodes = world.find_nodes(|node| match region {
+        Some(region) => node.descriptor.role == NodeRole::Store && node.descriptor.region == region,
+        None => node.descriptor.role == NodeRole::Catalog,
+    });
+    nodes.shuffle(&mut world.network.random);
+    let has_five_replicas =
+        region.is_some() && world.layout.replica_count == 5 && !world.layout.may_change_replica_count;
+    Group { region, nodes, bad_disk_count: if has_five_replicas { 2 } else { 1 } }
+}
+
+impl Injector {
+    async fn run_fault(&self, fault: Fault) {
+        let simulation = &*self.simulation;
+        let region = if simulation.draw_bool(0.9) {
+            choose_home_region(simulation)
+        } else {
+            simulation.choose_value(&REGION_NAMES)
+        };
+        let group_region = simulation.draw_bool(0.85).then_some(region);
+        let group = self.groups.iter().find(|group| group.region == group_region).unwrap();
+        let all_nodes = simulation.get_world().find_nodes(|_| true);
+        let region_nodes = simulation.get_world().find_nodes(|node| node.descriptor.region == region);
+        let node = simulation.choose_value(if simulation.draw_bool(0.5) { &group.nodes } else { &region_nodes });
+        let bad_disk_node = simulation.choose_value(&group.nodes[..group.bad_disk_count]);
+        tracing::warn!(
+            ?fault,
+            region,
+            node = self.get_name(node),
+            bad_disk_node = self.get_name(bad_disk_node),
+            "fault starts"
+        );
+        match fault {
+            Fault::Crash => self.crash_nodes(&[node]).await,
+            Fault::CrashGroup => {
+                self.crash_nodes(if simulation.draw_bool(0.7) { &group.nodes } else { &all_nodes }).await
+            }
+            Fault::GracefulRestart => simulation.get_world().request_shutdown(node),
+            Fault::Pause => self.pause_nodes(&[node]).await,
+            Fault::IsolateNode => self.partition_nodes(&[node], &all_nodes, true).await,
+            Fault::IsolateRegion => self.partition_nodes(&region_nodes, &all_nodes, true).await,
+            // Fronts reach both sides, or some of them only the minority, so a replaced leader still gets requests.
+            Fault::SplitGroup => {
+                let minority = [simulation.choose_value(&group.nodes), simulation.choose_value(&region_nodes)];
+                self.partition_nodes(&minority, &group.nodes, true).await;
+            }
+            Fault::OneWayPartition => {
+                let others: Vec<_> =
+                    all_nodes.into_iter().filter(|other| *other != node && simulation.draw_bool(0.7)).collect();
+                match simulation.draw_bool(0.5) {
+                    true => self.partition_nodes(&[node], &others, false).await,
+                    false => self.partition_nodes(&others, &[node], false).await,
+                }
+            }
+            Fault::UnreliableLinks => {
+                let [loss, duplication, reordering] = [(); 3].map(|()| simulation.choose_value(&[0.0, 0.01, 0.1]));
+                simulation.get_world().network.link_faults = LinkFaults { loss, duplication, reordering };
+                self.wait_for_fault_duration().await;
+                simulation.get_world().network.link_faults = LinkFaults::default();
+            }
+            Fault::ClockJump => {
+                let jump_ms = simulation.choose_value(&[1_000, 60_000, 86_400_000]) * simulation.choose_value(&[1, -1]);
+                simulation.get_world().nodes[node].clock_offset_ms += jump_ms;
+            }
+            Fault::SlowDisk => {
+                simulation.get_world().nodes[node].slowdown = simulation.choose_value(&[10, 100, 1000]);
+                self.wait_for_fault_duration().await;
+                simulation.get_world().nodes[node].slowdown = 1;
+            }
+            Fault::FullDisk => {
+                self.fill_disks(&if simulation.draw_bool(0.7) { vec![node] } else { group.nodes.clone() }).await
+            }
+            Fault::EmptyDisk => self.replace_disk(bad_disk_node, self.create_empty_disk()),
+            Fault::RolledBackDisk => {
+                let old_disk = self.get_disk(bad_disk_node).copy_disk();
+                self.wait_for_fault_duration().await;
+                self.replace_disk(bad_disk_node, old_disk);
+            }
+            Fault::FlippedBit => {
+                let position = self.get_disk(bad_disk_node).flip_random_bit("");
+                tracing::warn!(?position, "flipped a bit");
+                if simulation.draw_bool(0.5) {
+                    self.crash_nodes(&[bad_disk_node]).await;
+                }
+            }
+            Fault::FailedSync => self.get_disk(bad_disk_node).fail_next_syncs(simulation.choose_value(&[1, 3, 10])),
+            Fault::StaleMajority => self.form_stale_majority(group).await,
+            Fault::AddStore | Fault::DecommissionStore | Fault::ConfigureRegion => {
+                self.change_membership(fault, region).await
+            }
+        }
+        tracing::warn!(?fault, "fault ends");
+    }
+
+    fn get_name(&self, node: NodeIndex) -> String {
+        self.simulation.get_world().nodes[node].descriptor.name.clone()
+    }
+
+    fn get_disk(&self, node: NodeIndex) -> Arc<MemoryFileSystem> {
+        self.simulation.get_world().nodes[node].disk.clone()
+    }
+
+    fn create_empty_disk(&self) -> MemoryFileSystem {
+        MemoryFileSystem::new(self.simulation.draw_number(0..u64::MAX))
+    }
+
+    async fn wait_for_fault_duration(&self) {
+        let max_duration =
+            self.simulation.choose_value(&[200 * MILLISECOND, 2 * SECOND, 2 * SECOND, 5 * SECOND, 20 * SECOND]);
+        let remaining = self.end_time.saturating_sub(self.simulation.get_time());
+        self.simulation.sleep_for(self.simulation.draw_number(0..max_duration).min(remaining)).await;
+    }
+
+    async fn crash_nodes(&self, nodes: &[NodeIndex]) {
+        let is_power_loss = self.simulation.draw_bool(0.6);
+        nodes.iter().for_each(|node| self.simulation.get_world().kill_process(*node, is_power_loss));
+        self.wait_for_fault_duration().await;
+        for node in nodes {
+            self.simulation.get_world().start_process(*node);
+            self.simulation.sleep_up_to(100 * MILLISECOND).await;
+        }
+    }
+
+    async fn pause_nodes(&self, nodes: &[NodeIndex]) {
+        nodes.iter().for_each(|node| self.simulation.get_world().pause_process(*node));
+        self.wait_for_fault_duration().await;
+        nodes.iter().for_each(|node| self.simulation.get_world().resume_process(*node));
+    }
+
+    /// Drops what `senders` send to those `receivers` that are not senders themselves.
+    async fn partition_nodes(&self, senders: &[NodeIndex], receivers: &[NodeIndex], is_symmetric: bool) {
+        let mut links = Vec::new();
+        for receiver in receivers.iter().filter(|receiver| !senders.contains(receiver)) {
+            links.extend(senders.iter().map(|sender| (*sender, *receiver)));
+            links.extend(senders.iter().filter(|_| is_symmetric).map(|sender| (*receiver, *sender)));
+        }
+        self.simulation.get_world().network.blocked_links.extend(&links);
+        self.wait_for_fault_duration().await;
+        self.simulation.get_world().network.blocked_links.retain(|link| !links.contains(link));
+    }
+
+    async fn fill_disks(&self, nodes: &[NodeIndex]) {
+        for disk in nodes.iter().map(|node| self.get_disk(*node)) {
+            disk.set_capacity_bytes(disk.get_used_bytes() + self.simulation.choose_value(&[0, 100 << 10, 400 << 10]));
+        }
+        self.wait_for_fault_duration().await;
+        nodes.iter().for_each(|node| self.get_disk(*node).set_capacity_bytes(u64::MAX));
+    }
+
+    fn replace_disk(&self, node: NodeIndex, disk: MemoryFileSystem) {
+        let mut world = self.simulation.get_world();
+        world.kill_process(node, false);
+        disk.set_capacity_bytes(u64::MAX);
+        world.nodes[node].disk = Arc::new(disk);
+        world.start_process(node);
+    }
+
+    /// Commits land on a bare majority. Then one of its members pauses, and the others return without those commits,
+    /// so that the only majority that can meet is stale.
+    async fn form_stale_majority(&self, group: &Group) {
+        let (bad_disk_nodes, others) = group.nodes.split_at(group.bad_disk_count);
+        let (paused_nodes, lagging_nodes) = others.split_at(1);
+        let copy_disk = |node| {
+            if self.simulation.draw_bool(0.7) { self.get_disk(node).copy_disk() } else { self.create_empty_disk() }
+        };
+        let bad_disks: Vec<_> = bad_disk_nodes.iter().map(|node| (*node, copy_disk(*node))).collect();
+        self.partition_nodes(lagging_nodes, &group.nodes, true).await;
+        bad_disks.into_iter().for_each(|(node, disk)| self.replace_disk(node, disk));
+        self.pause_nodes(paused_nodes).await;
+    }
+
+    /// The commands may fail; the cluster must end up healthy either way.
+    async fn change_membership(&self, fault: Fault, region: &str) {
+        let simulation = &self.simulation;
+        let is_store = |node: &&NodeDescriptor| node.role == NodeRole::Store && node.region == region;
+        let stores: Vec<_> = simulation
+            .get_world()
+            .layout
+            .nodes
+            .iter()
+            .enumerate()
+            .filter(|(_, node)| is_store(node))
+            .map(|(index, _)| index)
+            .collect();
+        simulation.get_world().start_process(stores[stores.len() - 1]);
+        let may_change_replica_count = simulation.get_world().layout.may_change_replica_count;
+        let command = match fault {
+            Fault::DecommissionStore => {
+                let name = self.get_name(simulation.choose_value(&stores));
+                doc! {"decommissionStore": name, "region": region, "cancel": simulation.draw_bool(0.3)}
+            }
+            Fault::ConfigureRegion if may_change_replica_count => {
+                doc! {"configureRegion": region, "replicas": simulation.choose_value(&[3, 5])}
+            }
+            Fault::ConfigureRegion => {
+                doc! {"configureRegion": region, "minShards": simulation.draw_number(1..8) as i32}
+            }
+            _ => return,
+        };
+        simulation.sleep_up_to(2 * SECOND).await;
+        let _ = create_root_driver(simulation).run_command("admin", &command).await;
+    }
+}

@@ -1,0 +1,128 @@
+//! The nodes and settings of one simulated cluster. Small limits make rare paths, such as snapshots, common.
+
+use crate::Random;
+use hearthdb_base::RegionId;
+use hearthdb_catalog::CatalogSettings;
+use hearthdb_front::{FrontOptions, FrontSettings, derive_verifier};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
+use hearthdb_storage::{EngineKind, StorageSettings};
+use hearthdb_store::{LogSettings, PlacementSettings, StoreSettings};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+pub const REGION_NAMES: [&str; 3] = ["east", "west", "south"];
+pub const ROOT_USER: &str = "root";
+pub const PASSWORD: &str = "password";
+const SCRAM_ITERATION_COUNT: u32 = 4096;
+
+pub struct Layout {
+    /// Includes one store per region that the topology does not list, and that may join later.
+    pub nodes: Vec<NodeDescriptor>,
+    pub topology: Topology,
+    pub replica_count: u32,
+    /// The databases live in this many of the regions. Fewer concentrate the faults on them.
+    pub home_region_count: usize,
+    pub may_change_replica_count: bool,
+    pub cache_miss_probability: f64,
+    thread_count: u8,
+    limits: Limits,
+    storage: StorageSettings,
+    placement: PlacementSettings,
+    log: LogSettings,
+    catalog: CatalogSettings,
+}
+
+pub fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
+    *values.choose(random).expect("values is not empty")
+}
+
+fn describe_node(region: &str, role: NodeRole, index: u32) -> NodeDescriptor {
+    let name = format!("{region}-{role:?}-{index}").to_lowercase();
+    let peer_address = if role == NodeRole::Front { String::new() } else { format!("{name}:1") };
+    NodeDescriptor { name, role, region: region.into(), zone: format!("zone-{}", index % 3), peer_address }
+}
+
+impl Layout {
+    pub fn generate(random: &mut Random) -> Self {
+        let replica_count = choose_value(random, &[3, 3, 5]);
+        let mut topology = Topology::default();
+        let mut nodes = Vec::new();
+        for (id, name) in (1..).zip(REGION_NAMES) {
+            let stores: Vec<_> = (0..=replica_count).map(|index| describe_node(name, NodeRole::Store, index)).collect();
+            let founders = stores[..replica_count as usize].to_vec();
+            topology.regions.push(RegionDescriptor { id: RegionId(id), name: name.into(), stores: founders });
+            topology.catalog_nodes.push(describe_node(name, NodeRole::Catalog, 0));
+            nodes.extend(stores.into_iter().chain((0..2).map(|index| describe_node(name, NodeRole::Front, index))));
+        }
+        nodes.extend(topology.catalog_nodes.clone());
+        let verifier = derive_verifier(PASSWORD, &[0; 28], SCRAM_ITERATION_COUNT).expect("the password is valid");
+        Self {
+            nodes,
+            topology,
+            replica_count,
+            home_region_count: choose_value(random, &[1, 2, 2, 3]),
+            may_change_replica_count: random.random_bool(0.3),
+            cache_miss_probability: choose_value(random, &[0.0, 0.1, 0.7]),
+            thread_count: choose_value(random, &[1, 1, 2]),
+            limits: Limits {
+                enable_repair: random.random_bool(0.85),
+                enable_retry_scheduling: random.random_bool(0.85),
+                max_database_version_bytes: choose_value(random, &[16 << 10, 256 << 20]),
+                ..Limits::default()
+            },
+            storage: StorageSettings {
+                engine: EngineKind::Image,
+                memory_budget_bytes: choose_value(random, &[512 << 10, 2 << 20, 64 << 20]),
+                min_free_disk_bytes: 256 << 10,
+                ..StorageSettings::default()
+            },
+            placement: PlacementSettings {
+                shards_per_store_thread: choose_value(random, &[0, 1]),
+                dead_store_timeout_ms: choose_value(random, &[3_000, 60_000]),
+                ..PlacementSettings::default()
+            },
+            log: LogSettings {
+                max_segment_bytes: Some(64 << 10),
+                checkpoint_log_bytes: choose_value(random, &[Some(128 << 10), Some(512 << 10), None]),
+                max_retained_log_bytes: choose_value(random, &[Some(128 << 10), None]),
+                ..LogSettings::default()
+            },
+            catalog: CatalogSettings::new(ROOT_USER.into(), verifier),
+        }
+    }
+
+    pub fn is_founder(&self, node: &NodeDescriptor) -> bool {
+        node.role != NodeRole::Store || self.topology.regions.iter().any(|region| region.stores.contains(node))
+    }
+
+    pub fn get_worker_count(&self, role: NodeRole) -> u8 {
+        if role == NodeRole::Catalog { 1 } else { self.thread_count }
+    }
+
+    pub fn build_front_settings(&self, node: &NodeDescriptor) -> FrontSettings {
+        FrontSettings {
+            node_name: node.name.clone(),
+            region: self.topology.find_region(&node.region).expect("the topology lists every region").id,
+            topology: self.topology.clone(),
+            limits: self.limits.clone(),
+            options: FrontOptions { scram_iteration_count: SCRAM_ITERATION_COUNT, ..FrontOptions::default() },
+        }
+    }
+
+    pub fn build_store_settings(&self, node: &NodeDescriptor) -> StoreSettings {
+        StoreSettings {
+            node: node.clone(),
+            topology: self.topology.clone(),
+            cluster_id: "simulated".into(),
+            worker_count: self.get_worker_count(node.role),
+            data_path: None,
+            limits: self.limits.clone(),
+            storage: self.storage.clone(),
+            placement: self.placement.clone(),
+            log: self.log.clone(),
+            catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),
+            lost_nodes: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The course of one seed: start the cluster, run load and faults, wait for recovery, check the history.
+
+use crate::checker::check_history;
+use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
+use crate::driver::{Driver, RECOVERY_TIMEOUT};
+use crate::executor::Simulation;
+use crate::history::Lists;
+use crate::layout::{REGION_NAMES, ROOT_USER};
+use crate::network::{MILLISECOND, SECOND};
+use crate::workload::{COLLECTION, Client, Profile, parse_lists};
+use crate::{Random, faults};
+use bson::{Document, doc};
+use rand::SeedableRng;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Mutex;
+
+const LOAD_DURATION: u64 = 15 * SECOND;
+
+/// What happened in a run that passed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Covers every message and reply, and their times.
+    pub trace_hash: u64,
+    /// How often each fault and each outcome occurred.
+    pub counts: BTreeMap<String, u64>,
+}
+
+/// Returns the violated promise, or the message of a node's panic.
+pub fn run_seed(seed: u64) -> Result<Report, String> {
+    let run = || {
+        let simulation = Simulation::new(Random::seed_from_u64(seed));
+        simulation.spawn_task(run_scenario(simulation.clone()));
+        simulation.run_tasks();
+        let trace_hash = simulation.get_world().network.get_trace_hash();
+        Report { trace_hash, counts: simulation.history.take().counts }
+    };
+    std::panic::catch_unwind(run).map_err(|payload| match payload.downcast::<String>() {
+        Ok(message) => *message,
+        Err(payload) => payload.downcast_ref::<&str>().copied().unwrap_or("a panic without a message").to_owned(),
+    })
+}
+
+/// Runs `seeds` on all cores, and calls `handle_result` for each as it ends.
+pub fn run_seeds(
+    seeds: impl Iterator<Item = u64> + Send,
+    handle_result: impl FnMut(u64, Result<Report, String>) + Send,
+) {
+    let (seeds, handle_result) = (Mutex::new(seeds), Mutex::new(handle_result));
+    let take_seed = || seeds.lock().unwrap().next();
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let result = run_seed(seed);
+                    handle_result.lock().unwrap()(seed, result);
+                }
+            });
+        }
+    });
+}
+
+async fn run_scenario(simulation: Rc<Simulation>) {
+    let names = start_cluster(&simulation).await;
+    let end_time = simulation.get_time() + LOAD_DURATION;
+    let profile = Profile {
+        max_idle_time: simulation.choose_value(&[50, 150, 400]) * MILLISECOND,
+        max_think_time: simulation.choose_value(&[2, 10, 60]) * MILLISECOND,
+        max_padding_bytes: simulation.choose_value(&[10, 10, 2_000, 2_000, 40_000]),
+    };
+    for _ in 0..simulation.draw_number(4..10) {
+        let region = if simulation.draw_bool(0.8) {
+            choose_home_region(&simulation)
+        } else {
+            simulation.choose_value(&REGION_NAMES)
+        };
+        simulation.spawn_task(Client::new(Driver::new(&simulation, region, ROOT_USER), profile).run_until(end_time));
+    }
+    for name in &names {
+        simulation.spawn_task(control::move_database(simulation.clone(), name.clone(), end_time));
+    }
+    simulation.spawn_task(control::recreate_databases(simulation.clone(), end_time));
+    simulation.spawn_task(control::revoke_user(simulation.clone(), names[0].clone()));
+    faults::inject_faults(simulation.clone(), end_time).await;
+    while simulation.get_unfinished_task_count() > 1 {
+        simulation.sleep_for(100 * MILLISECOND).await;
+    }
+
+    let mut driver = create_root_driver(&simulation);
+    wait_for_recovery(&mut driver).await;
+    for name in &names {
+        driver.run_until(name, &doc! {"insert": "other", "documents": [{}]}, |_| true).await;
+        let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
+        let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
+        parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
+        if let Err(problem) = check_history(&simulation.history.borrow().databases[name].attempts, &final_lists) {
+            panic!("{problem} database={name}");
+        }
+    }
+}
+
+/// Returns the names of the workload's databases.
+async fn start_cluster(simulation: &Rc<Simulation>) -> Vec<String> {
+    {
+        let mut world = simulation.get_world();
+        for index in 0..world.nodes.len() {
+            if world.layout.is_founder(&world.layout.nodes[index]) {
+                world.start_process(index);
+            }
+        }
+        simulation.history.borrow_mut().count_event(format!("RunsWith{}Replicas", world.layout.replica_count));
+    }
+    let mut driver = create_root_driver(simulation);
+    wait_for_recovery(&mut driver).await;
+    driver.run_until("admin", &control::build_apply_schema(simulation), |_| true).await;
+    let names: Vec<_> = (0..simulation.draw_number(1..4)).map(|index| format!("journal_{index}")).collect();
+    for name in &names {
+        let command = doc! {"createDatabase": name, "region": choose_home_region(simulation), "schema": SCHEMA_NAME};
+        driver.run_until("admin", &command, |_| true).await;
+        simulation.history.borrow_mut().databases.entry(name.clone()).or_default();
+    }
+    // A fault right after a create may make the name unknown for some seconds, which the workload does not expect.
+    simulation.sleep_for(500 * MILLISECOND).await;
+    names
+}
+
+fn list_documents<'a>(document: &'a Document, field: &str) -> impl Iterator<Item = &'a Document> + use<'a> {
+    document.get_array(field).into_iter().flatten().filter_map(|item| item.as_document())
+}
+
+/// Waits until every node is ready, every replica is healthy and every move has ended.
+async fn wait_for_recovery(driver: &mut Driver) {
+    let simulation = driver.simulation.clone();
+    let deadline = simulation.get_time() + RECOVERY_TIMEOUT;
+    let find_problem = || simulation.get_world().find_unready_node();
+    while let Some(problem) = find_problem() {
+        assert!(simulation.get_time() < deadline, "no recovery: {problem}");
+        simulation.sleep_for(200 * MILLISECOND).await;
+    }
+    let is_shard_healthy = |shard: &Document| {
+        list_documents(shard, "replicas").count() >= 3
+            && list_documents(shard, "replicas")
+                .all(|replica| replica.get_str("state").is_ok_and(|state| state == "healthy"))
+    };
+    for region in REGION_NAMES {
+        let is_healthy = |reply: &Document| list_documents(reply, "shards").all(is_shard_healthy);
+        driver.run_until("admin", &doc! {"describeRegion": region}, is_healthy).await;
+    }
+    driver.run_until("admin", &doc! {"listMoves": 1}, |reply| list_documents(reply, "moves").next().is_none()).await;
+}

@@ -1,0 +1,213 @@
+//! Clients that run transactions, retryable writes and reads, retry as drivers do, and record their attempts.
+
+use crate::driver::{Driver, Failure};
+use crate::history::{Attempt, Key, Lists, Operation, Outcome, Predicate, Value};
+use crate::network::{MILLISECOND, SECOND};
+use bson::{Bson, Document, Uuid, doc};
+
+pub const COLLECTION: &str = "lists";
+/// Clients use a window of this many keys, which slides, so that inserts into scanned ranges never end.
+const KEY_WINDOW: u64 = 5;
+const APPENDS_PER_KEY: Value = 6;
+const MAX_RESEND_COUNT: u32 = 8;
+/// The failures that faults may cause. Any other code is a bug.
+const EXPECTED_CODES: [i32; 8] = [6, 43, 91, 112, 133, 251, 462, 14031];
+
+/// The shape of one seed's load.
+#[derive(Clone, Copy)]
+pub struct Profile {
+    pub max_idle_time: u64,
+    pub max_think_time: u64,
+    pub max_padding_bytes: u64,
+}
+
+pub struct Client {
+    driver: Driver,
+    profile: Profile,
+    database: String,
+    session_id: Document,
+    transaction_number: i64,
+    /// The session fields of the next command.
+    fields: Document,
+    recovery_token: Option<Bson>,
+}
+
+pub fn parse_lists<'a>(documents: impl IntoIterator<Item = &'a Bson>, lists: &mut Lists) {
+    for document in documents.into_iter().map(|item| item.as_document().unwrap()) {
+        let values: Vec<_> =
+            document.get_array("values").unwrap().iter().map(|value| value.as_i64().unwrap()).collect();
+        assert_eq!(document.get_i32("length").unwrap() as usize, values.len(), "torn document: {document}");
+        assert!(lists.insert(document.get_i64("_id").unwrap(), values).is_none(), "repeated document: {document}");
+    }
+}
+
+impl Client {
+    pub fn new(mut driver: Driver, profile: Profile) -> Self {
+        driver.socket_timeout = driver.simulation.choose_value(&[400 * MILLISECOND, 2 * SECOND, 10 * SECOND]);
+        let id = Uuid::from_bytes(u128::from(driver.simulation.draw_number(0..u64::MAX)).to_le_bytes());
+        let (database, session_id) = (String::new(), doc! {"id": id});
+        Self { driver, profile, database, session_id, transaction_number: 0, fields: doc! {}, recovery_token: None }
+    }
+
+    pub async fn run_until(mut self, end_time: u64) {
+        let simulation = self.driver.simulation.clone();
+        let names: Vec<_> = simulation.history.borrow().databases.keys().cloned().collect();
+        let mut is_retry = false;
+        while simulation.get_time() < end_time {
+            if !is_retry {
+                simulation.sleep_up_to(self.profile.max_idle_time).await;
+                if self.database.is_empty() || simulation.draw_bool(0.1) {
+                    self.database.clone_from(&names[simulation.draw_number(0..names.len() as u64) as usize]);
+                }
+            }
+            let (start_time, mut operations) = (simulation.get_time(), Vec::new());
+            self.fields = doc! {"lsid": &self.session_id};
+            let outcome = match simulation.draw_number(0..10) {
+                0 | 1 if !is_retry => self.run_retryable_write(&mut operations).await,
+                2 | 3 if !is_retry => {
+                    self.read_lists(&mut operations).await.map_or(Outcome::Aborted, |()| Outcome::Committed)
+                }
+                _ => self.run_transaction(&mut operations).await,
+            };
+            is_retry = outcome == Outcome::Aborted && simulation.draw_bool(0.6);
+            let attempt = Attempt { start_time, end_time: simulation.get_time(), operations, outcome };
+            let mut history = simulation.history.borrow_mut();
+            history.count_event(format!("{outcome:?}"));
+            history.databases.get_mut(&self.database).unwrap().attempts.push(attempt);
+        }
+    }
+
+    async fn send_command(&mut self, mut command: Document) -> Result<Document, Failure> {
+        let is_admin = command.contains_key("commitTransaction") || command.contains_key("abortTransaction");
+        command.extend(self.fields.clone());
+        command
+            .extend(self.recovery_token.clone().filter(|_| is_admin).map(|token| ("recoveryToken".to_owned(), token)));
+        self.fields.remove("startTransaction");
+        let result = self.driver.run_command(if is_admin { "admin" } else { &self.database }, &command).await;
+        match &result {
+            Ok(reply) => self.recovery_token = reply.get("recoveryToken").cloned().or(self.recovery_token.take()),
+            Err(failure) => {
+                assert!(failure.get_code().is_none_or(|code| EXPECTED_CODES.contains(&code)), "unexpected {failure:?}");
+                if self.driver.simulation.draw_bool(0.1) {
+                    self.driver.close_connection();
+                }
+            }
+        }
+        result
+    }
+
+    fn draw_key(&self) -> Key {
+        let simulation = &self.driver.simulation;
+        simulation.history.borrow().databases[&self.database].last_value / APPENDS_PER_KEY
+            + simulation.draw_number(0..KEY_WINDOW) as Key
+    }
+
+    /// Records an append, and returns its command: a blind update, or one that also returns the new list.
+    fn build_append(&self, operations: &mut Vec<Operation>) -> Document {
+        let (simulation, key) = (&self.driver.simulation, self.draw_key());
+        let mut history = simulation.history.borrow_mut();
+        let value = &mut history.databases.get_mut(&self.database).unwrap().last_value;
+        *value += 1;
+        operations.push(Operation::Append(key, *value));
+        let padding = "x".repeat(simulation.draw_number(0..self.profile.max_padding_bytes) as usize);
+        let update =
+            doc! {"$push": {"values": *value}, "$inc": {"length": 1}, "$set": {"key": key, "padding": padding}};
+        if simulation.draw_bool(0.8) {
+            return doc! {"update": COLLECTION, "updates": [{"q": {"_id": key}, "upsert": true, "u": update}]};
+        }
+        doc! {
+            "findAndModify": COLLECTION, "query": {"_id": key}, "upsert": true, "new": true, "fields": {"padding": 0},
+            "update": update,
+        }
+    }
+
+    async fn read_lists(&mut self, operations: &mut Vec<Operation>) -> Result<(), Failure> {
+        let (simulation, first_key) = (&self.driver.simulation, self.draw_key());
+        let mut predicate = Predicate { first_key, last_key: first_key, min_length: 1 };
+        let mut command = doc! {"find": COLLECTION, "filter": {"_id": first_key}, "projection": {"padding": 0}};
+        if simulation.draw_bool(0.5) {
+            (predicate.first_key, predicate.last_key) =
+                (first_key - 1, first_key + simulation.draw_number(0..4) as Key);
+            let range = doc! {"$gte": predicate.first_key, "$lte": predicate.last_key};
+            predicate.min_length = simulation.choose_value(&[1, 1, 2, 3]);
+            // The primary key, or a secondary index.
+            let field = simulation.choose_value(&["_id", "key"]);
+            command.insert("filter", doc! {field: range, "length": {"$gte": predicate.min_length as i32}});
+            command.insert("sort", doc! {field: simulation.choose_value(&[1, -1])});
+            command.insert("batchSize", simulation.choose_value(&[1, 100, 100, 100]));
+        }
+        let (mut lists, mut batch_name) = (Lists::new(), "firstBatch");
+        loop {
+            let reply = self.send_command(command).await?;
+            let cursor = reply.get_document("cursor").unwrap();
+            parse_lists(cursor.get_array(batch_name).unwrap(), &mut lists);
+            match cursor.get_i64("id").unwrap() {
+                0 => break,
+                id => {
+                    (command, batch_name) =
+                        (doc! {"getMore": id, "collection": COLLECTION, "batchSize": 2}, "nextBatch")
+                }
+            }
+        }
+        operations.push(Operation::Read(predicate, lists));
+        Ok(())
+    }
+
+    async fn run_retryable_write(&mut self, operations: &mut Vec<Operation>) -> Outcome {
+        self.transaction_number += 1;
+        self.fields.insert("txnNumber", self.transaction_number);
+        let command = self.build_append(operations);
+        let (outcome, reply) = self.send_until_decided(command).await;
+        operations.extend(reply.as_ref().and_then(parse_modified_list));
+        outcome
+    }
+
+    async fn run_transaction(&mut self, operations: &mut Vec<Operation>) -> Outcome {
+        let simulation = self.driver.simulation.clone();
+        (self.transaction_number, self.recovery_token) = (self.transaction_number + 1, None);
+        self.fields.extend(doc! {"txnNumber": self.transaction_number, "autocommit": false, "startTransaction": true});
+        for _ in 0..simulation.draw_number(1..5) {
+            let result = if simulation.draw_bool(0.5) {
+                self.read_lists(operations).await
+            } else {
+                let command = self.build_append(operations);
+                self.send_command(command).await.map(|reply| operations.extend(parse_modified_list(&reply)))
+            };
+            if result.is_err() || simulation.draw_bool(0.02) {
+                if simulation.draw_bool(0.7) {
+                    // Drivers ignore the result.
+                    let _ = self.send_command(doc! {"abortTransaction": 1}).await;
+                }
+                return Outcome::Aborted;
+            }
+            simulation
+                .sleep_up_to(if simulation.draw_bool(0.01) { 2 * SECOND } else { self.profile.max_think_time })
+                .await;
+        }
+        self.send_until_decided(doc! {"commitTransaction": 1}).await.0
+    }
+
+    /// Resends a commit or a retryable write, through any front, while its outcome is unknown.
+    async fn send_until_decided(&mut self, command: Document) -> (Outcome, Option<Document>) {
+        let mut outcome = Outcome::Aborted;
+        for _ in 0..MAX_RESEND_COUNT {
+            match self.send_command(command.clone()).await {
+                Ok(reply) => return (Outcome::Committed, Some(reply)),
+                Err(failure) if failure.has_label("TransientTransactionError") => return (Outcome::Aborted, None),
+                Err(failure) if failure.is_indeterminate() => outcome = Outcome::Unknown,
+                Err(_) if outcome == Outcome::Aborted => break,
+                Err(_) => self.driver.simulation.sleep_up_to(500 * MILLISECOND).await,
+            }
+            self.driver.close_connection();
+        }
+        (outcome, None)
+    }
+}
+
+/// Returns the read that a `findAndModify` reply amounts to.
+fn parse_modified_list(reply: &Document) -> Option<Operation> {
+    let mut lists = Lists::new();
+    parse_lists(reply.get("value"), &mut lists);
+    let key = *lists.keys().next()?;
+    Some(Operation::Read(Predicate { first_key: key, last_key: key, min_length: 1 }, lists))
+}
