@@ -6,37 +6,41 @@ use crate::authorization::{is_reserved_database, require_role};
 use bson::raw::{RawBsonRef, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Command, DatabaseDescription, Query, Role};
+use hearthdb_protocol::catalog::{Command, DatabaseDescription, Query, Role, User};
 use hearthdb_protocol::worker::Context;
 
 const MAX_SCHEMA_BYTES: usize = 1 << 20;
 
-pub fn create_databases(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+pub fn create_databases(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let arguments = Arguments::from_command(&request.command.body, &["region", "schema"])?;
     let region = validate_name("region", arguments.get_required("region")?)?;
     let schema = arguments.get_optional("schema")?.map(|name| validate_name("schema", name)).transpose()?;
-    run_owner_command(worker, request, |name| Command::CreateDatabase {
+    run_owner_command(worker, context, request, |name| Command::CreateDatabase {
         name,
         region: region.clone(),
         schema: schema.clone(),
     })
 }
 
-pub fn move_databases(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+pub fn move_databases(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let arguments = Arguments::from_command(&request.command.body, &["toRegion", "wait"])?;
     let region = validate_name("region", arguments.get_required("toRegion")?)?;
     let should_wait = arguments.get_optional("wait")?.unwrap_or(true);
-    run_owner_command(worker, request, |name| Command::MoveDatabase { name, to_region: region.clone(), should_wait })
+    run_owner_command(worker, context, request, |name| Command::MoveDatabase {
+        name,
+        to_region: region.clone(),
+        should_wait,
+    })
 }
 
-pub fn cancel_move(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+pub fn cancel_move(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     Arguments::from_command(&request.command.body, &[])?;
-    run_owner_command(worker, request, |name| Command::CancelMove { name })
+    run_owner_command(worker, context, request, |name| Command::CancelMove { name })
 }
 
 pub fn drop_database(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     Arguments::from_command(&request.command.body, &[])?;
-    require_owner(&request, request.command.database)?;
+    require_owner(&request.user, request.command.database, request.command.name)?;
     let ControlRequest { user, command, respond } = request;
     worker.run_catalog_command(
         Command::DropDatabase { name: command.database.into() },
@@ -101,6 +105,7 @@ pub fn build_description(description: &DatabaseDescription) -> RawDocumentBuf {
 /// Runs a command for the named database, or in its bulk form for each of the named databases.
 fn run_owner_command(
     worker: &mut FrontWorker,
+    context: &mut dyn Context,
     request: ControlRequest<'_>,
     build_command: impl Fn(String) -> Command,
 ) -> Result {
@@ -108,16 +113,18 @@ fn run_owner_command(
     let is_bulk = command_name.ends_with("Databases");
     let names: Vec<&str> =
         if is_bulk { arguments.get_required(command_name)? } else { vec![arguments.get_required(command_name)?] };
-    names.iter().try_for_each(|name| require_owner(&request, name))?;
     let responders = if is_bulk { split_bulk_responder(&names, request.respond)? } else { vec![request.respond] };
     for (name, respond) in names.into_iter().zip(responders) {
-        worker.run_catalog_command(build_command(name.into()), respond);
+        match require_owner(&request.user, name, command_name) {
+            Ok(()) => worker.run_catalog_command(build_command(name.into()), respond),
+            Err(error) => respond(worker, context, Err(error)),
+        }
     }
     Ok(())
 }
 
-fn require_owner(request: &ControlRequest<'_>, database_name: &str) -> Result {
-    require_role(&request.user, Role::DbOwner, database_name, request.command.name)?;
+fn require_owner(user: &User, database_name: &str, command_name: &str) -> Result {
+    require_role(user, Role::DbOwner, database_name, command_name)?;
     if is_reserved_database(database_name) {
         return Err(CommandError::new(
             ErrorCode::InvalidNamespace,

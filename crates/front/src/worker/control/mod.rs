@@ -130,7 +130,7 @@ fn split_bulk_responder(names: &[&str], respond: Responder) -> Result<Vec<Respon
         let message = format!("a bulk command takes 1 to {MAX_BULK_ITEMS} items, received {}", names.len());
         return Err(CommandError::new(ErrorCode::InvalidLength, message));
     }
-    let names: Vec<String> = names.iter().map(|&name| name.into()).collect();
+    let names: Vec<String> = names.iter().map(|name| format!("{name:.MAX_NAME_BYTES$}")).collect();
     Ok(split_continuation(names.len(), move |worker, context, results: Vec<ReplyFields>| {
         let mut errors = RawArrayBuf::new();
         for (index, (name, result)) in (0_i32..).zip(names.into_iter().zip(&results)) {
