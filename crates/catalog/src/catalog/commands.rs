@@ -98,7 +98,6 @@ impl Catalog {
 
     fn check_capacity(&self, context: &dyn LeaderContext) -> Result<(), Blocked> {
         let reason = match context.get_write_pressure() {
-            WritePressure::DiskFull => "the catalog's disk is full",
             WritePressure::Overloaded => "the catalog is overloaded",
             _ if self.state.get_unapplied_row_count() >= MAX_UNAPPLIED_ROWS => "the catalog's replication lags",
             _ if self.tasks.get_task_count() >= MAX_TASKS => "the catalog has too many operations in progress",
@@ -108,6 +107,13 @@ impl Catalog {
     }
 
     fn execute_command(&mut self, context: &mut dyn LeaderContext, command: &Command) -> CommandResult {
+        use Command::{CancelMove, DropDatabase, DropUser, UpdateUser};
+        if context.get_write_pressure() == WritePressure::DiskFull
+            && !matches!(command, DropDatabase { .. } | CancelMove { .. } | UpdateUser { .. } | DropUser { .. })
+        {
+            let message = "the catalog's disk is full: the command was not executed".to_owned();
+            return refuse_command(ErrorCode::OutOfDiskSpace, message);
+        }
         match command {
             Command::CreateDatabase { name, region, schema } => {
                 self.create_database(context, name, self.find_region(region)?, schema.as_deref())
