@@ -35,7 +35,6 @@ def test_enforce_role(cluster: Cluster, database: Database, role: str | None, al
         (name, {"collMod": "notes", "validator": {}}),
         ("admin", {"createDatabase": name, "region": region}),
         ("admin", {"moveDatabase": name, "toRegion": region}),
-        ("admin", {"moveDatabases": [f"{name}x", name], "toRegion": region}),
         ("admin", {"cancelMove": name}),
         (name, {"dropDatabase": 1}),
         ("admin", {"applySchema": "schema", "collections": {}}),
@@ -77,6 +76,8 @@ def test_create_in_bulk_and_list_authorized_names_in_pages(cluster: Cluster) -> 
         pages.append(client.admin.command("listDatabases", limit=2, after=pages[-1]["next"]))
     suffixes = [[item["name"].removeprefix(f"{prefix}_") for item in page["databases"]] for page in pages]
     assert suffixes == [["a", "b1"], ["b2", "b3"], ["d"]]
+    reply = client.admin.command("moveDatabases", [names[0], "a.b"], toRegion="eu-west")
+    assert (reply["n"], [error["code"] for error in reply["errors"]]) == (0, [13, 73])
 
 
 def test_create_database_on_first_write(cluster: Cluster) -> None:
