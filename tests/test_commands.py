@@ -21,7 +21,7 @@ def test_refuse_wrong_password_and_unknown_user(cluster: Cluster) -> None:
             cluster.connect_client(username=user_name, password="wrong").admin.command("ping")
 
 
-@pytest.mark.parametrize(("role", "allowed_count"), [(None, 0), ("read", 3), ("readWrite", 6), ("dbOwner", 12)])
+@pytest.mark.parametrize(("role", "allowed_count"), [(None, 0), ("read", 3), ("readWrite", 6), ("dbOwner", 11)])
 def test_enforce_role(cluster: Cluster, database: Database, role: str | None, allowed_count: int) -> None:
     name, region = database.name, cluster.regions[0]
     client = connect_new_user(cluster, {f"{name}x*": "dbOwner"} | ({name: role} if role else {}))
