@@ -1,11 +1,11 @@
 //! The changes to a shard that no checkpoint holds yet.
 //!
-//! A write is appended to a buffer that belongs to its keyspace, and is indexed only when the buffer is full or a
-//! snapshot is taken. Followers take no snapshots, so they index many rows of one keyspace at a time, while its map is
-//! in the CPU cache. Rows are slices of those buffers, so a snapshot retains nothing of other keyspaces.
+//! A write is appended to a buffer that belongs to its keyspace. Rows are slices of those buffers, so a snapshot retains
+//! nothing of other keyspaces. If the keyspace is being read, the row is indexed at once, while the nodes that its
+//! transaction searched are in the CPU cache. Otherwise, as on a follower, that is left to the checkpoint job.
 
 use crate::batch::{Mutation, visit_mutations};
-use crate::row_map::{ROW_OVERHEAD_BYTES, Row, RowMap};
+use crate::row_map::{NODE_BYTES, ROW_OVERHEAD_BYTES, Row, RowMap};
 use crate::table::Table;
 use crate::table::cache::BlockCache;
 use crate::table::chunk::decode_chunk;
@@ -20,11 +20,18 @@ const MAX_BUFFER_BYTES: usize = 32 << 10;
 const ROW_HEADER_BYTES: usize = 8;
 const TOMBSTONE_LENGTH: u32 = u32::MAX;
 /// The hash table slot and the root of the row map.
-const KEYSPACE_OVERHEAD_BYTES: usize = 512;
+const KEYSPACE_OVERHEAD_BYTES: usize = size_of::<KeyspaceChanges>() + NODE_BYTES;
+/// Bounds the work of taking a snapshot to about 0.3 ms.
+const MAX_UNINDEXED_ROW_COUNT: u32 = 2048;
 
 #[derive(Default)]
 pub(crate) struct KeyspaceChanges {
-    unindexed_rows: BytesMut,
+    /// The unindexed rows, oldest first.
+    full_buffers: Vec<Bytes>,
+    open_buffer: BytesMut,
+    unindexed_row_count: u32,
+    /// A snapshot was taken after the first of these changes.
+    is_read: bool,
     buffer_capacity_bytes: usize,
     indexed_rows: RowMap,
     /// The result of `get_frozen_rows`.
@@ -40,34 +47,49 @@ impl KeyspaceChanges {
     fn append_row(&mut self, key: &[u8], value: Option<&[u8]>) -> usize {
         let row_bytes = ROW_HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len);
         let mut added_bytes = ROW_OVERHEAD_BYTES;
-        if self.unindexed_rows.capacity() - self.unindexed_rows.len() < row_bytes {
-            self.index_rows();
+        if self.open_buffer.capacity() - self.open_buffer.len() < row_bytes {
+            if !self.open_buffer.is_empty() {
+                self.full_buffers.push(std::mem::take(&mut self.open_buffer).freeze());
+            }
             self.buffer_capacity_bytes = (self.buffer_capacity_bytes * 2).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
             // A large row gets a buffer of its own, with room for the index entries that follow a document.
             let is_large = row_bytes > self.buffer_capacity_bytes / 4;
             let capacity_bytes = if is_large { row_bytes + MIN_BUFFER_BYTES } else { self.buffer_capacity_bytes };
-            self.unindexed_rows = BytesMut::with_capacity(capacity_bytes);
+            self.open_buffer = BytesMut::with_capacity(capacity_bytes);
             added_bytes += capacity_bytes;
         }
-        self.unindexed_rows.put_u32_le(key.len() as u32);
-        self.unindexed_rows.put_u32_le(value.map_or(TOMBSTONE_LENGTH, |value| value.len() as u32));
-        self.unindexed_rows.extend_from_slice(key);
-        self.unindexed_rows.extend_from_slice(value.unwrap_or_default());
+        self.open_buffer.put_u32_le(key.len() as u32);
+        self.open_buffer.put_u32_le(value.map_or(TOMBSTONE_LENGTH, |value| value.len() as u32));
+        self.open_buffer.extend_from_slice(key);
+        self.open_buffer.extend_from_slice(value.unwrap_or_default());
+        self.unindexed_row_count += 1;
+        if (self.is_read && !self.indexed_rows.is_shared()) || self.unindexed_row_count >= MAX_UNINDEXED_ROW_COUNT {
+            self.index_rows();
+        }
         added_bytes
     }
 
-    /// Returns all rows.
-    pub fn index_rows(&mut self) -> &RowMap {
-        if !self.unindexed_rows.is_empty() {
-            insert_rows(&mut self.indexed_rows, self.unindexed_rows.split().freeze());
+    fn index_rows(&mut self) {
+        if std::mem::take(&mut self.unindexed_row_count) > 0 {
+            for buffer in self.full_buffers.drain(..).chain([self.open_buffer.split().freeze()]) {
+                insert_rows(&mut self.indexed_rows, buffer);
+            }
         }
+    }
+
+    /// Returns all rows, for a snapshot.
+    pub fn get_active_rows(&mut self) -> &RowMap {
+        self.is_read = true;
+        self.index_rows();
         &self.indexed_rows
     }
 
     /// Returns all rows. Jobs use it, so that the worker's thread never waits for one in `get_frozen_rows`.
     pub fn collect_rows(&self) -> RowMap {
         let mut rows = self.indexed_rows.clone();
-        insert_rows(&mut rows, Bytes::copy_from_slice(&self.unindexed_rows));
+for buffer in self.full_buffers.iter().cloned().chain([Bytes::copy_from_slice(&self.open_buffer)]) {
+insert_rows(&mut rows, buffer);
+}
         rows
     }
 

@@ -1,9 +1,22 @@
 //! A sorted, copy-on-write map of changed rows.
+//!
+//! It is a B+ tree without removal, because a delete is a row too. With thousands of maps, nearly every node that a
+//! search visits misses the CPU cache. Nodes therefore hold the start of each key inline and are searched linearly,
+//! which loads their cache lines in parallel. `journal/storage-engine.md` compares it with `imbl::OrdMap`.
 
 use crate::ScanRange;
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 use smallvec::SmallVec;
-use std::ops::Bound;
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+const NODE_CAPACITY: usize = 16;
+const PREFIX_BYTES: usize = 32;
+pub(crate) const NODE_BYTES: usize = size_of::<Node>();
+/// Nodes are about two thirds full.
+pub(crate) const ROW_OVERHEAD_BYTES: usize = NODE_BYTES * 3 / (2 * NODE_CAPACITY);
 
 /// A key with a value or a tombstone.
 #[derive(Clone)]
@@ -39,43 +52,202 @@ impl Row {
         (!self.is_tombstone).then(|| self.data.slice(self.key_length as usize..))
     }
 }
-// MAP
-pub(crate) const ROW_OVERHEAD_BYTES: usize = 128;
-type Key = SmallVec<[u8; 32]>;
+
+/// The first 31 bytes of a key, padded with zeros, then its length up to 32. Only longer keys can tie.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct KeyPrefix(u128, u128);
+
+impl KeyPrefix {
+    fn new(key: &[u8]) -> Self {
+        let (mut halves, length) = ([[0; PREFIX_BYTES / 2]; 2], key.len().min(PREFIX_BYTES));
+        halves.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
+        halves.as_flattened_mut()[PREFIX_BYTES - 1] = length as u8;
+        Self(u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    }
+
+    /// Has no branch to mispredict.
+    fn is_less(&self, other: &Self) -> bool {
+        (self.0 < other.0) | ((self.0 == other.0) & (self.1 < other.1))
+    }
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    prefixes: ArrayVec<KeyPrefix, NODE_CAPACITY>,
+    /// In a branch, row `i` has only the first key of child `i + 1`, and only if its prefix does not hold all of it.
+    rows: ArrayVec<Row, NODE_CAPACITY>,
+    /// Empty in a leaf.
+    children: ArrayVec<Arc<Node>, { NODE_CAPACITY + 1 }>,
+}
+
+/// The upper part of a node that became full, and the key that separates it.
+type Split = (KeyPrefix, Row, Arc<Node>);
+
+impl Node {
+    /// Returns the index of the first row that is not less than `key`, and whether it is equal.
+    fn find_row(&self, prefix: &KeyPrefix, key: &[u8]) -> (usize, bool) {
+        let mut index = self.prefixes.iter().filter(|other| other.is_less(prefix)).count();
+        while self.prefixes.get(index) == Some(prefix) {
+            match if key.len() < PREFIX_BYTES { Ordering::Equal } else { self.rows[index].get_key().cmp(key) } {
+                Ordering::Less => index += 1,
+                order => return (index, order.is_eq()),
+            }
+        }
+        (index, false)
+    }
+
+    fn find_child(&self, prefix: &KeyPrefix, key: &[u8]) -> usize {
+        let (index, is_equal) = self.find_row(prefix, key);
+        index + usize::from(is_equal)
+    }
+
+    /// `height` is 0 for a leaf. Subtracts a replaced row from `size_bytes`.
+    fn insert(&mut self, height: u32, prefix: KeyPrefix, row: Row, size_bytes: &mut usize) -> Option<Split> {
+        let (index, prefix, row) = if height == 0 {
+            let (index, is_equal) = self.find_row(&prefix, row.get_key());
+            if is_equal {
+                *size_bytes -= std::mem::replace(&mut self.rows[index], row).data.len();
+                return None;
+            }
+            (index, prefix, row)
+        } else {
+            let index = self.find_child(&prefix, row.get_key());
+            let (prefix, row, child) = Arc::make_mut(&mut self.children[index]).insert(height - 1, prefix, row, size_bytes)?;
+            self.children.insert(index + 1, child);
+            (index, prefix, row)
+        };
+        self.prefixes.insert(index, prefix);
+        self.rows.insert(index, row);
+        // Splitting at the new row leaves nodes full under ascending inserts.
+        self.rows.is_full().then(|| self.split_at(index.max(NODE_CAPACITY / 2)))
+    }
+
+    fn split_at(&mut self, index: usize) -> Split {
+        let (prefix, is_leaf) = (self.prefixes[index], self.children.is_empty());
+        let key = self.rows[index].get_key();
+        let separator = Row::copy_from(if key.len() < PREFIX_BYTES { &[] } else { key }, None);
+        let skip_count = usize::from(!is_leaf);
+        let upper = Self {
+            prefixes: self.prefixes.drain(index..).skip(skip_count).collect(),
+            rows: self.rows.drain(index..).skip(skip_count).collect(),
+            children: if is_leaf { ArrayVec::new() } else { self.children.drain(index + 1..).collect() },
+        };
+        (prefix, separator, Arc::new(upper))
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct RowMap {
-    map: imbl::OrdMap<Key, Row>,
+    root: Option<Arc<Node>>,
+    /// The number of branches on the path to a leaf.
+    height: u32,
     size_bytes: usize,
 }
-pub(crate) struct RowCursor<'a> {
-    range: ScanRange<'a>,
-    rows: imbl::ordmap::RangedIter<'a, Key, Row, imbl::shared_ptr::DefaultSharedPtr>,
-}
-impl<'a> Iterator for RowCursor<'a> {
-    type Item = &'a Row;
-    fn next(&mut self) -> Option<&'a Row> {
-        self.range.take_next(&mut self.rows).map(|(_, row)| row)
-    }
-}
+
 impl RowMap {
     pub fn is_empty(&self) -> bool {
-        self.map.is_empty()
+        self.root.is_none()
     }
+
+    /// Returns whether a clone has the same contents, so that `insert` would copy nodes.
+    pub fn is_shared(&self) -> bool {
+        self.root.as_ref().is_some_and(|root| Arc::strong_count(root) > 1)
+    }
+
     /// Returns the bytes of the keys and values.
     pub fn get_size_bytes(&self) -> u64 {
         self.size_bytes as u64
     }
+
     pub fn insert(&mut self, row: Row) {
         self.size_bytes += row.data.len();
-        self.size_bytes -= self.map.insert(Key::from_slice(row.get_key()), row).map_or(0, |row| row.data.len());
+        let root = Arc::make_mut(self.root.get_or_insert_default());
+        let split = root.insert(self.height, KeyPrefix::new(row.get_key()), row, &mut self.size_bytes);
+        if let Some((prefix, separator, upper)) = split {
+            let (prefixes, rows) = (ArrayVec::from_iter([prefix]), ArrayVec::from_iter([separator]));
+            let children = self.root.take().into_iter().chain([upper]).collect();
+            self.root = Some(Arc::new(Node { prefixes, rows, children }));
+            self.height += 1;
+        }
     }
+
     pub fn get(&self, key: &[u8]) -> Option<&Row> {
-        self.map.get(key)
+        let (mut node, prefix) = (self.root.as_ref()?, KeyPrefix::new(key));
+        for _ in 0..self.height {
+            node = &node.children[node.find_child(&prefix, key)];
+        }
+        let (index, is_equal) = node.find_row(&prefix, key);
+        is_equal.then(|| &node.rows[index])
     }
-    pub fn iterate_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = &'a Row> + use<'a> {
-        self.map.range::<_, [u8]>((Bound::Included(start), Bound::Unbounded)).map(|(_, row)| row)
+
+    pub fn iterate_from<'a>(&'a self, start: &[u8]) -> RowCursor<'a> {
+        self.seek(start, false)
     }
+
     pub fn iterate_range<'a>(&'a self, range: ScanRange<'a>) -> RowCursor<'a> {
-        RowCursor { range, rows: self.map.range::<_, [u8]>((Bound::Included(range.start), Bound::Excluded(range.end))) }
+        let (origin, bound) = if range.is_reverse { (range.end, range.start) } else { (range.start, range.end) };
+        let mut cursor = self.seek(origin, range.is_reverse);
+        cursor.bound = Some((KeyPrefix::new(bound), bound));
+        cursor.apply_bound();
+        cursor
+    }
+
+    /// Returns the rows from `key` on, or those before it in descending order.
+    fn seek<'a>(&'a self, key: &[u8], is_reverse: bool) -> RowCursor<'a> {
+        let mut cursor = RowCursor { path: SmallVec::new(), leaf_depth: self.height as usize + 1, is_reverse, bound: None };
+        let (Some(mut node), prefix) = (self.root.as_deref(), KeyPrefix::new(key)) else { return cursor };
+        for _ in 0..self.height {
+            let index = node.find_child(&prefix, key);
+            cursor.path.push((node, if is_reverse { 0..index } else { index + 1..node.children.len() }));
+            node = &node.children[index];
+        }
+        let (index, _) = node.find_row(&prefix, key);
+        cursor.path.push((node, if is_reverse { 0..index } else { index..node.prefixes.len() }));
+        cursor
+    }
+}
+
+pub(crate) struct RowCursor<'a> {
+    /// From the root down, each node and its children or rows that remain.
+    path: SmallVec<[(&'a Node, Range<usize>); 5]>,
+    leaf_depth: usize,
+    is_reverse: bool,
+    /// The key at which the range ends: exclusive going forward, inclusive in reverse.
+    bound: Option<(KeyPrefix, &'a [u8])>,
+}
+
+impl RowCursor<'_> {
+    /// Called on entering a leaf. If the range ends there, drops everything beyond its end.
+    fn apply_bound(&mut self) {
+        let (Some((prefix, key)), Some((leaf, rows))) = (&self.bound, self.path.last().cloned()) else { return };
+        let (index, _) = leaf.find_row(prefix, key);
+        let is_last_leaf = if self.is_reverse { index > 0 } else { index < leaf.prefixes.len() };
+ if is_last_leaf {
+            self.path.clear();
+            self.leaf_depth = 1;
+            self.path.push((leaf, if self.is_reverse { index..rows.end } else { rows.start..index }));
+        }
+    }
+}
+
+impl<'a> Iterator for RowCursor<'a> {
+    type Item = &'a Row;
+
+    fn next(&mut self) -> Option<&'a Row> {
+        loop {
+            let depth = self.path.len();
+            let (node, remaining) = self.path.last_mut()?;
+            match (*node, if self.is_reverse { remaining.next_back() } else { remaining.next() }) {
+                (_, None) => self.path.truncate(depth - 1),
+                (leaf, Some(index)) if depth == self.leaf_depth => return Some(&leaf.rows[index]),
+                (branch, Some(index)) => {
+                    let (child, is_leaf) = (&*branch.children[index], depth + 1 == self.leaf_depth);
+                    self.path.push((child, 0..child.prefixes.len() + usize::from(!is_leaf)));
+                    if is_leaf {
+                        self.apply_bound();
+                    }
+                }
+            }
+        }
     }
 }

@@ -124,7 +124,7 @@ impl Replica {
     pub fn get_snapshot(&mut self, keyspace: KeyspaceId) -> LayeredSnapshot {
         let mut snapshot = LayeredSnapshot::new(&self.directory);
         if let Some(changes) = self.active.keyspaces.get_mut(&keyspace) {
-            snapshot.add_changes(changes.index_rows().clone(), changes);
+            snapshot.add_changes(changes.get_active_rows().clone(), changes);
         }
         for changes in self.frozen.iter().rev().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
             snapshot.add_changes(changes.get_frozen_rows().clone(), changes);
