@@ -87,9 +87,9 @@ impl KeyspaceChanges {
     /// Returns all rows. Jobs use it, so that the worker's thread never waits for one in `get_frozen_rows`.
     pub fn collect_rows(&self) -> RowMap {
         let mut rows = self.indexed_rows.clone();
-for buffer in self.full_buffers.iter().cloned().chain([Bytes::copy_from_slice(&self.open_buffer)]) {
-insert_rows(&mut rows, buffer);
-}
+        for buffer in self.full_buffers.iter().cloned().chain([Bytes::copy_from_slice(&self.open_buffer)]) {
+            insert_rows(&mut rows, buffer);
+        }
         rows
     }
 

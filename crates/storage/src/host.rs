@@ -80,6 +80,13 @@ impl Host {
         self.should_schedule = true;
     }
 
+    /// Forgets the table lists and cached results of the shard that has the most, as its next checkpoint would.
+    fn evict_resident_keyspaces(&mut self) {
+        let largest = self.replicas.values_mut().max_by_key(|replica| replica.resident_keyspaces.len());
+        self.cleanup.drop_later(largest.map(|replica| std::mem::take(&mut replica.resident_keyspaces)));
+        self.update_totals();
+    }
+
     fn count_applied_bytes(&mut self, added_bytes: usize) {
         self.active_bytes += added_bytes;
         self.unwritten_bytes += added_bytes;
@@ -136,9 +143,7 @@ impl Engine for Host {
 
     fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
         if self.resident_keyspace_count > self.resources.sizes.max_resident_keyspaces {
-            let largest = self.replicas.values_mut().max_by_key(|replica| replica.resident_keyspaces.len());
-            self.cleanup.drop_later(largest.map(|replica| std::mem::take(&mut replica.resident_keyspaces)));
-            self.update_totals();
+            self.evict_resident_keyspaces();
         }
         let replica = find_replica(&mut self.replicas, shard);
         let initial_count = replica.resident_keyspaces.len();

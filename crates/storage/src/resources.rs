@@ -9,13 +9,15 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use rustc_hash::FxBuildHasher;
 use std::hash::Hash;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 pub(crate) struct Resources {
     pub options: EngineOptions,
     pub sizes: Sizes,
     pub block_cache: BlockCache,
+    /// The total over all instances of `CachedKeyspace`.
+    pub cached_result_bytes: AtomicUsize,
     /// Open segment files, by cache id.
     pub open_files: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
     pub lsm_caches: OnceLock<crate::lsm::Caches>,
@@ -28,6 +30,7 @@ pub(crate) struct Resources {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sizes {
     pub cache_bytes: usize,
+    pub max_cached_result_bytes: usize,
     pub max_unwritten_bytes: usize,
     /// The bound on keyspaces whose table lists are kept in memory.
     pub max_resident_keyspaces: usize,
@@ -47,7 +50,8 @@ impl Resources {
         let budget_bytes = options.settings.memory_budget_bytes / worker_count;
         let table_bytes = (budget_bytes / 256).clamp(1 << 10, 512 << 10);
         let sizes = Sizes {
-            cache_bytes: budget_bytes / 16 * 7,
+            cache_bytes: budget_bytes / 16 * 5,
+            max_cached_result_bytes: budget_bytes / 8,
             max_unwritten_bytes: budget_bytes / 2,
             max_resident_keyspaces: budget_bytes / 16 / 2048,
             max_open_files: (options.settings.max_open_files / worker_count).max(1),
@@ -59,12 +63,17 @@ impl Resources {
         Self {
             sizes,
             block_cache: BlockCache::new(sizes),
+            cached_result_bytes: AtomicUsize::new(0),
             open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
             lsm_caches: OnceLock::new(),
             has_new_damage: AtomicBool::new(false),
             written_bytes: metrics::counter!("hearthdb_storage_written_bytes_total"),
             options,
         }
+    }
+
+    pub fn can_cache_results(&self) -> bool {
+        self.cached_result_bytes.load(Ordering::Relaxed) < self.sizes.max_cached_result_bytes
     }
 
     pub fn get_reader(&self, mode: ReadMode) -> Reader<'_> {

@@ -112,7 +112,8 @@ impl Node {
             (index, prefix, row)
         } else {
             let index = self.find_child(&prefix, row.get_key());
-            let (prefix, row, child) = Arc::make_mut(&mut self.children[index]).insert(height - 1, prefix, row, size_bytes)?;
+            let (prefix, row, child) =
+                Arc::make_mut(&mut self.children[index]).insert(height - 1, prefix, row, size_bytes)?;
             self.children.insert(index + 1, child);
             (index, prefix, row)
         };
@@ -194,7 +195,8 @@ impl RowMap {
 
     /// Returns the rows from `key` on, or those before it in descending order.
     fn seek<'a>(&'a self, key: &[u8], is_reverse: bool) -> RowCursor<'a> {
-        let mut cursor = RowCursor { path: SmallVec::new(), leaf_depth: self.height as usize + 1, is_reverse, bound: None };
+        let mut cursor =
+            RowCursor { path: SmallVec::new(), leaf_depth: self.height as usize + 1, is_reverse, bound: None };
         let (Some(mut node), prefix) = (self.root.as_deref(), KeyPrefix::new(key)) else { return cursor };
         for _ in 0..self.height {
             let index = node.find_child(&prefix, key);
@@ -222,7 +224,7 @@ impl RowCursor<'_> {
         let (Some((prefix, key)), Some((leaf, rows))) = (&self.bound, self.path.last().cloned()) else { return };
         let (index, _) = leaf.find_row(prefix, key);
         let is_last_leaf = if self.is_reverse { index > 0 } else { index < leaf.prefixes.len() };
- if is_last_leaf {
+        if is_last_leaf {
             self.path.clear();
             self.leaf_depth = 1;
             self.path.push((leaf, if self.is_reverse { index..rows.end } else { rows.start..index }));

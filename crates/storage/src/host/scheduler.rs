@@ -45,6 +45,9 @@ impl Host {
                 replica.request_checkpoint();
             }
         }
+        if !self.resources.can_cache_results() {
+            self.evict_resident_keyspaces();
+        }
         self.cleanup.handle_tick();
         let disk_bytes = self.iterate_replicas().map(|replica| replica.stored.get_disk_bytes()).sum();
         self.health.handle_tick(self.unwritten_bytes, disk_bytes);
