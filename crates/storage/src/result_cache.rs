@@ -3,9 +3,13 @@
 //! A read through the block cache searches an index and a block in every run, at about twenty CPU cache misses per run.
 //! A database repeats most of its reads, and a stored keyspace is immutable, so a hash table can answer them with three
 //! misses and needs no invalidation. Results are copies, which retain no block.
+//!
+//! An absent key is usually about to be inserted and never read again. But the next insert tends to be its neighbour, so
+//! the cache remembers the gap between the two stored keys around it.
 
 use crate::codec::{Decoder, put_bytes};
 use crate::error::Result;
+use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
 use crate::resources::Resources;
 use crate::stored::{RowVisitor, StoredKeyspace};
 use crate::table::merge::MergeInput;
@@ -19,6 +23,9 @@ use std::sync::{Arc, Mutex};
 
 /// A keyspace that is read less often than this, between two checkpoints, is not worth the copies.
 const MIN_READ_COUNT: u64 = 16;
+/// Finding a gap takes two scans, so these bound the waste when keys are random.
+const READS_PER_GAP: u64 = 16;
+const MAX_GAP_COUNT: u64 = 32;
 const MAX_RESULT_BYTES: usize = 16 << 10;
 const MAX_KEYSPACE_BYTES: usize = 1 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
@@ -47,6 +54,7 @@ impl<'a> Query<'a> {
 
 enum Lookup {
     Found(Bytes),
+    Absent,
     Missing { should_insert: bool },
 }
 
@@ -55,6 +63,9 @@ struct Entries {
     /// By the hash of the query. An entry is the query, followed by the value of a point read, or by the first rows of
     /// a scan and a byte that is 1 if they are all of its rows.
     by_hash: FxHashMap<u64, Bytes>,
+    /// No stored key lies strictly between the two.
+    gaps: Vec<(KeyPrefix, KeyPrefix)>,
+    gap_search_count: u64,
     memory_bytes: usize,
     read_count: u64,
 }
@@ -80,9 +91,41 @@ impl CachedKeyspace {
                 return Ok(Lookup::Found(entry.slice_ref(decoder.get_remainder())));
             }
         }
+        if query.end.is_empty() {
+            let key = KeyPrefix::new(query.start);
+            if entries.gaps.iter().any(|(previous, next)| previous.is_less(&key) & key.is_less(next)) {
+                return Ok(Lookup::Absent);
+            }
+        }
         Ok(Lookup::Missing {
             should_insert: entries.read_count >= MIN_READ_COUNT && self.resources.can_cache_results(),
         })
+    }
+
+    fn count_memory(&self, entries: &mut Entries, added_bytes: usize) {
+        self.resources.cached_result_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        entries.memory_bytes += added_bytes;
+    }
+
+    /// Returns the first key of a scan, or else where the scan ends. Returns `None` if that needs the disk.
+    fn find_neighbour(&self, start: &[u8], end: &[u8], is_reverse: bool) -> Option<KeyPrefix> {
+        let range = (start < end).then_some(ScanRange { start, end, is_reverse, limit: 1 })?;
+        let mut neighbour = KeyPrefix::new(if is_reverse { start } else { end });
+        let result = self.stored.scan(range, ReadMode::NonBlocking, &mut |key, _| {
+            neighbour = KeyPrefix::new(&key);
+            ControlFlow::Break(())
+        });
+        result.is_ok().then_some(neighbour)
+    }
+
+    fn insert_gap(&self, absent_key: &[u8]) {
+        let Ok(mut entries) = self.entries.try_lock() else { return };
+        if entries.gap_search_count < MAX_GAP_COUNT.min(entries.read_count / READS_PER_GAP) {
+            entries.gap_search_count += 1;
+            let previous = self.find_neighbour(&[], absent_key, true);
+            entries.gaps.extend(previous.zip(self.find_neighbour(absent_key, &[0xff; PREFIX_BYTES], false)));
+            self.count_memory(&mut entries, ENTRY_OVERHEAD_BYTES);
+        }
     }
 
     fn insert_entry(&self, query: Query<'_>, entry: Vec<u8>) {
@@ -90,9 +133,7 @@ impl CachedKeyspace {
         if entries.memory_bytes > MAX_KEYSPACE_BYTES {
             self.resources.cached_result_bytes.fetch_sub(std::mem::take(&mut *entries).memory_bytes, Ordering::Relaxed);
         }
-        let entry_bytes = entry.capacity() + ENTRY_OVERHEAD_BYTES;
-        self.resources.cached_result_bytes.fetch_add(entry_bytes, Ordering::Relaxed);
-        entries.memory_bytes += entry_bytes;
+        self.count_memory(&mut entries, entry.capacity() + ENTRY_OVERHEAD_BYTES);
         entries.by_hash.insert(FxBuildHasher.hash_one(query), entry.into());
     }
 }
@@ -105,10 +146,10 @@ impl Drop for CachedKeyspace {
 }
 
 impl StoredKeyspace for CachedKeyspace {
-    /// An absent key is not remembered, because it is usually about to be inserted.
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
         let query = Query { start: key, end: &[], is_reverse: false };
         let should_insert = match self.find_result(query)? {
+            Lookup::Absent => return Ok(None),
             Lookup::Found(value) => return Ok(Some(value)),
             Lookup::Missing { should_insert } => should_insert,
         };
@@ -117,6 +158,8 @@ impl StoredKeyspace for CachedKeyspace {
             let mut entry = query.start_entry(value.len());
             entry.extend_from_slice(value);
             self.insert_entry(query, entry);
+        } else if should_insert && value.is_none() {
+            self.insert_gap(key);
         }
         Ok(value)
     }
@@ -126,6 +169,7 @@ impl StoredKeyspace for CachedKeyspace {
         let mut visited_row_count = 0;
         let should_insert = match self.find_result(query)? {
             Lookup::Missing { should_insert } => should_insert,
+            Lookup::Absent => return Ok(ControlFlow::Continue(())),
             Lookup::Found(result) => {
                 let mut decoder = Decoder::new(&result);
                 while decoder.get_remainder().len() > 1 {

@@ -5,6 +5,7 @@
 //! which loads their cache lines in parallel. `journal/storage-engine.md` compares it with `imbl::OrdMap`.
 
 use crate::ScanRange;
+use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -13,7 +14,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const NODE_CAPACITY: usize = 16;
-const PREFIX_BYTES: usize = 32;
 pub(crate) const NODE_BYTES: usize = size_of::<Node>();
 /// Nodes are about two thirds full.
 pub(crate) const ROW_OVERHEAD_BYTES: usize = NODE_BYTES * 3 / (2 * NODE_CAPACITY);
@@ -50,24 +50,6 @@ impl Row {
 
     pub fn share_value(&self) -> Option<Bytes> {
         (!self.is_tombstone).then(|| self.data.slice(self.key_length as usize..))
-    }
-}
-
-/// The first 31 bytes of a key, padded with zeros, then its length up to 32. Only longer keys can tie.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct KeyPrefix(u128, u128);
-
-impl KeyPrefix {
-    fn new(key: &[u8]) -> Self {
-        let (mut halves, length) = ([[0; PREFIX_BYTES / 2]; 2], key.len().min(PREFIX_BYTES));
-        halves.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
-        halves.as_flattened_mut()[PREFIX_BYTES - 1] = length as u8;
-        Self(u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
-    }
-
-    /// Has no branch to mispredict.
-    fn is_less(&self, other: &Self) -> bool {
-        (self.0 < other.0) | ((self.0 == other.0) & (self.1 < other.1))
     }
 }
 

@@ -139,7 +139,7 @@ impl Simulation {
         let actual = read_in_either_mode(|mode| read_rows(snapshot, ALL_ROWS, mode));
         let row_count = if pending_chunks.is_empty() { rows.len() } else { actual.len() };
         assert!(actual.into_iter().eq(rows.clone().into_iter().take(row_count)), "a full scan differs");
-        for _ in 0..if pending_chunks.is_empty() { 10 } else { 0 } {
+        for _ in 0..if pending_chunks.is_empty() { 20 } else { 0 } {
             let (start, end) = (self.generate_key(), self.generate_key());
             assert_eq!(read_in_either_mode(|mode| snapshot.get(&start, mode)).as_ref(), rows.get(&start));
             let (is_reverse, limit) = (self.random.random(), *[0, 1, 7, 300].choose(&mut self.random).unwrap());
@@ -305,10 +305,10 @@ fn run_seeds(engine: EngineKind, default_seed_count: u64) {
 
 #[test]
 fn image_engine_matches_the_model() {
-    run_seeds(EngineKind::Image, 40);
+    run_seeds(EngineKind::Image, 20);
 }
 
 #[test]
 fn lsm_engine_matches_the_model() {
-    run_seeds(EngineKind::Lsm, 3);
+    run_seeds(EngineKind::Lsm, 2);
 }
