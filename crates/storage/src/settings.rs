@@ -8,10 +8,12 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum EngineKind {
-    /// One LSM tree per shard. It bypasses `FileSystem`, so the simulator cannot run it.
-    #[default]
+    /// One `lsm-tree` per shard, as a reference for measurements and tests. It is off because its reads block the
+    /// worker's thread, it does not verify all of its files, and it bypasses `FileSystem`, so the simulator cannot run
+    /// it. Turn it on only to compare. See `journal/storage-engine.md`.
     Lsm,
     /// One image per database.
+    #[default]
     Image,
 }
 
