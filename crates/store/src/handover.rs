@@ -1,8 +1,8 @@
 //! Planned leader transfers. The service is drained first, so that the transfer aborts no transaction.
 //!
 //! New transactions wait during a drain. A transfer that only restores balance therefore drains briefly, one shard at a
-//! time, and gives up if a slow transaction stays open. A transfer that cannot wait, because this replica is about to
-//! stop or is unusable, drains for longer and then aborts the remaining transactions with a retryable error.
+//! time, and tries again later if a slow transaction stays open. A transfer that cannot wait, because this replica is
+//! about to stop or is unusable, drains for longer and then aborts the remaining transactions with a retryable error.
 
 use crate::host::Host;
 use crate::leaders::Leaders;
@@ -16,11 +16,24 @@ use hearthdb_replication::GroupStatus;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-const FORCED_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-/// The drain timeout and the delay before a balancing attempt. Both double with each failed attempt.
-const BALANCING_DRAIN_TIMEOUT: Duration = Duration::from_millis(15);
-const BALANCING_DELAY: Duration = Duration::from_millis(1500);
-const MAX_DOUBLING_COUNT: u32 = 4;
+#[derive(Clone, Copy)]
+struct Attempt {
+    /// From the previous attempt, or from when a successor became available.
+    delay_ms: u64,
+    drain_timeout_ms: u64,
+    /// The transfer takes place at the timeout even if transactions are still open.
+    is_forced: bool,
+}
+
+const REQUIRED_ATTEMPT: Attempt = Attempt { delay_ms: 1500, drain_timeout_ms: 3000, is_forced: true };
+/// The last attempt is forced, because a shard that always has a slow client would otherwise never be balanced.
+const BALANCING_ATTEMPTS: [Attempt; 5] = [
+    Attempt { delay_ms: 1500, drain_timeout_ms: 15, is_forced: false },
+    Attempt { delay_ms: 500, drain_timeout_ms: 60, is_forced: false },
+    Attempt { delay_ms: 1000, drain_timeout_ms: 240, is_forced: false },
+    Attempt { delay_ms: 15_000, drain_timeout_ms: 240, is_forced: false },
+    Attempt { delay_ms: 45_000, drain_timeout_ms: 240, is_forced: true },
+];
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(1200);
 
@@ -38,18 +51,20 @@ pub(crate) enum Condition {
 struct Plan {
     /// In order of preference.
     successors: NodeList,
-    is_forced: bool,
+    /// False for a transfer that only restores balance.
+    is_required: bool,
 }
 
 struct Drain {
     shard: ShardId,
-    plan: Plan,
+    successors: NodeList,
     deadline: Instant,
+    is_forced: bool,
 }
 
 struct Backoff {
     start_time: Instant,
-    failure_count: u32,
+    attempt_count: usize,
 }
 
 struct Refusal {
@@ -112,27 +127,32 @@ impl Handover {
         };
         let is_idle = self.drains.is_empty();
         if let Some(drain) = self.drains.iter_mut().find(|drain| drain.shard == shard) {
-            drain.plan.successors = plan.successors;
+            drain.successors = plan.successors;
             return;
         }
-        let backoff = self.backoffs.entry(shard).or_insert(Backoff { start_time: now, failure_count: 0 });
-        let factor = if plan.is_forced { 1 } else { 1 << backoff.failure_count.min(MAX_DOUBLING_COUNT) };
+        let backoff = self.backoffs.entry(shard).or_insert(Backoff { start_time: now, attempt_count: 0 });
+        let attempt = if plan.is_required {
+            REQUIRED_ATTEMPT
+        } else {
+            BALANCING_ATTEMPTS[backoff.attempt_count % BALANCING_ATTEMPTS.len()]
+        };
+        let is_due = now - backoff.start_time >= Duration::from_millis(attempt.delay_ms);
         let is_urgent =
             self.condition == Condition::Stopping || (host.is_damaged(shard) && arbiter.is_damage_recent(now));
-        if is_urgent || (now - backoff.start_time >= BALANCING_DELAY * factor && (plan.is_forced || is_idle)) {
-            *backoff = Backoff { start_time: now, failure_count: backoff.failure_count + 1 };
-            let deadline = now + if plan.is_forced { FORCED_DRAIN_TIMEOUT } else { BALANCING_DRAIN_TIMEOUT * factor };
-            self.drains.push(Drain { shard, plan, deadline });
+        if is_urgent || (is_due && (plan.is_required || is_idle)) {
+            *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1 };
+            let deadline = now + Duration::from_millis(attempt.drain_timeout_ms);
+            self.drains.push(Drain { shard, successors: plan.successors, deadline, is_forced: attempt.is_forced });
             leaders.call_service(context, host, shard, |service, context| service.set_draining(context, true));
         }
     }
 
     /// Transfers the leadership of drained shards, and ends the drains that have timed out.
     pub fn advance_drains(&mut self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders, now: Instant) {
-        self.drains.retain(|&Drain { shard, ref plan, deadline }| {
-            if leaders.is_drained(shard) || (plan.is_forced && now >= deadline) {
+        self.drains.retain(|&Drain { shard, ref successors, deadline, is_forced }| {
+            if leaders.is_drained(shard) || (is_forced && now >= deadline) {
                 leaders.propose_open_batches(host);
-                if plan.successors.iter().any(|node| host.replication.transfer_leadership(shard, *node).is_ok()) {
+                if successors.iter().any(|node| host.replication.transfer_leadership(shard, *node).is_ok()) {
                     return false;
                 }
             }
@@ -178,6 +198,6 @@ impl Handover {
             let offset = self.drains.len() % successors.len();
             successors.rotate_left(offset);
         }
-        (!successors.is_empty()).then_some(Plan { successors, is_forced: is_unusable || is_replaced })
+        (!successors.is_empty()).then_some(Plan { successors, is_required: is_unusable || is_replaced })
     }
 }
