@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use crate::arithmetic::Summation;
+use crate::arithmetic::{Moments, Summation};
 use crate::environment::ValueSet;
 use crate::expression::{merge_fields, parse_named_arguments};
 use crate::key_encoding::KeyBuffer;
@@ -123,12 +123,7 @@ enum Partial<'s> {
     Sum(Summation),
     Single(Option<OwnedValue>),
     Array(ArrayWriter, ValueSet<'s>),
-    /// Welford's running variance.
-    Moments {
-        count: f64,
-        mean: f64,
-        squared_deviations: f64,
-    },
+    Moments(Moments),
     /// The values by key and arrival number.
     Selection {
         values: BTreeMap<(KeyBuffer, u64), OwnedValue>,
@@ -146,7 +141,7 @@ impl<'s> AccumulatorState<'s> {
             Function::Push | Function::AddToSet | Function::MergeObjects => {
                 Partial::Array(ArrayWriter::default(), ValueSet::new(scope))
             }
-            Function::Deviation { .. } => Partial::Moments { count: 0.0, mean: 0.0, squared_deviations: 0.0 },
+            Function::Deviation { .. } => Partial::Moments(Moments::default()),
             Function::Select { .. } => match limit.to_exact_integer() {
                 Some(limit @ 1..) => {
                     Partial::Selection { values: BTreeMap::new(), limit: limit as usize, arrival_count: 0 }
@@ -188,12 +183,9 @@ impl<'s> AccumulatorState<'s> {
                     array.push(value);
                 }
             }
-            (Partial::Moments { count, mean, squared_deviations }, _) => {
-                if let Some(number) = value.to_f64() {
-                    let deviation = number - *mean;
-                    *count += 1.0;
-                    *mean += deviation / *count;
-                    *squared_deviations += deviation * (number - *mean);
+            (Partial::Moments(moments), _) => {
+                if let Some(mean) = value.to_f64() {
+                    moments.add_moments(&Moments { count: 1.0, mean, squared_deviations: 0.0 });
                 }
             }
             (Partial::Selection { values, limit, arrival_count }, function) => {
@@ -216,6 +208,22 @@ impl<'s> AccumulatorState<'s> {
         Ok(())
     }
 
+    /// Returns whether the state has a constant size, so that `merge_state` applies.
+    pub fn is_mergeable(&self) -> bool {
+        matches!(self.partial, Partial::Sum(_) | Partial::Single(_) | Partial::Moments(_))
+    }
+
+    /// Adds the values that `later` has accumulated.
+    pub fn merge_state(&mut self, later: &Self) -> Result<()> {
+        match (&mut self.partial, &later.partial) {
+            (Partial::Sum(sum), Partial::Sum(other)) => sum.add_summation(other),
+            (Partial::Moments(moments), Partial::Moments(other)) => moments.add_moments(other),
+            (_, Partial::Single(Some(kept))) => self.add_value(kept.as_value(), None)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
     pub fn get_result(&self) -> Result<OwnedValue> {
         let result = match (&self.partial, self.function) {
             (Partial::Sum(sum), Function::Sum) => sum.get_total().into(),
@@ -227,7 +235,7 @@ impl<'s> AccumulatorState<'s> {
                 merge_fields(documents.flat_map(Document::iter), self.scope)?
             }
             (Partial::Array(array, _), _) => array.clone().into_value(),
-            (Partial::Moments { count, squared_deviations, .. }, function) => {
+            (Partial::Moments(Moments { count, squared_deviations, .. }), function) => {
                 let divisor = count - f64::from(function == Function::Deviation { is_sample: true });
                 if divisor > 0.0 { (squared_deviations / divisor).sqrt().into() } else { CowValue::NULL }
             }

@@ -82,6 +82,17 @@ impl Summation {
         self.count += 1;
     }
 
+    pub fn add_summation(&mut self, other: &Self) {
+        self.count += other.count;
+        self.integer_total += other.integer_total;
+        self.add_double(other.double_total);
+        self.compensation += other.compensation;
+        self.decimal_total =
+            self.decimal_total.into_iter().chain(other.decimal_total).reduce(|left, right| left + right);
+        self.has_long |= other.has_long;
+        self.has_double |= other.has_double;
+    }
+
     fn add_double(&mut self, number: f64) {
         let total = self.double_total + number;
         if total.is_finite() {
@@ -117,5 +128,22 @@ impl Summation {
 
     pub fn get_mean(&self) -> Value<'static> {
         if self.count == 0 { Value::Null } else { Arithmetic::Divide.apply(self.get_total(), self.count.into()) }
+    }
+}
+
+/// The state of `$stdDevPop` and `$stdDevSamp`, in the numerically stable form that keeps deviations from the mean.
+#[derive(Default)]
+pub(crate) struct Moments {
+    pub count: f64,
+    pub mean: f64,
+    pub squared_deviations: f64,
+}
+
+impl Moments {
+    pub fn add_moments(&mut self, other: &Self) {
+        let (difference, weight) = (other.mean - self.mean, other.count / (self.count + other.count).max(1.0));
+        self.squared_deviations += other.squared_deviations + self.count * weight * difference * difference;
+        self.mean += difference * weight;
+        self.count += other.count;
     }
 }

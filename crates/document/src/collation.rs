@@ -22,7 +22,7 @@ impl PartialEq for Collation {
     }
 }
 
-/// The only `version` that MongoDB accepts, so that dumps can be restored in both directions.
+/// The `version` that MongoDB's own builds require, so that they can restore a dump.
 const COMPATIBLE_VERSION: &str = "57.1";
 
 impl Collation {
@@ -45,7 +45,7 @@ impl Collation {
         let is_backwards = locale_name == "fr_CA";
         for (name, value) in specification.iter_named() {
             match (name, value.as_str()) {
-                ("locale", _) | ("version", Some(COMPATIBLE_VERSION)) => {}
+                ("locale" | "version", Some(_)) => {}
                 ("normalization", _) => _ = value.require_flag(name)?,
                 ("backwards", _) if value.require_flag(name)? == is_backwards => {}
                 ("strength", _) if (1..=5).contains(&value.require_count(name)?) => {

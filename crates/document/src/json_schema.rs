@@ -263,7 +263,11 @@ impl Rule<'_> {
                 !value.is_nan() && comparison.accepts_ordering(scope.compare_values(value, specified_value)?)
             }
             (Self::MultipleOf, _) if value.is_number() => {
-                (decimal::from_number(value) % decimal::from_number(specified_value)).is_zero()
+                scope.environment.charge_work(500)?;
+                let remainder = decimal::from_number(value) % decimal::from_number(specified_value);
+                // The decimal remainder is NaN if the quotient has more than 34 digits.
+                let double_remainder = value.to_f64().zip(specified_value.to_f64()).map(|(left, right)| left % right);
+                remainder.is_zero() || (remainder.is_nan() && double_remainder == Some(0.0))
             }
             (Self::Count { element_type, comparison, limit }, _) if value.get_element_type() == *element_type => {
                 let count = match value {

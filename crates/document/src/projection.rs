@@ -42,8 +42,8 @@ enum Action<'a> {
 struct Parser<'a, 's> {
     is_find: bool,
     mode: Option<Mode>,
-    /// The mode if no field decides it.
-    default_mode: Mode,
+    /// The modes that `$slice` or `$elemMatch`, and that `_id`, suggest if no other field decides.
+    default_modes: [Option<Mode>; 2],
     positional_path: Option<&'a [u8]>,
     scope: &'s Scope<'s>,
 }
@@ -55,10 +55,14 @@ impl<'a, 's> Parser<'a, 's> {
         mode: Option<Mode>,
         scope: &'s Scope<'s>,
     ) -> Result<Projection<'a>> {
-        let mut parser = Self { is_find, mode, default_mode: Mode::Exclude, positional_path: None, scope };
+        let mut parser = Self { is_find, mode, default_modes: [None; 2], positional_path: None, scope };
         let mut root = Node::default();
         parser.add_fields(&mut root, fields, 0)?;
-        let mode = parser.mode.unwrap_or(parser.default_mode);
+        let mode = parser.mode.unwrap_or(if parser.default_modes.contains(&Some(Mode::Include)) {
+            Mode::Include
+        } else {
+            Mode::Exclude
+        });
         if mode == Mode::Include && root.find_action(b"_id").is_none() {
             root.children.push((b"_id", Action::Include));
         }
@@ -133,7 +137,7 @@ impl<'a, 's> Parser<'a, 's> {
         let action = match value.as_document().and_then(Document::get_only_field).filter(|_| self.is_find) {
             _ if is_flag && value.is_truthy() => Action::Include,
             _ if is_flag => Action::Exclude,
-            Some(("$slice", operand)) if let Some(action) = parse_slice(operand) => return Ok(action),
+            Some(("$slice", operand)) if let Some(action) = parse_slice(operand) => action,
             Some(("$elemMatch", _)) if depth > 0 => fail!(31275, "Cannot use $elemMatch projection on a nested field"),
             Some(("$elemMatch", _)) => Action::ElementMatch(Box::new(Filter::parse_field(name, value, self.scope)?)),
             _ if value == Value::Document(Document::EMPTY) => {
@@ -142,8 +146,12 @@ impl<'a, 's> Parser<'a, 's> {
             _ => parse_expression()?,
         };
         let mode = if matches!(action, Action::Exclude) { Mode::Exclude } else { Mode::Include };
-        if (is_flag && depth == 0 && name == b"_id") || matches!(action, Action::ElementMatch(_)) {
-            self.default_mode = if mode == Mode::Include { mode } else { self.default_mode };
+        if is_flag && depth == 0 && name == b"_id" {
+            self.default_modes[1] = Some(mode);
+        } else if matches!(action, Action::Slice { .. }) {
+            self.default_modes[0] = Some(Mode::Exclude);
+        } else if matches!(action, Action::ElementMatch(_)) {
+            self.default_modes[0].get_or_insert(Mode::Include);
         } else if self.mode.replace(mode).is_some_and(|previous_mode| previous_mode != mode) {
             let code = match action {
                 Action::Exclude => 31254,

@@ -31,6 +31,8 @@ pub struct Regex {
     programs: [OnceLock<fancy_regex::Regex>; BACKTRACK_LIMITS.len()],
     /// The number of character classes after expanding counted repetitions.
     class_count: usize,
+    /// The number of classes that can span much of Unicode, which are far more expensive to compile.
+    large_class_count: usize,
     backtracking_construct_count: usize,
 }
 
@@ -66,7 +68,8 @@ impl Regex {
             translated_pattern,
             programs: Default::default(),
             class_count: count_classes(&tree.expr),
-            backtracking_construct_count: count_backtracking_constructs(&tree.expr),
+            large_class_count: count_nodes(&tree.expr, is_large_class),
+            backtracking_construct_count: count_nodes(&tree.expr, needs_backtracking),
         });
         if regex.backtracking_construct_count > MAX_BACKTRACKING_CONSTRUCTS {
             fail!(
@@ -86,8 +89,13 @@ impl Regex {
     /// Compiles a pattern that a parsed specification retains, and counts it toward the statement's memory.
     pub(crate) fn compile_retained(pattern: &[u8], options: &[u8], environment: &Environment<'_>) -> Result<Arc<Self>> {
         let regex = Self::compile(pattern, options, false, environment)?;
-        environment.retain_memory(8192 + 64 * pattern.len() + 512 * regex.class_count)?;
+        environment.retain_memory(regex.estimate_size_bytes())?;
         Ok(regex)
+    }
+
+    fn estimate_size_bytes(&self) -> usize {
+        let class_bytes = if self.large_class_count > 0 { 32 << 10 } else { 512 };
+        8192 + 64 * self.source.len() + MAX_AUTOMATON_BYTES.min(class_bytes * self.class_count)
     }
 
     pub fn get_source(&self) -> &[u8] {
@@ -115,7 +123,7 @@ impl Regex {
         if let Some(program) = self.programs[level].get() {
             return Ok(program);
         }
-        environment.charge_work(30_000 + 2000 * (self.source.len() + self.class_count))?;
+        environment.charge_work(8 * self.estimate_size_bytes() + 2_000_000 * self.large_class_count)?;
         let program = RegexBuilder::new(&self.translated_pattern)
             .backtrack_limit(BACKTRACK_LIMITS[level])
             .delegate_size_limit(MAX_AUTOMATON_BYTES / (1 + self.backtracking_construct_count / 4))
@@ -177,9 +185,20 @@ fn count_classes(expression: &Expr) -> usize {
     .min(MAX_AUTOMATON_BYTES / 64)
 }
 
-fn count_backtracking_constructs(expression: &Expr) -> usize {
-    let is_backtracking = matches!(expression, Expr::LookAround(..) | Expr::Backref { .. } | Expr::AtomicGroup(_));
-    usize::from(is_backtracking) + expression.children_iter().map(count_backtracking_constructs).sum::<usize>()
+fn count_nodes(expression: &Expr, is_counted: fn(&Expr) -> bool) -> usize {
+    usize::from(is_counted(expression))
+        + expression.children_iter().map(|child| count_nodes(child, is_counted)).sum::<usize>()
+}
+
+fn needs_backtracking(expression: &Expr) -> bool {
+    matches!(expression, Expr::LookAround(..) | Expr::Backref { .. } | Expr::AtomicGroup(_))
+}
+
+fn is_large_class(expression: &Expr) -> bool {
+    let Expr::Delegate { inner, .. } = expression else { return false };
+    let contents = inner.strip_prefix('[').unwrap_or(inner);
+    !contents.is_ascii()
+        || [r"\p", r"\P", r"\u", r"\U", r"\x{", "[^", "[:^"].iter().any(|marker| contents.contains(marker))
 }
 
 /// Rewrites the constructs whose meaning differs in PCRE: ASCII-only classes, `\Q..\E`, `$`, and `[` inside a class.

@@ -1,5 +1,7 @@
 //! Type inspection and conversion operators.
 
+use jiff::tz::TimeZone;
+
 use super::date_format::{ISO_FORMAT, format_date, parse_date};
 use super::operator::{Call, Operator, Signature, UNARY, propagate_null};
 use super::strings::build_string;
@@ -77,7 +79,7 @@ fn convert_value(value: Value<'_>, type_name: &str) -> Result<OwnedValue> {
         ("double", _) => numeric_value.to_f64().map(Value::Double),
         ("decimal", Value::String(text)) => decimal::parse_decimal(to_text(text)).map(decimal::to_value),
         ("decimal", _) => numeric_value.is_number().then(|| decimal::to_value(decimal::from_number(numeric_value))),
-        ("date", Value::String(text)) => Some(Value::Date(parse_date(to_text(text), None, None)?)),
+        ("date", Value::String(text)) => Some(Value::Date(parse_date(to_text(text), None, &TimeZone::UTC)?)),
         ("date", Value::Int64(_) | Value::Double(_) | Value::Decimal(_)) => to_integer().map(Value::Date),
         ("date", _) => super::dates::extract_time_ms(value).map(Value::Date),
         ("objectId", Value::ObjectId(bytes)) => Some(Value::ObjectId(bytes)),
@@ -97,21 +99,20 @@ fn parse_double(text: &str) -> Option<f64> {
 pub(super) fn format_value(value: Value<'_>) -> Result<String> {
     Ok(match value {
         Value::String(text) => to_text(text).to_owned(),
-        Value::Double(number) if number.is_nan() => "NaN".to_owned(),
-        Value::Double(number) => format_double(number).replace("inf", "Infinity"),
+        Value::Double(number) => format_double(number, 16).replace("inf", "Infinity"),
         Value::Int32(_) | Value::Int64(_) | Value::Decimal(_) | Value::Boolean(_) => value.to_string(),
         Value::ObjectId(bytes) => bson::oid::ObjectId::from_bytes(bytes).to_hex(),
-        Value::Date(time_ms) => format_date(time_ms, ISO_FORMAT, &jiff::tz::TimeZone::UTC)?,
+        Value::Date(time_ms) => format_date(time_ms, ISO_FORMAT, &TimeZone::UTC)?,
         _ => return Err(build_conversion_error(value, "string")),
     })
 }
 
-/// Formats like C's `%g`: six significant digits, without trailing zeros.
-pub(super) fn format_double(number: f64) -> String {
-    let scientific = format!("{number:.5e}");
-    let shorten = |text: &str| text.parse::<f64>().unwrap_or(number).to_string();
-    match scientific.split_once('e').map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>())) {
-        Some((mantissa, Ok(exponent @ (..-4 | 6..)))) => format!("{}e{exponent:+03}", shorten(mantissa)),
-        _ => shorten(&scientific).to_lowercase(),
+/// Uses the fewest digits that identify `number`, and scientific notation from `10^exponent_limit` on.
+pub(super) fn format_double(number: f64, exponent_limit: i32) -> String {
+    match format!("{number:e}").split_once('e').map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>())) {
+        Some((mantissa, Ok(exponent))) if !(-4..exponent_limit).contains(&exponent) => {
+            format!("{mantissa}e{exponent:+03}")
+        }
+        _ => number.to_string(),
     }
 }

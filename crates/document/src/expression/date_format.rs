@@ -18,16 +18,14 @@ pub(super) const ISO_FORMAT: &str = "%Y-%m-%dT%H:%M:%S.%LZ";
 pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$dateToString", Named(&["date", "format", "timezone", "onNull"], 1), |call| {
         with_format(call, 18533, |format, zone| {
-            let is_utc = matches!(call.get(2).as_str(), None | Some("UTC" | "+00" | "+0000" | "+00:00"));
-            let format = format.unwrap_or(if is_utc { ISO_FORMAT } else { ISO_FORMAT.trim_end_matches('Z') });
+            let format = format.unwrap_or(ISO_FORMAT);
             call.scope.environment.charge_work(20 * format.len())?;
             format_date(call.get_time_ms(0, 16006)?, format, &zone).map(build_string)
         })
     }),
     Operator::new("$dateFromString", Named(&["dateString", "format", "timezone", "onNull", "onError"], 1), |call| {
         with_format(call, 40684, |format, zone| {
-            let time_ms =
-                call.get_string(0, 241).and_then(|text| parse_date(text, format, call.get_optional(2).map(|_| zone)));
+            let time_ms = call.get_string(0, 241).and_then(|text| parse_date(text, format, &zone));
             replace_failure(time_ms.map(|time_ms| Value::Date(time_ms).into()), call.get_optional(4))
         })
     }),
@@ -83,7 +81,7 @@ pub(super) fn format_date(time_ms: i64, format: &str, zone: &TimeZone) -> Result
 }
 
 /// Parses `text` as ISO 8601, or with `format`. `zone` applies to a text without a UTC offset.
-pub(super) fn parse_date(text: &str, format: Option<&str>, zone: Option<TimeZone>) -> Result<i64> {
+pub(super) fn parse_date(text: &str, format: Option<&str>, zone: &TimeZone) -> Result<i64> {
     let parsed = match format {
         Some(format) => BrokenDownTime::parse(translate_format(format)?, text)
             .and_then(|parts| Ok((parts.to_datetime()?, parts.offset()))),
@@ -91,11 +89,11 @@ pub(super) fn parse_date(text: &str, format: Option<&str>, zone: Option<TimeZone
             .map(|parts| (parts.date().to_datetime(parts.time().unwrap_or_default()), parts.to_numeric_offset())),
     };
     let text = Value::from(text);
-    match (parsed, zone) {
-        (Ok((time, None)), zone) => convert_from_local(time, &zone.unwrap_or(TimeZone::UTC)),
-        (Ok((time, Some(offset))), None) => convert_from_local(time, &TimeZone::fixed(offset)),
-        (Ok(_), Some(_)) => fail!(ConversionFailure, "the date {text} has a UTC offset, so 'timezone' must be omitted"),
-        (Err(_), _) => {
+    match parsed {
+        Ok((time, None)) => convert_from_local(time, zone),
+        Ok((time, Some(offset))) if *zone == TimeZone::UTC => convert_from_local(time, &TimeZone::fixed(offset)),
+        Ok(_) => fail!(ConversionFailure, "the date {text} has a UTC offset, so 'timezone' must be omitted"),
+        Err(_) => {
             fail!(ConversionFailure, "cannot parse {text} as a date in the format {}", format.unwrap_or("ISO 8601"))
         }
     }

@@ -35,7 +35,9 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$isoDayOfWeek", DatePart, |call| extract_part(call, |time| time.weekday().to_monday_one_offset())),
     Operator::new("$week", DatePart, |call| extract_part(call, get_sunday_week)),
     Operator::new("$isoWeek", DatePart, |call| extract_part(call, |time| time.iso_week_date().week())),
-    Operator::new("$isoWeekYear", DatePart, |call| extract_part(call, |time| time.iso_week_date().year())),
+    Operator::new("$isoWeekYear", DatePart, |call| {
+        with_local_time(call, |time| Ok(i64::from(time.iso_week_date().year()).into()))
+    }),
     Operator::new("$dateToParts", Named(&["date", "timezone", "iso8601"], 1), convert_to_parts),
     Operator::new("$dateFromParts", Named(&PART_NAMES, 0), convert_from_parts),
 ];

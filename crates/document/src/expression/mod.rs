@@ -172,7 +172,8 @@ impl Node<'_> {
                 })
             }),
             Self::Filter(name, operands) => operands[0].with_input_array(("$filter", 28651), root, scope, |array| {
-                let mut remaining_count = parse_filter_limit(operands[2].evaluate(root, scope)?.as_value())?;
+                let limit = operands[2].evaluate(root, scope)?;
+                let mut remaining_count = if array.is_empty() { 0 } else { parse_filter_limit(limit.as_value())? };
                 build_array(array.iter_values(), scope, |element| {
                     let variables = [(*name, element.into())];
                     let is_kept = remaining_count > 0

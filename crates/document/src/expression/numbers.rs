@@ -19,7 +19,9 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$subtract", BINARY, subtract_values),
     Operator::new("$multiply", Signature::UntilNull, multiply_numbers),
     Operator::new("$divide", BINARY, |call| divide_numbers(call, Arithmetic::Divide, TYPE_MISMATCH, 2)),
-    Operator::new("$mod", BINARY, |call| divide_numbers(call, Arithmetic::Remainder, 16611, 16610)),
+    Operator::new("$mod", BINARY, |call| {
+        divide_numbers(call, Arithmetic::Remainder, 16611, if has_decimal(call) { 5733415 } else { 16610 })
+    }),
     Operator::new("$abs", UNARY, compute_absolute_value),
     Operator::new("$ceil", UNARY, |call| round_number(call, Rounding::Ceiling, NOT_A_NUMBER)),
     Operator::new("$floor", UNARY, |call| round_number(call, Rounding::Floor, NOT_A_NUMBER)),
@@ -111,7 +113,8 @@ fn subtract_values(call: &Call<'_>) -> Result<OwnedValue> {
 }
 
 fn multiply_numbers(call: &Call<'_>) -> Result<OwnedValue> {
-    let mut product = Value::Int32(1);
+    let has_double = call.iter_values().any(|value| matches!(value, Value::Double(_)));
+    let mut product = if has_double && !has_decimal(call) { Value::Double(1.0) } else { Value::Int32(1) };
     for index in 0..call.values.len() {
         propagate_null!(call, [index]);
         product = Arithmetic::Multiply.apply(product, call.get_number(index, TYPE_MISMATCH)?);
@@ -119,10 +122,18 @@ fn multiply_numbers(call: &Call<'_>) -> Result<OwnedValue> {
     Ok(product.into())
 }
 
+fn has_decimal(call: &Call<'_>) -> bool {
+    call.iter_values().any(|value| matches!(value, Value::Decimal(_)))
+}
+
 fn divide_numbers(call: &Call<'_>, arithmetic: Arithmetic, type_code: i32, zero_code: i32) -> Result<OwnedValue> {
     propagate_null!(call, [0, 1]);
-    let (dividend, divisor) = (call.get_number(0, type_code)?, call.get_number(1, type_code)?);
+    let (dividend, mut divisor) = (call.get_number(0, type_code)?, call.get_number(1, type_code)?);
     call.check_operand(divisor.is_truthy(), 1, zero_code, "nonzero")?;
+    // The remainder of an integer is an integer unless the divisor has a fraction.
+    if let (Some(_), Value::Double(_)) = (dividend.as_integer(), divisor) {
+        divisor = divisor.to_exact_integer().and_then(|integer| integer.try_into().ok()).map_or(divisor, Value::Int32);
+    }
     Ok(arithmetic.apply(dividend, divisor).into())
 }
 

@@ -58,7 +58,10 @@ pub(super) fn build_string(text: impl Into<String>) -> OwnedValue {
 fn coerce_to_string<'a>(call: &Call<'a>, index: usize) -> Result<Cow<'a, str>> {
     match call.get(index) {
         Value::String(text) | Value::Symbol(text) | Value::Code(text) => Ok(to_text(text).into()),
-        Value::Double(number) => Ok(format_double(number).into()),
+        // Unlike `$toString`, an implicit conversion keeps six significant digits.
+        Value::Double(number) => {
+            Ok(format_double(format!("{number:.5e}").parse().unwrap_or(number), 6).to_lowercase().into())
+        }
         value if value.is_nullish() => Ok("".into()),
         value if value.is_number() || matches!(value, Value::Date(_)) => Ok(format_value(value)?.into()),
         _ => Err(call.build_operand_error(index, 16007, "convertible to a string")),

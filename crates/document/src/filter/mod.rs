@@ -62,6 +62,14 @@ impl<'a> Filter<'a> {
         }
     }
 
+    pub fn contains_expression(&self) -> bool {
+        match self {
+            Self::And(filters) | Self::Or(filters) => filters.iter().any(Self::contains_expression),
+            Self::Not(filter) => filter.contains_expression(),
+            _ => matches!(self, Self::Expression(_)),
+        }
+    }
+
     #[inline]
     pub fn matches_document(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<bool> {
         self.match_with_position(document, scope, &mut None)

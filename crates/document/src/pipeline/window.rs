@@ -1,18 +1,17 @@
 //! `$setWindowFields`.
-//!
-//! A window that keeps its start extends the previous document's accumulator. Any other is accumulated again, so a
-//! sliding window costs time proportional to its width for each document.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::{DocumentSink, DocumentSource, finish_document};
-use crate::accumulator::{Accumulator, Function};
+use crate::accumulator::{Accumulator, AccumulatorState, Function};
 use crate::arithmetic::Arithmetic;
 use crate::expression::{TimeUnit, parse_named_arguments};
 use crate::path::{get_nested_field, set_nested_field, validate_field_path};
-use crate::{Document, Expression, KeyPattern, OwnedValue, Result, Scope, Sorter, Value, compare_values, to_text};
+use crate::{
+    CowValue, Document, Expression, KeyPattern, OwnedValue, Result, Scope, Sorter, Value, compare_values, to_text,
+};
 
 pub(super) struct WindowFields<'a> {
     partition_key: Expression<'a>,
@@ -156,29 +155,64 @@ impl<'a> WindowFunction<'a> {
                 })
             }
             Self::Shift { output, offset, default } => (0..documents.len()).try_for_each(|index| {
-                let value = match index.checked_add_signed(*offset).and_then(|index| documents.get(index)) {
-                    Some(&document) => output.evaluate(document, scope)?,
-                    None => default.evaluate(Document::EMPTY, scope)?,
-                };
-                emit_value(value.as_value().replace_missing(Value::Null).to_owned_value())
+                let document = index.checked_add_signed(*offset).and_then(|index| documents.get(index));
+                let value = document.map_or(Ok(CowValue::MISSING), |&document| output.evaluate(document, scope))?;
+                let default = default.evaluate(Document::EMPTY, scope)?;
+                emit_value(value.as_value().replace_missing(default.as_value()).to_owned_value())
             }),
-            Self::Accumulate(accumulator, window) => {
-                let mut state = accumulator.create_state(Value::Missing, scope)?;
-                let mut accumulated = 0..0;
-                window.compute_ranges(documents, sort, scope)?.into_iter().try_for_each(|range| {
-                    if range.start != accumulated.start || range.end < accumulated.end {
-                        (state, accumulated) =
-                            (accumulator.create_state(Value::Missing, scope)?, range.start..range.start);
-                    }
-                    for &document in &documents[accumulated.end..range.end] {
-                        accumulator.add_document(&mut state, document)?;
-                    }
-                    accumulated = range;
-                    emit_value(state.get_result()?)
-                })
-            }
+            Self::Accumulate(accumulator, window) => accumulate_windows(
+                accumulator,
+                documents,
+                window.compute_ranges(documents, sort, scope)?,
+                scope,
+                emit_value,
+            ),
         }
     }
+}
+
+/// Accumulates each window as a head and a tail. The tail grows as the window's end advances. When the window's start
+/// enters the tail, the tail becomes the head, with one state for each of its suffixes. So each document is added
+/// twice, whatever the window's width. An accumulator that cannot merge states starts again instead.
+fn accumulate_windows(
+    accumulator: &Accumulator<'_>,
+    documents: &[Document<'_>],
+    windows: Vec<Range<usize>>,
+    scope: &Scope<'_>,
+    emit_value: &mut dyn FnMut(OwnedValue) -> Result<()>,
+) -> Result<()> {
+    let create_state = || accumulator.create_state(Value::Missing, scope);
+    let (mut tail_state, mut tail) = (create_state()?, 0..0);
+    // The state at index `n` covers the `n + 1` documents before the tail.
+    let mut head_states: Vec<AccumulatorState<'_>> = Vec::new();
+    for window in windows {
+        if window.end < tail.end || !(tail.start - head_states.len()..=tail.start).contains(&window.start) {
+            let boundary = if tail_state.is_mergeable() { window.end } else { window.start };
+            (tail_state, tail) = (create_state()?, boundary..boundary);
+            head_states.clear();
+            for &document in documents[window.start..boundary].iter().rev() {
+                let mut state = create_state()?;
+                accumulator.add_document(&mut state, document)?;
+                head_states.last().map(|later| state.merge_state(later)).transpose()?;
+                head_states.push(state);
+            }
+        }
+        documents[tail.end..window.end]
+            .iter()
+            .try_for_each(|&document| accumulator.add_document(&mut tail_state, document))?;
+        tail.end = window.end;
+        head_states.truncate(tail.start - window.start);
+        emit_value(match head_states.last() {
+            None => tail_state.get_result()?,
+            Some(head_state) => {
+                let mut state = create_state()?;
+                state.merge_state(head_state)?;
+                state.merge_state(&tail_state)?;
+                state.get_result()?
+            }
+        })?;
+    }
+    Ok(())
 }
 
 impl<'a> Window<'a> {
@@ -210,9 +244,12 @@ impl<'a> Window<'a> {
         if lower.zip(upper).is_some_and(|(lower, upper)| compare_values(lower, upper, None).is_gt()) {
             fail!(5339900, "the lower bound exceeds the upper bound in the window {specification}");
         }
+        // Like MongoDB, treat a range between 'unbounded' and 'current' as a window of documents.
+        let has_offset = bounds.iter_values().any(Value::is_number);
+        let counts_documents = range.is_missing() || (!has_offset && lower.and(upper).is_none() && unit.is_missing());
         match &sort.fields[..] {
-            [] if range.is_missing() && lower.or(upper).is_some() => fail!(5339901, "a bounded window needs a sortBy"),
-            _ if range.is_missing() => Ok(Self::Documents([lower, upper].map(|offset| offset?.to_exact_integer()))),
+            [] if counts_documents && lower.or(upper).is_some() => fail!(5339901, "a bounded window needs a sortBy"),
+            _ if counts_documents => Ok(Self::Documents([lower, upper].map(|offset| offset?.to_exact_integer()))),
             [field] if !field.is_descending => {
                 let unit = (!unit.is_missing()).then(|| TimeUnit::parse(unit.require_str("unit")?)).transpose()?;
                 Ok(Self::Range([lower, upper], unit))

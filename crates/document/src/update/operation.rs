@@ -75,7 +75,9 @@ pub(super) fn find_operand_parser(operator: &[u8]) -> Option<OperandParser> {
         },
         b"$pull" => |operand, scope| {
             Ok(Operation::Pull(Box::new(match operand {
-                Value::Document(filter) if !is_path_operator(filter) => {
+                Value::Document(filter)
+                    if !is_path_operator(filter) || matches!(filter.iter().next(), Some((b"$not", _))) =>
+                {
                     PullCondition::Fields(Filter::parse_nested(filter, scope)?)
                 }
                 Value::Document(_) | Value::Regex(_) => {

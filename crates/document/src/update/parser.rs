@@ -39,6 +39,17 @@ impl<'a> Modifications<'a> {
         for filter in array_filters.iter_values() {
             modifications.add_array_filter(Filter::parse_nested(filter.require_document("arrayFilters")?, scope)?)?;
         }
+        let result = modifications.add_operators(operators, scope);
+        // A conflict among the paths before an invalid operand precedes that operand's error.
+        modifications.entries.sort_by(|left, right| compare_paths(left.0, right.0));
+        check_conflicts(&modifications.entries).and(result)?;
+        if let Some((identifier, _)) = modifications.array_filters.iter().find(|(_, (_, is_used))| !is_used) {
+            fail!(FailedToParse, "the array filter for identifier '{}' is not used in the update", to_text(identifier));
+        }
+        Ok(modifications)
+    }
+
+    fn add_operators(&mut self, operators: Document<'a>, scope: &Scope<'_>) -> Result<()> {
         for (operator, fields) in operators.iter() {
             let Some(parse_operand) = find_operand_parser(operator) else {
                 fail!(FailedToParse, "Unknown modifier: {}", to_text(operator));
@@ -48,18 +59,13 @@ impl<'a> Modifications<'a> {
             };
             for (path, operand) in fields.iter() {
                 scope.environment.charge_syntax_node()?;
+                self.add_entry(path, parse_operand(operand, scope)?)?;
                 if operator == b"$rename" {
-                    modifications.add_rename_destination(path, operand)?;
+                    self.add_rename_destination(path, operand)?;
                 }
-                modifications.add_entry(path, parse_operand(operand, scope)?)?;
             }
         }
-        modifications.entries.sort_by(|left, right| compare_paths(left.0, right.0));
-        check_conflicts(&modifications.entries)?;
-        if let Some((identifier, _)) = modifications.array_filters.iter().find(|(_, (_, is_used))| !is_used) {
-            fail!(FailedToParse, "the array filter for identifier '{}' is not used in the update", to_text(identifier));
-        }
-        Ok(modifications)
+        Ok(())
     }
 
     fn add_array_filter(&mut self, filter: Filter<'a>) -> Result<()> {
@@ -129,16 +135,15 @@ impl<'a> Modifications<'a> {
 
     /// `filter` is `None` for an upsert's insertion.
     pub fn apply(&self, document: Document<'_>, filter: Option<&Filter<'_>>, scope: &Scope<'_>) -> Result<Vec<u8>> {
-        let mut targets: SmallVec<[Target<'_>; 8]> = SmallVec::new();
-        for (path, operation) in &self.entries {
-            match (operation, filter) {
-                (Operation::SetOnInsert(_), Some(_)) => continue,
-                (_, Some(_)) if operation.creates_field() => super::check_top_level_name(path)?,
-                _ => {}
-            }
-            targets.push((path, operation));
+        let is_applied = |target: &Target<'_>| filter.is_none() || !matches!(target.1, Operation::SetOnInsert(_));
+        let targets = self.entries.iter().map(|(path, operation)| (*path, operation));
+        for (path, _) in
+            targets.clone().filter(|target| filter.is_some() && is_applied(target) && target.1.creates_field())
+        {
+            super::check_top_level_name(path)?;
         }
         if !self.needs_resolution {
+            let targets: SmallVec<[_; 8]> = targets.filter(is_applied).collect();
             return rewrite_document(document, &targets, self.specification_bytes, scope);
         }
         let memory = scope.environment.create_reservation();
@@ -155,6 +160,7 @@ impl<'a> Modifications<'a> {
         scope.environment.charge_sort(targets.len() * 4, 0)?;
         targets.sort_by(|left, right| compare_paths(left.0, right.0));
         check_conflicts(&targets)?;
+        targets.retain(is_applied);
         rewrite_document(document, &targets, self.specification_bytes, scope)
     }
 }

@@ -32,7 +32,13 @@ pub(super) fn rewrite_document(
 ) -> Result<Vec<u8>> {
     let writer = Writer::with_capacity(root.as_bytes().len() + expected_growth_bytes);
     let mut rewriter = Rewriter { root, scope, writer };
-    rewriter.write_fields(root, targets, 0)?;
+    if let Err(error) = rewriter.write_fields(root, targets, 0) {
+        // Of several errors MongoDB reports the first in path order, whereas this pass is in document order.
+        for target in targets.chunks(1).filter(|_| targets.len() > 1) {
+            rewrite_document(root, target, 0, scope)?;
+        }
+        return Err(error);
+    }
     scope.environment.charge_work(60 * targets.len() + rewriter.writer.get_size_bytes() / 8)?;
     Ok(rewriter.writer.into_bytes())
 }

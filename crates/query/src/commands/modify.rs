@@ -120,6 +120,9 @@ impl<'a> Modification<'a> {
         if selection.limit > 1 && update.as_ref().is_some_and(Update::is_replacement) {
             fail!(FailedToParse, "multi update is not supported for replacement-style update");
         }
+        if self.is_upsert && selection.filter.contains_expression() {
+            fail!(QueryFeatureNotAllowed, "$expr is not allowed in the filter of an upsert");
+        }
         let mut outcome = Outcome::default();
         if let Some(collection) = source.collection {
             let writer = CollectionWriter { statement, collection, bypasses_validation: self.bypasses_validation };

@@ -1,0 +1,175 @@
+//! An in-memory database, and a generator of commands from a grammar.
+
+// Each test binary uses a different part of this module.
+#![allow(dead_code)]
+
+pub mod grammar;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bson::{Bson, Document, doc};
+use bytes::Bytes;
+use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, StatementContext, StatementOutput};
+
+/// Parses JSON5 with MongoDB's extended JSON types.
+pub fn parse_json(text: &str) -> Bson {
+    let json: serde_json::Value = json5::from_str(text).unwrap_or_else(|error| panic!("{error}: {text}"));
+    json.try_into().unwrap_or_else(|error| panic!("{error}: {text}"))
+}
+
+pub fn parse_document(text: &str) -> Document {
+    parse_json(text).as_document().unwrap().clone()
+}
+
+#[derive(Default)]
+pub struct MemoryKeyspace {
+    pub rows: BTreeMap<Bytes, Bytes>,
+    /// The rows that the latest statement has read, including missing ones.
+    pub read_count: usize,
+    /// The latest statement's writes, each with the value that it replaced.
+    pub undo_log: Vec<(Bytes, Option<Bytes>)>,
+    pub work_units: u64,
+    pub max_work_units: Option<u64>,
+}
+
+impl KeyValueAccess for MemoryKeyspace {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.read_count += 1;
+        Ok(self.rows.get(key).cloned())
+    }
+
+    fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        reverse: bool,
+        limit: usize,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<(), Interrupt> {
+        let range = self.rows.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)));
+        let range = range.map(|(key, value)| (key.clone(), value.clone())).inspect(|_| self.read_count += 1);
+        if reverse {
+            rows.extend(range.rev().take(limit))
+        } else {
+            rows.extend(range.take(limit))
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
+        self.undo_log.push((key.clone(), self.rows.insert(key, value)));
+        Ok(())
+    }
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Interrupt> {
+        self.undo_log.push((key.clone(), self.rows.remove(&key)));
+        Ok(())
+    }
+
+    fn charge_work(&mut self, units: u64) -> Result<(), Interrupt> {
+        self.work_units += units;
+        if self.max_work_units.is_some_and(|limit| self.work_units > limit) { Err(Interrupt) } else { Ok(()) }
+    }
+}
+
+impl MemoryKeyspace {
+    pub fn begin_statement(&mut self) {
+        (self.read_count, self.work_units) = (0, 0);
+        self.undo_log.clear();
+    }
+
+    pub fn roll_back_statement(&mut self) {
+        for (key, replaced) in self.undo_log.drain(..).rev() {
+            match replaced {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+    }
+}
+
+/// Something that answers commands for one database.
+pub trait Server {
+    fn send_command(&mut self, command: &Document) -> Document;
+
+    /// Like `send_command`, but replaces a cursor with `{results: [...]}` from all its batches.
+    fn run_to_completion(&mut self, command: &Document) -> Document {
+        let mut reply = self.send_command(command);
+        let mut results = Vec::new();
+        while let Ok(cursor) = reply.get_document("cursor") {
+            results.extend_from_slice(cursor.get_array("firstBatch").or(cursor.get_array("nextBatch")).unwrap());
+            let (_, collection_name) = cursor.get_str("ns").unwrap().split_once('.').unwrap();
+            reply = match cursor.get_i64("id").unwrap() {
+                0 => return doc! { "results": results },
+                id => self.send_command(&doc! { "getMore": id, "collection": collection_name, "batchSize": 3 }),
+            };
+        }
+        reply
+    }
+}
+
+pub struct Database {
+    pub keyspace: MemoryKeyspace,
+    pub cache: QueryCache,
+    pub context: StatementContext<'static>,
+    pub cursor: Option<hearthdb_query::Cursor>,
+}
+
+impl Default for Database {
+    fn default() -> Self {
+        let context = StatementContext { database_name: "test", cursor_id: 7, ..StatementContext::default() };
+        Self { keyspace: MemoryKeyspace::default(), cache: QueryCache::default(), context, cursor: None }
+    }
+}
+
+impl Database {
+    /// Runs a command as the transaction layer does: its writes remain only if the reply has `ok: 1`.
+    pub fn execute_command(&mut self, command: &Document) -> Result<StatementOutput, Interrupt> {
+        let Self { keyspace, cache, context, cursor } = self;
+        context.random_seed += 1;
+        keyspace.begin_statement();
+        let encoded = command.to_vec().unwrap();
+        let output = match cursor.take().filter(|_| command.contains_key("getMore")) {
+            Some(cursor) => hearthdb_query::continue_cursor(keyspace, cache, context, &cursor, &encoded),
+            None => hearthdb_query::execute_statement(keyspace, cache, context, &encoded),
+        };
+        match &output {
+            Ok(output) if output.is_ok => *cursor = output.cursor.clone(),
+            _ => keyspace.roll_back_statement(),
+        }
+        output
+    }
+
+    /// Runs a command that must succeed.
+    #[track_caller]
+    pub fn run_command(&mut self, command: &str) -> Document {
+        let reply = self.run_to_completion(&parse_document(command));
+        assert!(!reply.contains_key("code") && !reply.contains_key("writeErrors"), "{command} failed: {reply}");
+        reply
+    }
+
+    #[track_caller]
+    pub fn check_results(&mut self, command: &str, expected_results: &str) {
+        assert_eq!(self.run_command(command).get("results"), Some(&parse_json(expected_results)), "{command}");
+    }
+
+    /// Checks the error of a command, or its first write error.
+    #[track_caller]
+    pub fn check_error(&mut self, command: &str, expected_code: i32, expected_text: &str) {
+        let reply = self.run_to_completion(&parse_document(command));
+        let error = reply.get_array("writeErrors").map_or(&reply, |errors| errors[0].as_document().unwrap());
+        assert_eq!(error.get_i32("code").ok(), Some(expected_code), "{command}: {reply}");
+        assert!(error.get_str("errmsg").unwrap().contains(expected_text), "{command}: {reply}");
+    }
+}
+
+impl Server for Database {
+    fn send_command(&mut self, command: &Document) -> Document {
+        let output = self.execute_command(command).expect("the work limit was exceeded");
+        let reply = Document::from_reader(&output.reply[..]).unwrap();
+        assert_eq!(output.is_ok, reply.get_f64("ok").unwrap() == 1.0);
+        assert_eq!(output.failed, !output.is_ok || reply.contains_key("writeErrors"));
+        reply
+    }
+}
