@@ -146,7 +146,17 @@ impl<'a> Iterator for Elements<'a> {
     }
 }
 
+/// Tests eight bytes at a time. Field names are too short for a call to `memchr` to pay off.
 #[inline(always)]
 fn find_terminator(bytes: &[u8]) -> Option<usize> {
-    bytes.iter().position(|&byte| byte == 0)
+    let (words, remainder) = bytes.as_chunks();
+    for (index, word) in words.iter().enumerate() {
+        let word = u64::from_le_bytes(*word);
+        // The lowest set bit is in the first null byte.
+        let null_bytes = word.wrapping_sub(0x0101_0101_0101_0101) & !word & 0x8080_8080_8080_8080;
+        if null_bytes != 0 {
+            return Some(8 * index + null_bytes.trailing_zeros() as usize / 8);
+        }
+    }
+    Some(8 * words.len() + remainder.iter().position(|&byte| byte == 0)?)
 }

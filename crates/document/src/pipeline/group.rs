@@ -1,6 +1,6 @@
 //! `$group`, and the grouping of `$bucket` and `$sortByCount`. Groups are emitted in order of first appearance.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use super::{DocumentSink, DocumentSource, finish_document};
 use crate::accumulator::Accumulator;
@@ -101,7 +101,8 @@ impl<'a> Group<'a> {
     }
 
     pub fn run(&self, input: &mut DocumentSource<'_>, scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        let mut group_indexes: BTreeMap<KeyBuffer, usize> = BTreeMap::new();
+        // Clients choose the keys, so the hash is randomized. Nothing iterates over this map.
+        let mut group_indexes: HashMap<KeyBuffer, usize> = HashMap::new();
         let mut keys: Vec<OwnedValue> = Vec::new();
         // The states of each group's fields are adjacent.
         let mut states = Vec::new();

@@ -230,7 +230,12 @@ impl<'a> Planner<'a> {
     /// Plans each branch of an `$or` by itself. Returns `None` unless that costs less than `max_cost`.
     fn plan_union(&self, branches: &[Filter<'_>], max_cost: f64) -> Result<Option<Plan>> {
         let order = if self.selection.sort.fields.is_empty() { Order::Sorted } else { Order::Unsorted };
-        let mut plan = Plan { order, has_duplicates: true, ..Plan::default() };
+        let mut plan = Plan {
+            order,
+            is_exact: self.selection.filter.get_conjuncts().len() == 1,
+            has_duplicates: true,
+            ..Plan::default()
+        };
         let unsorted_selection = Selection::from_filter(Filter::default());
         let mut cost: f64 = 0.0;
         for branch in branches {
@@ -243,6 +248,7 @@ impl<'a> Planner<'a> {
             if candidate.is_collection_scan() || cost * self.get_sort_cost_factor() >= max_cost {
                 return Ok(None);
             }
+            plan.is_exact &= candidate.satisfied_count == branch.get_conjuncts().len();
             candidate.append_ranges(&mut plan.ranges, self.scope)?;
         }
         plan.ranges.reverse();
