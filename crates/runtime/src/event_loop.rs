@@ -6,6 +6,7 @@
 use crate::clock;
 use crate::context::LoopContext;
 use crate::inbox::Command;
+use crate::pacing::Pacer;
 use crate::stream::Token;
 use anyhow::bail;
 use hearthdb_base::Instant;
@@ -30,14 +31,22 @@ pub struct EventLoop {
     poller: OwnedFd,
     /// Shared by all connections, so that it stays in the CPU cache.
     input: Vec<u8>,
+    pacer: Pacer,
     is_shutting_down: bool,
 }
 
 impl EventLoop {
-    pub fn new(worker: Box<dyn Worker>, context: LoopContext) -> anyhow::Result<Self> {
+    pub fn new(worker: Box<dyn Worker>, context: LoopContext, pacer: Pacer) -> anyhow::Result<Self> {
         let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         epoll::add(&poller, context.get_inbox(), Token::Inbox.into(), EventFlags::IN | EventFlags::ET)?;
-        Ok(Self { worker, context, poller, input: Vec::with_capacity(INPUT_BUFFER_BYTES), is_shutting_down: false })
+        Ok(Self {
+            worker,
+            context,
+            poller,
+            input: Vec::with_capacity(INPUT_BUFFER_BYTES),
+            pacer,
+            is_shutting_down: false,
+        })
     }
 
     /// Returns when the worker has stopped or failed.
@@ -79,7 +88,8 @@ impl EventLoop {
             let end_time = clock::get_time();
             iteration_counter.increment(1);
             busy_time_counter.increment(end_time.as_micros() - start_time.as_micros());
-            self.wait_for_events(&mut events, end_time, deadline)?;
+            std::thread::sleep(self.pacer.finish_iteration(start_time, end_time));
+            self.wait_for_events(&mut events, clock::get_time(), deadline)?;
         }
     }
 
@@ -100,6 +110,7 @@ impl EventLoop {
             Token::Inbox => {}
             Token::Client(index) => {
                 if let Some(connection) = self.context.clients.handle_readiness(index, flags, &mut self.input) {
+                    self.pacer.count_event();
                     self.worker.handle_event(&mut self.context, Event::ClientData { connection, data: &self.input });
                 }
             }
@@ -143,6 +154,7 @@ impl EventLoop {
     }
 
     fn deliver_event(&mut self, event: Event<'_>) {
+        self.pacer.count_event();
         self.worker.handle_event(&mut self.context, event);
     }
 }

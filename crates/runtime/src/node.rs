@@ -11,6 +11,7 @@ use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, THREAD_STACK_BYTES};
 use crate::listener::{accept_clients, bind_listener};
 use crate::network_conditions::ConditionsReader;
+use crate::pacing::Pacer;
 use crate::peers::Peers;
 use crate::secret::Secret;
 use crate::settings::RuntimeSettings;
@@ -163,8 +164,9 @@ fn start_workers(
         let result_sender = result_sender.clone();
         std::thread::Builder::new().name(format!("worker-{worker_index}")).stack_size(THREAD_STACK_BYTES).spawn(
             move || {
+                let pacer = Pacer::new(Duration::from_micros(options.settings.max_batch_interval_us.into()));
                 let result = create_context(&options, connector, worker_index, job_pools)
-                    .and_then(|mut context| EventLoop::new(factory(&mut context)?, context)?.run_worker());
+                    .and_then(|mut context| EventLoop::new(factory(&mut context)?, context, pacer)?.run_worker());
                 // The receiver is gone if another worker has failed.
                 let _ = result_sender.try_send(result.with_context(|| format!("worker {worker_index} failed")));
             },
