@@ -48,7 +48,6 @@ impl Client {
 
 pub struct Clients {
     clients: Slab<Client>,
-    send_ring: Option<crate::send_ring::SendRing>,
     next_serial: u64,
     /// Clients whose output or epoll registration needs attention at the end of this iteration.
     pending_indexes: Vec<usize>,
@@ -61,7 +60,6 @@ impl Clients {
     pub fn new(max_output_bytes: usize) -> Self {
         Self {
             clients: Slab::new(),
-            send_ring: crate::send_ring::SendRing::create_if_enabled(),
             next_serial: 1,
             pending_indexes: Vec::new(),
             disconnected_ids: Vec::new(),
@@ -144,17 +142,6 @@ impl Clients {
     /// Writes once to each client that has new output or has become writable.
     pub fn write_clients(&mut self, poller: &OwnedFd) {
         let mut indexes = mem::take(&mut self.pending_indexes);
-        if let Some(ring) = &mut self.send_ring {
-            indexes.sort_unstable();
-            indexes.dedup();
-            let writes = indexes
-                .iter()
-                .filter_map(|&index| Some((index, self.clients.get(index)?.stream.get_plaintext_write()?)));
-            for (index, sent_length) in ring.send_batch(writes) {
-                self.clients[index].stream.advance_output(sent_length);
-                self.output_bytes -= sent_length;
-            }
-        }
         for index in indexes.drain(..) {
             let Some(client) = self.clients.get_mut(index) else { continue };
             client.is_pending = false;

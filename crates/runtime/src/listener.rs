@@ -33,9 +33,6 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 /// `stall_timeout` or an idle remote end has stopped answering.
 pub fn configure_socket(socket: &TcpStream, stall_timeout: Duration) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    if let Ok(name) = std::env::var("HEARTHDB_CONGESTION_CONTROL") {
-        sockopt::set_tcp_congestion(socket, &name)?;
-    }
     sockopt::set_tcp_user_timeout(socket, stall_timeout.as_millis() as u32)?;
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, Duration::from_secs(60))?;

@@ -76,14 +76,6 @@ impl Stream {
         &mut self.output
     }
 
-    pub fn get_plaintext_write(&self) -> Option<(std::os::fd::RawFd, &[u8])> {
-        self.tls.is_none().then(|| (std::os::fd::AsRawFd::as_raw_fd(&self.socket), &self.output[self.output_offset..]))
-    }
-
-    pub fn advance_output(&mut self, sent_length: usize) {
-        self.output_offset += sent_length;
-    }
-
     pub fn get_unsent_length(&self) -> usize {
         self.output.len() - self.output_offset
     }
