@@ -92,12 +92,9 @@ fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> 
         list_shards().count(),
         format_value(region.get("replicaCount"))
     ))?;
-    let stores = list_documents(region, "stores").map(|store| {
-        let mut row = format_fields(store, &["node", "zone", "state", "replicaCount", "leaderCount"]);
-        row.extend([format_size(store, "availableBytes"), format_value(store.get("waitingFor"))]);
-        row
-    });
-    print_table(&["STORE", "ZONE", "STATE", "REPLICAS", "LEADERS", "FREE DISK", "WAITING FOR"], stores)?;
+    let fields = ["node", "zone", "state", "replicaCount", "leaderCount", "waitingFor"];
+    let stores = list_documents(region, "stores").map(|store| format_fields(store, &fields));
+    print_table(&["STORE", "ZONE", "STATE", "REPLICAS", "LEADERS", "WAITING FOR"], stores)?;
     let shards = list_shards().filter(is_shown).map(|shard| {
         let replicas: Vec<_> = list_documents(shard, "replicas").map(format_replica).collect();
         let mut row = format_fields(shard, &["id", "leader", "requestsPerSecond"]);
