@@ -255,8 +255,10 @@ impl FrontWorker {
         context: &mut dyn Context,
         mut operation: Box<Operation>,
         result: Result<Response, CallError>,
+        was_resent: bool,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
+        let has_other_delivery = operation.was_sent || was_resent;
         operation.was_sent |= !matches!(result, Err(CallError::NotSent));
         self.record_completion(context, &mut operation, route.home.shard);
         let Ok(Response::Data(response)) = result else {
@@ -280,6 +282,14 @@ impl FrontWorker {
                 self.admit_operation(context, operation, route);
             }
             DataResponse::Overloaded => self.shed_operation(context, operation),
+            // A refusal is not recorded, so it says nothing about the write's other deliveries.
+            DataResponse::Refused { code, message }
+                if has_other_delivery
+                    && matches!(operation.action, DataOperation::Write { .. })
+                    && code != ErrorCode::TransactionTooOld.get_number() =>
+            {
+                self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));
+            }
             response => self.finish_operation(context, operation, route, response),
         }
     }

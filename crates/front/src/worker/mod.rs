@@ -138,7 +138,9 @@ impl FrontWorker {
                     CallOwner::Directory => {
                         self.directory.handle_response(self.now, completion.call, completion.result)
                     }
-                    CallOwner::Operation(operation) => self.handle_call_result(context, operation, completion.result),
+                    CallOwner::Operation(operation) => {
+                        self.handle_call_result(context, operation, completion.result, completion.was_resent)
+                    }
                     CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
                 }
             } else {

@@ -90,6 +90,19 @@ fn never_report_a_forwarded_write_as_shed() {
 }
 
 #[test]
+fn report_refusal_as_final_only_for_a_write_that_was_sent_once() {
+    for (delay_ms, expected_code, expected_labels) in [(0, 14031, &[][..]), (1500, 6, &["RetryableWriteError"])] {
+        let (mut front, connection) = start_front();
+        front.send_command(connection, add_transaction_number(build_insert(), 1));
+        front.advance_time(delay_ms);
+        front.answer_call(DataResponse::Refused { code: 14031, message: "the disk is full".into() });
+        let reply = front.poll_reply(connection).unwrap();
+        assert_failure(&reply, expected_code, expected_labels);
+        assert!(reply.get_str("errmsg").unwrap().ends_with("the disk is full"));
+    }
+}
+
+#[test]
 fn accept_a_shed_first_statement_again() {
     let (mut front, connection) = start_front();
     let reply = front.forward_command(connection, begin_transaction(build_find(), 1), DataResponse::Overloaded);
