@@ -62,6 +62,15 @@ def test_errors_name_their_cause(database: Database) -> None:
         admin.command("createUser", "root", pwd=PASSWORD, roles=[])
 
 
+def test_last_root_user_is_kept(cluster: Cluster) -> None:
+    client = cluster.connect_client()
+    client.admin.command("dropUser", create_user(client, "root", "admin"))
+    with expect_error(20, "last one with the root role"):
+        client.admin.command("dropUser", "root")
+    with expect_error(20, "last one with the root role"):
+        client.admin.command("updateUser", "root", roles=[])
+
+
 def test_list_databases_in_pages(cluster: Cluster) -> None:
     admin, prefix = cluster.connect_client(REGIONS[1]).admin, generate_name()
     names = [f"{prefix}_{index}" for index in range(2500)]

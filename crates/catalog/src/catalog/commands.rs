@@ -11,7 +11,7 @@ use bytes::Bytes;
 use hearthdb_base::RegionId;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
-    Command, CommandId, Entry, EntryKey, Feed, Refusal, Reply, RoleGrant, Schema, ScramVerifier, User, UserId,
+    Command, CommandId, Entry, EntryKey, Feed, Refusal, Reply, Role, RoleGrant, Schema, ScramVerifier, User, UserId,
 };
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
@@ -55,6 +55,10 @@ pub fn defer_command<T>(reason: String) -> Result<T, Failure> {
 
 pub fn get_region_name(topology: &Topology, region: RegionId) -> &str {
     topology.get_region(region).map_or("", |region| &region.name)
+}
+
+fn is_root(user: &User) -> bool {
+    user.roles.iter().any(|grant| grant.role == Role::Root)
 }
 
 impl Catalog {
@@ -146,14 +150,11 @@ impl Catalog {
                     auto_create_region: auto_create_region.as_ref().unwrap_or(&old_user.auto_create_region).clone(),
                 };
                 user.auto_create_region.as_ref().map(|region| self.find_region(region)).transpose()?;
-                self.state.publish_user_change(name, Some(Entry::User(Arc::new(user))));
-                Ok(Outcome::new(Reply::Done, []))
+                self.replace_user(&old_user, Some(user))
             }
             Command::DropUser { name } => {
-                self.read_user(context, name)?;
-                self.state.metadata.user_count -= 1;
-                self.state.publish_user_change(name, None);
-                Ok(Outcome::new(Reply::Done, []))
+                let old_user = self.read_user(context, name)?;
+                self.replace_user(&old_user, None)
             }
             Command::AddRegion { name, stores } => self.add_region(name, stores),
         }
@@ -195,7 +196,22 @@ impl Catalog {
         self.state.metadata.last_user_id += 1;
         let id = UserId(self.state.metadata.last_user_id);
         let user = User { id, name: name.to_owned(), revocation_count: 0, verifier, roles, auto_create_region };
+        self.state.metadata.root_user_count += u64::from(is_root(&user));
         self.state.publish_entry(EntryKey::User(name.to_owned()), Some(Entry::User(Arc::new(user))))
+    }
+
+    fn replace_user(&mut self, old_user: &User, user: Option<User>) -> CommandResult {
+        let metadata = &mut self.state.metadata;
+        let root_user_count =
+            metadata.root_user_count + u64::from(user.as_ref().is_some_and(is_root)) - u64::from(is_root(old_user));
+        if root_user_count == 0 {
+            let message = format!("user {:?} is the last one with the root role: create another first", old_user.name);
+            return refuse_command(ErrorCode::IllegalOperation, message);
+        }
+        metadata.root_user_count = root_user_count;
+        metadata.user_count -= u64::from(user.is_none());
+        self.state.publish_user_change(&old_user.name, user.map(|user| Entry::User(Arc::new(user))));
+        Ok(Outcome::new(Reply::Done, []))
     }
 
     fn await_control_feed(&self, reply: Reply) -> Outcome {

@@ -47,6 +47,7 @@ pub struct Metadata {
     pub last_task_id: u64,
     pub database_count: u64,
     pub user_count: u64,
+    pub root_user_count: u64,
     /// Queued and running moves.
     pub move_count: u64,
     /// The positions of the rows in each move queue.
@@ -166,13 +167,12 @@ impl State {
         self.get_last_sequence(feed)
     }
 
-    /// Publishes a change of an existing user in both feeds, and returns its sequence number in the control feed.
-    pub fn publish_user_change(&mut self, name: &str, entry: Option<Entry>) -> u64 {
+    /// Publishes a change of an existing user in both feeds.
+    pub fn publish_user_change(&mut self, name: &str, entry: Option<Entry>) {
         let key = EntryKey::User(name.to_owned());
         let names_sequence = self.publish_entry(key.clone(), entry.clone());
         self.metadata.last_user_change_sequence = names_sequence;
         self.open_changes.control.push(Change { key, entry, names_sequence });
-        self.get_last_sequence(Feed::Control)
     }
 
     /// Publishes `topology` as the next version, and returns its sequence number in the control feed.
