@@ -20,15 +20,22 @@ from control import (
     wait_for_moves,
 )
 from counter_writers import increment_counter, read_counter, run_counter_writers, run_loops
-from harness import REGIONS, Client, Cluster, generate_name
+from harness import REGIONS, Client, Cluster, generate_name, wait_until
 
 FIRST_REGION, SECOND_REGION, THIRD_REGION = REGIONS
+PAYLOAD_BYTES = 300_000
+SYSTEM_SHARD_SUFFIXES = ("-0", "-1")
 
 
 def create_databases(client: Client, database_count: int) -> list[str]:
     names = sorted(generate_name() for _ in range(database_count))
     assert client.admin.command("createDatabases", names, region=FIRST_REGION)["errors"] == []
     return names
+
+
+def sum_data_bytes(client: Client) -> int:
+    shards = [shard for region in client.admin.command("describeCluster")["regions"] for shard in region["shards"]]
+    return sum(shard["sizeBytes"] for shard in shards if not shard["id"].endswith(SYSTEM_SHARD_SUFFIXES))
 
 
 def build_mover(client: Client, name: str, regions: Sequence[str]) -> Callable[[], None]:
@@ -149,6 +156,9 @@ def test_write_pause_is_bounded_when_a_leader_fails(private_cluster: Cluster, fa
     names = create_databases(clients[0], 18)
     movers = [build_mover(client, name, REGIONS[1::-1]) for client, name in zip(itertools.cycle(clients), names)]
     databases = [client[name] for client, name in zip(itertools.cycle(clients), names)]
+    for name in names:
+        clients[0][name].entries.insert_one({"payload": random.Random(name).randbytes(PAYLOAD_BYTES)})
+    wait_until(lambda: sum_data_bytes(clients[0]) >= len(names) * PAYLOAD_BYTES, "the shards report their sizes")
     with run_counter_writers(databases), run_loops(movers) as moves:
         stores = [node.name for node in private_cluster.list_nodes("store", FIRST_REGION)]
         for node in stores if role == "store" else [find_catalog_leader(private_cluster)]:
@@ -163,6 +173,9 @@ def test_write_pause_is_bounded_when_a_leader_fails(private_cluster: Cluster, fa
                 private_cluster.heal_network()
             moves.wait_for_calls()
     wait_for_moves(clients[0])
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(clients[0].drop_database, names))
+    wait_until(lambda: sum_data_bytes(clients[0]) < PAYLOAD_BYTES / 2, "no copy is left")
 
 
 def test_move_to_unreachable_region_rolls_back(private_cluster: Cluster) -> None:

@@ -143,7 +143,6 @@ def test_roles_confine_commands(cluster: Cluster, database: Database) -> None:
     admin_commands: list[Document] = [
         {"describeDatabase": database.name},
         {"moveDatabase": database.name, "toRegion": REGIONS[1]},
-        {"moveDatabases": [own_name, database.name], "toRegion": REGIONS[1]},
         {"cancelMove": database.name},
         {"createDatabase": generate_name(), "region": REGIONS[0]},
         {"renameCollection": f"{database.name}.entries", "to": f"{own_name}.copy"},
@@ -155,6 +154,9 @@ def test_roles_confine_commands(cluster: Cluster, database: Database) -> None:
         for command in commands:
             with expect_error(13):
                 client[database_name].command(command)
+    reply = client.admin.command("moveDatabases", [own_name, database.name], toRegion=REGIONS[1])
+    assert [(error["name"], error["code"]) for error in reply["errors"]] == [(database.name, 13)]
+    assert database.client.admin.command("describeDatabase", database.name)["epoch"] == 1
     namespace = {"db": database.name, "coll": "entries"}
     stages: list[Document] = [{"$lookup": {"from": namespace, "pipeline": [], "as": "copy"}}, {"$unionWith": namespace}]
     for stage in stages:
