@@ -10,6 +10,9 @@ use hearthdb_protocol::probe::is_quorum;
 use hearthdb_protocol::replication::{AppendResult, Entry, FollowerReply, LogPosition, MessageBody, ReplicaState};
 use smallvec::SmallVec;
 
+/// Failed snapshot transfers after which a leader that cannot commit without them lets another replica try.
+const MAX_BLOCKING_SNAPSHOT_FAILURES: u32 = 2;
+
 pub(super) struct Leadership {
     /// The index of the term's first entry.
     pub first_index: u64,
@@ -126,6 +129,7 @@ impl Group {
             progress.start_search(common_index.min(previous_index - 1).max(min_index), false);
         } else if self.entries.find_membership(self.applied_index).contains_node(from) {
             progress.mode = Mode::Snapshot;
+            progress.snapshot_count += 1;
             host.events.push_back(ReplicationEvent::SnapshotNeeded { shard: self.shard, node: from });
         } else {
             progress.start_search(self.entries.get_last_index(), true);
@@ -205,7 +209,31 @@ impl Group {
                 return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled");
             }
         }
+        if let Some(successor) = self.find_alternative_snapshot_source(host) {
+            tracing::warn!(shard = %self.shard, "transferring leadership because snapshots that the quorum needs keep failing");
+            return self.resign_leadership(host, Some(successor));
+        }
         self.send_heartbeats(host);
+    }
+
+    /// A leader with damaged data cannot send snapshots. If its quorum needs one, no follower ever recovers, so none
+    /// qualifies for `transfer_leadership`.
+    fn find_alternative_snapshot_source(&self, host: &Host) -> Option<NodeId> {
+        let voters = &self.entries.get_membership().voters;
+        let mut followers = self.get_followers().iter().filter(|progress| voters.contains(&progress.node));
+        followers.clone().find(|progress| progress.snapshot_count > MAX_BLOCKING_SNAPSHOT_FAILURES)?;
+        let recovered =
+            voters.iter().filter(|&&node| self.get_voter_state(host, node) == Some(ReplicaState::Recovered));
+        if recovered
+            .filter(|&&node| self.get_follower(node).is_none_or(|progress| progress.snapshot_count == 0))
+            .count()
+            > voters.len() / 2
+        {
+            return None;
+        }
+        followers
+            .find(|progress| progress.is_reachable(host) && progress.match_index == self.entries.get_last_index())
+            .map(|progress| progress.node)
     }
 
     pub fn transfer_leadership(&mut self, host: &mut Host, target: NodeId) -> Result<(), LeaderError> {

@@ -33,6 +33,8 @@ pub(super) struct Progress {
     pub contact_time: Option<Instant>,
     /// The heartbeats since `match_index` last advanced, while entries were in flight.
     pub stalled_heartbeat_count: u32,
+    /// The snapshots requested since `match_index` last advanced.
+    pub snapshot_count: u32,
 }
 
 impl Progress {
@@ -50,6 +52,7 @@ impl Progress {
             is_recovery_announced: false,
             contact_time: None,
             stalled_heartbeat_count: 0,
+            snapshot_count: 0,
         }
     }
 
@@ -102,6 +105,7 @@ impl Progress {
         if index > self.match_index {
             self.match_index = index;
             self.window_index = self.window_index.max(index);
+            self.snapshot_count = 0;
             self.stalled_heartbeat_count = 0;
         }
         if self.match_index + 1 >= self.next_index {

@@ -51,6 +51,8 @@ pub struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
     pub is_paused: bool,
+    /// Whether its snapshot transfers fail, as they do when its data is damaged.
+    pub is_export_failing: bool,
     inputs: BTreeMap<(Instant, u64), Input>,
     flush_time: Instant,
 }
@@ -88,6 +90,7 @@ impl Cluster {
             disk: Disk::new(random.random()),
             process: None,
             is_paused: false,
+            is_export_failing: false,
             inputs: BTreeMap::new(),
             flush_time: now,
         };
@@ -236,7 +239,9 @@ impl Cluster {
         if self.random.random_bool(self.fault_probability) {
             self.schedule_input(to, 0..5_000_000, Input::Snapshot(shard, snapshot.clone()));
         }
-        self.transmit_input(from, to, true, Input::Snapshot(shard, snapshot));
+        if !self.get_node(from).is_export_failing {
+            self.transmit_input(from, to, true, Input::Snapshot(shard, snapshot));
+        }
         self.schedule_input(from, 10_000..300_000, Input::SnapshotFinished(shard, to));
     }
 

@@ -158,3 +158,13 @@ fn keep_leader_through_rolling_restart_of_followers() {
     }
     assert_eq!(cluster.history.get_leader_term(SHARD), 1);
 }
+
+#[test]
+fn replace_leader_that_cannot_send_snapshot_needed_for_quorum() {
+    let mut cluster = Cluster::with_group(8);
+    cluster.get_node(A).is_export_failing = true;
+    cluster.restart_node(B);
+    cluster.replace_disk(C, Disk::new(0));
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!(cluster.find_leader(SHARD), Some(B));
+}
