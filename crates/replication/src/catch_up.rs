@@ -2,17 +2,22 @@
 //!
 //! The groups' entries are interleaved in the shared log, so one sequential read serves all groups that a peer lags
 //! in. Each peer has one read or one unacknowledged batch at a time, which bounds the memory and the bandwidth that a
-//! returning node takes from commits.
+//! returning node takes from commits. A busy worker also limits the rate of reads.
 
 use crate::group::{CatchUpState, Groups};
 use crate::host::Host;
 use crate::log::{FrameNumber, Record};
-use hearthdb_base::{JobId, JobOutput, NodeId};
+use hearthdb_base::{Instant, JobId, JobOutput, NodeId};
 use hearthdb_protocol::worker::Context;
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 const MAX_CONCURRENT_READS: usize = 4;
+/// A busy worker reads at most this many times as fast as its log grows, so catch-up takes half as long as the outage.
+const READ_RATE_FACTOR: u64 = 3;
+/// The longest wait for that growth. It shrinks with the load, so an idle worker reads at full speed.
+const MAX_READ_INTERVAL: Duration = Duration::from_millis(80);
 
 struct Read {
     node: NodeId,
@@ -22,6 +27,9 @@ struct Read {
 #[derive(Default)]
 pub struct CatchUpReader {
     reads: BTreeMap<JobId, Read>,
+    /// The next reads start at this time or when the log has written this much, whichever is first.
+    next_read_time: Instant,
+    next_read_written_bytes: u64,
 }
 
 impl CatchUpReader {
@@ -29,7 +37,13 @@ impl CatchUpReader {
         self.reads.contains_key(&job)
     }
 
-    pub fn start_reads(&mut self, context: &mut dyn Context, host: &mut Host, groups: &Groups) {
+    /// Returns the time at which to call again, if the rate limit prevents reads now.
+    pub fn start_reads(&mut self, context: &mut dyn Context, host: &mut Host, groups: &Groups) -> Option<Instant> {
+        if host.now < self.next_read_time && host.log.get_written_bytes() < self.next_read_written_bytes {
+            return Some(self.next_read_time);
+        }
+        host.is_catch_up_requested = false;
+        let read_bytes = 2 * host.config.max_append_bytes as u64;
         // `None`, which is less than any frame, marks a peer that is busy.
         let mut first_frames: BTreeMap<_, _> = self.reads.values().map(|read| (read.node, None)).collect();
         for (node, state) in groups.values().flat_map(|group| group.list_catch_ups()) {
@@ -41,9 +55,12 @@ impl CatchUpReader {
         }
         let idle_peers = first_frames.into_iter().filter_map(|(node, frame)| Some((node, frame?)));
         for (node, first_frame) in idle_peers.take(MAX_CONCURRENT_READS - self.reads.len()) {
-            let (job, last_frame) = host.log.create_read_job(first_frame, 2 * host.config.max_append_bytes as u64);
+            let (job, last_frame) = host.log.create_read_job(first_frame, read_bytes);
             self.reads.insert(context.spawn_job(job), Read { node, last_frame });
+            self.next_read_time = host.now + MAX_READ_INTERVAL.mul_f64(host.log.get_load());
+            self.next_read_written_bytes = host.log.get_written_bytes() + read_bytes / READ_RATE_FACTOR;
         }
+        None
     }
 
     pub fn handle_job(&mut self, host: &mut Host, groups: &mut Groups, job: JobId, output: JobOutput) {

@@ -86,11 +86,13 @@ impl Replication {
         while let Some(shard) = host.sending_shards.pop() {
             self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(host);
         }
-        if std::mem::take(&mut host.is_catch_up_requested) {
-            self.catch_up_reader.start_reads(context, host, &self.groups);
+        let mut deadline = host.timer_deadline;
+        if host.is_catch_up_requested
+            && let Some(read_time) = self.catch_up_reader.start_reads(context, host, &self.groups)
+        {
+            deadline = deadline.min(read_time);
         }
         host.outbox.send_batches(context);
-        let mut deadline = host.timer_deadline;
         if !host.log.is_write_running() && host.log.get_next_write_time() > host.now {
             deadline = deadline.min(host.log.get_next_write_time());
         }

@@ -79,6 +79,7 @@ pub struct SharedLog {
     write_start_time: Instant,
     next_write_time: Instant,
     bytes_per_second: f64,
+    written_bytes: u64,
     failure_count: u32,
     is_disk_full: bool,
     failure: Option<String>,
@@ -113,6 +114,7 @@ impl SharedLog {
             write_start_time: Instant::default(),
             next_write_time: Instant::default(),
             bytes_per_second: 0.0,
+            written_bytes: 0,
             failure_count: 0,
             is_disk_full: false,
             failure: None,
@@ -141,6 +143,15 @@ impl SharedLog {
 
     pub fn get_pending_bytes(&self) -> u64 {
         self.pending_bytes
+    }
+
+    /// Returns the recent write rate, from 0 when idle to 1 when busy.
+    pub fn get_load(&self) -> f64 {
+        (self.bytes_per_second / FULL_PACING_BYTES_PER_SECOND).min(1.0)
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
     }
 
     pub fn get_next_write_time(&self) -> Instant {
@@ -210,8 +221,7 @@ impl SharedLog {
         let decay = (-(now - self.write_start_time).as_secs_f64() / RATE_WINDOW_SECONDS).max(-1.0) + 1.0;
         let sample_bytes = self.pending_bytes.min(MAX_RATE_SAMPLE_BYTES);
         self.bytes_per_second = self.bytes_per_second * decay + sample_bytes as f64 / RATE_WINDOW_SECONDS;
-        let load = (self.bytes_per_second / FULL_PACING_BYTES_PER_SECOND).min(1.0);
-        self.next_write_time = now + config.max_sync_interval.mul_f64(load);
+        self.next_write_time = now + config.max_sync_interval.mul_f64(self.get_load());
         self.write_start_time = now;
 
         self.pending_frame += 1;
@@ -256,6 +266,7 @@ impl SharedLog {
         active.frame_ends.push(end_offset);
         active.file.capacity_bytes = active.file.capacity_bytes.max(end_offset);
         self.durable_frame += 1;
+        self.written_bytes += frame_bytes;
         self.write_state = WriteState::Idle;
         self.failure_count = 0;
         self.is_disk_full = false;
