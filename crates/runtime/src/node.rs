@@ -38,6 +38,7 @@ use tokio::task::JoinSet;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// One in this many file descriptors is kept from clients, so that a connection flood cannot cut a front off.
 const RESERVED_DESCRIPTOR_DIVISOR: u64 = 8;
+const PREALLOCATED_DESCRIPTOR_COUNT: u64 = 16_384;
 
 /// Builds a worker on the thread that will run it. `Context::get_address` tells which one.
 pub type WorkerFactory = Arc<dyn Fn(&mut dyn Context) -> anyhow::Result<Box<dyn Worker>> + Send + Sync>;
@@ -86,7 +87,7 @@ impl Node {
     /// Runs the workers until all have stopped or one has failed. `shutdown_request` starts a graceful shutdown.
     pub async fn run_workers(self, factory: WorkerFactory, shutdown_request: impl Future) -> anyhow::Result<()> {
         let Self { options, listener, metrics_listener } = self;
-        let descriptor_limit = raise_descriptor_limit()?;
+        let descriptor_limit = reserve_descriptors(&listener)?;
         let connector = Arc::new(create_connector(&options)?);
         let inboxes = connector.inboxes.clone();
         let mut workers = pin!(start_workers(&options, &connector, &factory)?);
@@ -129,10 +130,14 @@ pub fn listen_for_shutdown_signal() -> io::Result<impl Future<Output = ()>> {
 }
 
 /// Raises the soft limit on file descriptors to the hard limit, and returns it.
-fn raise_descriptor_limit() -> anyhow::Result<u64> {
+fn reserve_descriptors(any_socket: &TcpListener) -> anyhow::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise RLIMIT_NOFILE")?;
-    Ok(maximum.unwrap_or(u64::MAX))
+    let limit = maximum.unwrap_or(u64::MAX);
+    // Once other threads exist, each doubling of the kernel's descriptor table blocks every `open` and `accept` for an
+    // RCU grace period. A temporary high descriptor grows the table now.
+    rustix::io::fcntl_dupfd_cloexec(any_socket, (limit / 2).min(PREALLOCATED_DESCRIPTOR_COUNT) as i32)?;
+    Ok(limit)
 }
 
 fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
