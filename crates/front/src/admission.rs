@@ -1,12 +1,13 @@
-//! Overload control for one shard, as seen by one worker: an adaptive limit on the requests in flight.
+//! Overload control for one shard, as seen by one worker: an adaptive limit on the transactions in progress.
 //!
 //! The signal is the latency of requests that a leader never holds back and that need no log write, so it consists of
-//! queueing in the front and the store. While most samples are under the target there is no limit. Otherwise the limit
-//! shrinks until they are, and new transactions wait for a free slot. The shard therefore always has work, and excess
-//! load waits here, where it costs no CPU. Requests of transactions in progress count towards the limit but never wait.
+//! queueing in the front and the store. While most samples are under the target there is no limit. Otherwise a new
+//! transaction needs a token. Each transaction that ends returns one, and each interval adds or removes tokens in
+//! proportion to the distance from the target. The shard therefore always has work, and excess load waits here, where
+//! it costs no CPU. A command outside a transaction counts as a transaction.
 //!
-//! A request counts as in flight for at most two intervals, so one that a leader holds (a queued retry, a frozen
-//! database, an election) does not occupy a slot.
+//! No count of open transactions is kept. One that waits in a leader's retry queue, is abandoned, or ends on another
+//! worker causes no queueing, so the next intervals replace its token.
 
 use hearthdb_base::{DatabaseId, Instant};
 use rustc_hash::FxHashMap;
@@ -15,26 +16,33 @@ use std::time::Duration;
 
 pub const CONTROL_INTERVAL: Duration = Duration::from_millis(25);
 /// A request that has waited this long is refused at the end of the current interval.
-const MAX_WAIT: Duration = Duration::from_millis(50);
-/// Fewer requests in flight than this are never an overload, however slow they are.
-const MIN_LIMIT: u32 = 16;
-const MIN_SAMPLE_COUNT: u32 = 8;
+const MAX_WAIT: Duration = Duration::from_millis(75);
+/// Fewer sampled requests in flight than this, on average, are not a queue, however slow they are.
+const MIN_CONCURRENCY: u32 = 8;
 /// One slow interval may be the result of a pause, which limiting would not shorten.
 const SLOW_INTERVALS_BEFORE_LIMITING: u32 = 3;
+/// The share of the throughput by which admissions change when the delay is off by one target.
+const GAIN: f64 = 0.2;
+/// Bounds the weight of one sample, in multiples of the target.
+const MAX_DELAY_RATIO: f64 = 4.0;
+/// Added in each interval that shows no queue. It doubles while such intervals follow each other.
+const INITIAL_PROBE_TOKENS: f64 = 2.0;
 
-/// Identifies the interval in which a request was sent.
-#[derive(Clone, Copy)]
-pub struct InFlightTicket(u64);
+#[derive(Default)]
+struct IntervalStatistics {
+    ended_count: u32,
+    sample_count: u32,
+    slow_sample_count: u32,
+    delay_ratio_sum: f64,
+    delay_sum: Duration,
+}
 
 /// `T` is a waiting request. Each belongs to a connection, so `max_connections` bounds the queue.
 pub struct AdmissionControl<T> {
-    limit: Option<u32>,
-    interval_index: u64,
-    /// Requests in flight that were sent in the current and in the previous interval.
-    in_flight_counts: [u32; 2],
-    peak_in_flight_count: u32,
-    sample_count: u32,
-    slow_sample_count: u32,
+    /// `None` while there is no limit. Negative while the limit is below the number of transactions in progress.
+    tokens: Option<f64>,
+    probe_tokens: f64,
+    statistics: IntervalStatistics,
     slow_interval_count: u32,
     /// Ordered by the number of recent requests from the same database, then by arrival.
     queue: BTreeMap<(u32, u64), (Instant, T)>,
@@ -46,12 +54,9 @@ pub struct AdmissionControl<T> {
 impl<T> Default for AdmissionControl<T> {
     fn default() -> Self {
         Self {
-            limit: None,
-            interval_index: 0,
-            in_flight_counts: [0; 2],
-            peak_in_flight_count: 0,
-            sample_count: 0,
-            slow_sample_count: 0,
+            tokens: None,
+            probe_tokens: INITIAL_PROBE_TOKENS,
+            statistics: IntervalStatistics::default(),
             slow_interval_count: 0,
             queue: BTreeMap::new(),
             arrival_count: 0,
@@ -63,11 +68,12 @@ impl<T> Default for AdmissionControl<T> {
 impl<T> AdmissionControl<T> {
     /// Returns whether new transactions must pass through `enqueue_request`.
     pub fn is_limiting(&self) -> bool {
-        self.limit.is_some()
+        self.tokens.is_some()
     }
 
+    /// Returns whether the state can be dropped after `finish_interval`.
     pub fn is_idle(&self) -> bool {
-        self.peak_in_flight_count == 0 && self.slow_interval_count == 0 && !self.is_limiting()
+        self.slow_interval_count == 0 && !self.is_limiting()
     }
 
     pub fn enqueue_request(&mut self, now: Instant, database: DatabaseId, request: T) {
@@ -77,46 +83,49 @@ impl<T> AdmissionControl<T> {
         self.queue.insert((*recent_count, self.arrival_count), (now, request));
     }
 
-    /// Returns the next waiting request if a slot is free.
+    /// Returns the next waiting request if there is a token for it.
     pub fn poll_admitted(&mut self) -> Option<T> {
-        if self.queue.is_empty() || self.limit.is_some_and(|limit| self.get_in_flight_count() >= limit) {
-            return None;
-        }
-        self.queue.pop_first().map(|(_, (_, request))| request)
+        let tokens = self.tokens.as_mut().filter(|tokens| **tokens >= 1.0)?;
+        let (_, (_, request)) = self.queue.pop_first()?;
+        *tokens -= 1.0;
+        Some(request)
     }
 
-    pub fn record_send(&mut self) -> InFlightTicket {
-        self.in_flight_counts[0] += 1;
-        self.peak_in_flight_count = self.peak_in_flight_count.max(self.get_in_flight_count());
-        InFlightTicket(self.interval_index)
+    pub fn record_delay(&mut self, delay: Duration, target_delay: Duration) {
+        self.statistics.sample_count += 1;
+        self.statistics.slow_sample_count += u32::from(delay > target_delay);
+        self.statistics.delay_ratio_sum += delay.div_duration_f64(target_delay).min(MAX_DELAY_RATIO);
+        self.statistics.delay_sum += delay;
     }
 
-    /// `is_slow` is `None` for a request whose latency says nothing about queueing.
-    pub fn record_completion(&mut self, ticket: InFlightTicket, is_slow: Option<bool>) {
-        if let Some(count) = self.in_flight_counts.get_mut((self.interval_index - ticket.0) as usize) {
-            *count -= 1;
-        }
-        self.sample_count += u32::from(is_slow.is_some());
-        self.slow_sample_count += u32::from(is_slow == Some(true));
+    pub fn record_transaction_end(&mut self) {
+        self.statistics.ended_count += 1;
+        self.tokens = self.tokens.map(|tokens| tokens + 1.0);
     }
 
-    /// Adjusts the limit, and appends the requests that must be refused to `expired_requests`.
+    /// Adjusts the tokens, and appends the requests that must be refused to `expired_requests`.
     pub fn finish_interval(&mut self, now: Instant, expired_requests: &mut Vec<T>) {
-        let is_slow = self.sample_count >= MIN_SAMPLE_COUNT && self.slow_sample_count * 2 > self.sample_count;
-        self.slow_interval_count = if is_slow { self.slow_interval_count + 1 } else { 0 };
-        self.limit = match self.limit {
-            None if self.slow_interval_count < SLOW_INTERVALS_BEFORE_LIMITING => None,
-            limit if is_slow => {
-                let used_limit = limit.unwrap_or(u32::MAX).min(self.peak_in_flight_count);
-                Some((used_limit - used_limit / 8).max(MIN_LIMIT))
-            }
-            Some(limit) if self.peak_in_flight_count * 2 > limit || !self.queue.is_empty() => Some(limit + limit / 8),
-            _ => None,
+        let statistics = std::mem::take(&mut self.statistics);
+        let has_queue =
+            statistics.sample_count >= MIN_CONCURRENCY && statistics.delay_sum >= CONTROL_INTERVAL * MIN_CONCURRENCY;
+        let is_slow = has_queue && statistics.slow_sample_count * 2 > statistics.sample_count;
+        self.slow_interval_count = if is_slow { self.slow_interval_count.saturating_add(1) } else { 0 };
+        if self.slow_interval_count >= SLOW_INTERVALS_BEFORE_LIMITING {
+            self.tokens.get_or_insert(0.0);
+        }
+        let Some(tokens) = self.tokens else { return };
+
+        let throughput = f64::from(statistics.ended_count.max(MIN_CONCURRENCY));
+        let delay_ratio = statistics.delay_ratio_sum / f64::from(statistics.sample_count.max(1));
+        let adjustment = throughput * GAIN * (1.0 - delay_ratio);
+        let tokens = if has_queue && adjustment < 0.0 {
+            (tokens.min(0.0) + adjustment).max(-throughput)
+        } else {
+            tokens + adjustment.max(self.probe_tokens)
         };
-        self.interval_index += 1;
-        self.in_flight_counts = [0, self.in_flight_counts[0]];
-        self.peak_in_flight_count = self.get_in_flight_count();
-        (self.sample_count, self.slow_sample_count) = (0, 0);
+        self.probe_tokens = if has_queue && delay_ratio > 0.5 { INITIAL_PROBE_TOKENS } else { self.probe_tokens * 2.0 };
+        self.tokens = (tokens < throughput || !self.queue.is_empty()).then_some(tokens);
+
         self.recent_arrival_counts.retain(|_, count| {
             *count /= 2;
             *count > 0
@@ -124,78 +133,7 @@ impl<T> AdmissionControl<T> {
         let expired = self.queue.extract_if(.., |_, (arrival_time, _)| now - *arrival_time >= MAX_WAIT);
         expired_requests.extend(expired.map(|(_, (_, request))| request));
     }
-
-    fn get_in_flight_count(&self) -> u32 {
-        self.in_flight_counts[0] + self.in_flight_counts[1]
-    }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const START: Instant = Instant::from_micros(0);
-
-    fn run_intervals(
-        control: &mut AdmissionControl<u64>,
-        interval_count: u32,
-        concurrency: u32,
-        is_slow: Option<bool>,
-    ) {
-        for _ in 0..interval_count {
-            let tickets: Vec<_> = (0..concurrency).map(|_| control.record_send()).collect();
-            tickets.into_iter().for_each(|ticket| control.record_completion(ticket, is_slow));
-            control.finish_interval(START, &mut Vec::new());
-        }
-    }
-
-    fn build_saturated_control() -> AdmissionControl<u64> {
-        let mut control = AdmissionControl::default();
-        run_intervals(&mut control, SLOW_INTERVALS_BEFORE_LIMITING, 100, Some(true));
-        for _ in 0..100 {
-            control.record_send();
-        }
-        control
-    }
-
-    #[test]
-    fn limit_only_during_sustained_queueing() {
-        let mut control = AdmissionControl::default();
-        run_intervals(&mut control, 10, 1000, None);
-        run_intervals(&mut control, SLOW_INTERVALS_BEFORE_LIMITING - 1, 100, Some(true));
-        assert!(!control.is_limiting());
-        run_intervals(&mut control, 1, 100, Some(true));
-        assert!(control.is_limiting());
-        run_intervals(&mut control, 1, 10, Some(false));
-        assert!(control.is_idle());
-    }
-
-    #[test]
-    fn admit_other_databases_before_a_busy_one() {
-        let mut control = AdmissionControl::default();
-        run_intervals(&mut control, SLOW_INTERVALS_BEFORE_LIMITING, 100, Some(true));
-        for database in [1, 1, 1, 2, 3] {
-            control.enqueue_request(START, DatabaseId(database), database);
-        }
-        assert_eq!(std::iter::from_fn(|| control.poll_admitted()).collect::<Vec<_>>(), [1, 2, 3, 1, 1]);
-    }
-
-    #[test]
-    fn refuse_request_after_maximum_wait() {
-        let mut control = build_saturated_control();
-        control.enqueue_request(START, DatabaseId(1), 1);
-        control.enqueue_request(START + MAX_WAIT, DatabaseId(2), 2);
-        let mut expired_requests = Vec::new();
-        control.finish_interval(START + MAX_WAIT, &mut expired_requests);
-        assert_eq!(expired_requests, [1]);
-    }
-
-    #[test]
-    fn release_slots_of_held_requests() {
-        let mut control = build_saturated_control();
-        control.enqueue_request(START, DatabaseId(1), 1);
-        assert_eq!(control.poll_admitted(), None);
-        run_intervals(&mut control, 2, 0, None);
-        assert_eq!(control.poll_admitted(), Some(1));
-    }
-}
+mod tests;

@@ -7,7 +7,6 @@
 
 use super::reply::ClientRequest;
 use super::{CallOwner, FrontWorker};
-use crate::admission::InFlightTicket;
 use crate::command::{GenericFields, SessionId};
 use crate::failure::Failure;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
@@ -42,8 +41,8 @@ pub struct Operation {
     max_time_ms: u64,
     needs_schema_definition: bool,
     /// Set while the operation waits for admission or for a response.
-    route: Option<Route>,
-    in_flight: Option<(InFlightTicket, Instant)>,
+    pub route: Option<Route>,
+    pub send_time: Instant,
 }
 
 impl Operation {
@@ -68,7 +67,7 @@ impl Operation {
             max_time_ms: generic.max_time_ms,
             needs_schema_definition: false,
             route: None,
-            in_flight: None,
+            send_time: request.arrival_time,
         })
     }
 
@@ -153,7 +152,7 @@ impl FrontWorker {
         });
     }
 
-    fn retry_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>, cause: &str) {
+    pub(super) fn retry_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>, cause: &str) {
         let retry_time = self.now + RETRY_DELAY;
         if retry_time >= self.get_deadline(&operation) {
             return self.fail_undelivered_operation(context, &operation, cause);
@@ -183,47 +182,7 @@ impl FrontWorker {
                 collections: needs_definition.then(|| schema.collections.clone()),
             };
         }
-        let shard = route.home.shard;
-        match self.admission.get_mut(&shard).filter(|control| control.is_limiting()) {
-            None => self.send_operation(context, operation, route),
-            Some(control) => {
-                let database = route.database;
-                operation.route = Some(route);
-                control.enqueue_request(self.now, database, operation);
-                self.send_admitted_operations(context, shard);
-            }
-        }
-    }
-
-    fn send_admitted_operations(&mut self, context: &mut dyn Context, shard: ShardId) {
-        while let Some(mut operation) = self.admission.get_mut(&shard).and_then(|control| control.poll_admitted()) {
-            let route = operation.route.take().expect("a queued operation has a route");
-            self.send_operation(context, operation, route);
-        }
-    }
-
-    pub(super) fn finish_control_interval(&mut self, context: &mut dyn Context) {
-        let mut expired_operations = Vec::new();
-        let mut limited_shards = Vec::new();
-        self.admission.retain(|shard, control| {
-            control.finish_interval(self.now, &mut expired_operations);
-            limited_shards.extend(control.is_limiting().then_some(*shard));
-            !control.is_idle()
-        });
-        limited_shards.into_iter().for_each(|shard| self.send_admitted_operations(context, shard));
-        expired_operations.into_iter().for_each(|operation| self.shed_operation(context, operation));
-    }
-
-    fn shed_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
-        const CAUSE: &str = "the database's shard is overloaded";
-        if operation.was_sent && operation.request.kind.has_durable_effect() {
-            return self.retry_operation(context, operation, CAUSE);
-        }
-        if let (DataOperation::Begin { .. }, Some((user, number))) = (&operation.action, operation.request.transaction)
-        {
-            self.sessions.forget_transaction(user, number);
-        }
-        self.fail_operation(context, &operation, Failure::for_overload(operation.request.kind, CAUSE));
+        self.send_when_admitted(context, operation, route);
     }
 
     pub(super) fn send_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
@@ -235,15 +194,12 @@ impl FrontWorker {
             operation.required_database = Some(route.database);
         }
         let shard = route.home.shard;
-        if shard.region == self.shared.settings.region {
-            operation.in_flight = Some((self.admission.entry(shard).or_default().record_send(), self.now));
-        } else {
+        if shard.region != self.shared.settings.region {
             self.metrics.remote_requests.increment(1);
         }
-        let expects_claim = !matches!(
-            operation.action,
-            DataOperation::Continue { .. } | DataOperation::GetMore { .. } | DataOperation::Commit { .. }
-        );
+        // The other operations are normally answered from a log entry or from a snapshot that is already confirmed.
+        let expects_claim = matches!(operation.action, DataOperation::Read { .. } | DataOperation::Begin { .. });
+        operation.send_time = self.now;
         let request = build_request(&route, operation.action.clone());
         operation.route = Some(route);
         let options = CallOptions { timeout, expects_claim };
@@ -260,7 +216,7 @@ impl FrontWorker {
         let route = operation.route.take().expect("a sent operation has a route");
         let has_other_delivery = operation.was_sent || was_resent;
         operation.was_sent |= !matches!(result, Err(CallError::NotSent));
-        self.record_completion(context, &mut operation, route.home.shard);
+        self.record_completion(context, &operation, route.home.shard, result.as_ref().ok());
         let Ok(Response::Data(response)) = result else {
             return self.handle_missing_response(context, operation, route);
         };
@@ -291,22 +247,6 @@ impl FrontWorker {
                 self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));
             }
             response => self.finish_operation(context, operation, route, response),
-        }
-    }
-
-    fn record_completion(&mut self, context: &mut dyn Context, operation: &mut Operation, shard: ShardId) {
-        let Some(((ticket, send_time), control)) = operation.in_flight.take().zip(self.admission.get_mut(&shard))
-        else {
-            return;
-        };
-        let target_delay = Duration::from_millis(self.shared.settings.options.overload_target_delay_ms);
-        let is_sample = matches!(operation.action, DataOperation::Continue { .. } | DataOperation::Read { .. });
-        control.record_completion(
-            ticket,
-            (is_sample && !target_delay.is_zero()).then(|| self.now - send_time > target_delay),
-        );
-        if control.is_limiting() {
-            self.send_admitted_operations(context, shard);
         }
     }
 

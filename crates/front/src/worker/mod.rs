@@ -9,6 +9,7 @@ mod dispatch;
 mod forwarding;
 mod handshake;
 mod outcome;
+mod overload;
 mod reply;
 mod session_commands;
 mod shutdown;
@@ -217,6 +218,7 @@ impl Worker for FrontWorker {
         self.handle_completions(context);
         while let Some(store) = self.sessions.releases.pop() {
             self.send_one_way(context, &store.route, DataOperation::Release { id: store.id, handle: store.handle });
+            self.record_transaction_end(context, store.route.home.shard);
         }
         let directory_deadline = self.directory.flush(now, &mut |shard, request, timeout| {
             let options = CallOptions { timeout, expects_claim: hearthdb_catalog::expects_claim(&request) };
