@@ -95,7 +95,10 @@ impl FromField<'_> for i64 {
 
 impl FromField<'_> for u32 {
     fn from_field(name: &str, value: RawBsonRef<'_>) -> Result<Self, CommandError> {
-        convert_integer(name, value)
+        let number = i64::from_field(name, value)?;
+        Self::try_from(number).map_err(|_| {
+            CommandError::new(ErrorCode::BadValue, format!("the field '{name}' is out of range: {number}"))
+        })
     }
 }
 
@@ -105,12 +108,6 @@ impl<'a, T: FromField<'a>> FromField<'a> for Vec<T> {
         let element_name = format!("{name}[]");
         array.into_iter().flatten().map(|element| T::from_field(&element_name, element)).collect()
     }
-}
-
-pub fn convert_integer<T: TryFrom<i64>>(name: &str, value: RawBsonRef<'_>) -> Result<T, CommandError> {
-    let number = i64::from_field(name, value)?;
-    T::try_from(number)
-        .map_err(|_| CommandError::new(ErrorCode::BadValue, format!("the field '{name}' is out of range: {number}")))
 }
 
 pub fn build_type_error(name: &str, expected_type: &str) -> CommandError {

@@ -1,9 +1,9 @@
 //! Splits a command, in one pass, into its generic fields and the body that is specific to the command.
 
-use crate::arguments::{build_type_error, convert_integer};
+use crate::arguments::build_type_error;
 use crate::wire::{DocumentSequence, Sections, convert_bson_error, finish_document, split_length_prefixed};
-use bson::raw::{RawBsonRef, RawDocument, RawDocumentBuf};
-use hearthdb_document::{CommandError, ErrorCode, MAX_COMMAND_DEPTH, validate_bson};
+use bson::raw::{RawDocument, RawDocumentBuf};
+use hearthdb_document::{CommandError, Document, Element, ErrorCode, MAX_COMMAND_DEPTH, Value, to_text, validate_bson};
 
 pub const MAX_WRITE_BATCH_SIZE: usize = 100_000;
 
@@ -67,16 +67,11 @@ impl<'a> Command<'a> {
         body.extend_from_slice(&[0; 4]);
         let mut generic = GenericFields { database: sections.is_op_query.then_some("admin"), ..Default::default() };
         let mut name = None;
-        let mut offset = 4;
-        for element in sections.body.iter_elements() {
-            let element = element.map_err(convert_bson_error)?;
-            let field_name = element.key().as_str();
-            let end = offset + 2 + field_name.len() + element.size();
-            if name.is_none() || !generic.consume_field(field_name, || element.value().map_err(convert_bson_error))? {
-                name.get_or_insert(field_name);
-                body.extend_from_slice(&source[offset..end]);
+        for element in Document::new(source).iter_elements() {
+            if name.is_none() || !generic.consume_field(element)? {
+                name.get_or_insert_with(|| to_text(element.name));
+                body.extend_from_slice(element.bytes);
             }
-            offset = end;
         }
         for sequence in &sections.sequences {
             append_sequence(&mut body, sequence)?;
@@ -91,29 +86,41 @@ impl<'a> Command<'a> {
 }
 
 impl<'a> GenericFields<'a> {
-    /// Returns whether `name` is a generic field.
-    fn consume_field(
-        &mut self,
-        name: &str,
-        get_value: impl Fn() -> Result<RawBsonRef<'a>, CommandError>,
-    ) -> Result<bool, CommandError> {
-        let get_document = || get_value()?.as_document().ok_or_else(|| build_type_error(name, "a document"));
-        let get_boolean = || get_value()?.as_bool().ok_or_else(|| build_type_error(name, "a boolean"));
-        let get_string = || get_value()?.as_str().ok_or_else(|| build_type_error(name, "a string"));
-        match name {
-            "$db" => self.database = Some(get_string()?),
-            "lsid" => self.session = Some(parse_session_id(get_document()?)?),
-            "txnNumber" => self.transaction_number = Some(convert_integer(name, get_value()?)?),
-            "autocommit" => self.autocommit = Some(get_boolean()?),
-            "startTransaction" => self.start_transaction = Some(get_boolean()?),
-            "maxTimeMS" => self.max_time_ms = convert_integer(name, get_value()?)?,
-            "readConcern" => self.read_concern = Some(get_document()?),
-            "writeConcern" => self.write_concern = Some(get_document()?),
-            "recoveryToken" => self.recovery_token = Some(get_document()?),
-            "apiVersion" if get_string()? != "1" => {
+    /// Returns whether `element` is a generic field.
+    fn consume_field(&mut self, element: Element<'a>) -> Result<bool, CommandError> {
+        let build_error = |expected_type| build_type_error(to_text(element.name), expected_type);
+        let get_document = || match element.get_value() {
+            Value::Document(document) => RawDocument::from_bytes(document.as_bytes()).map_err(convert_bson_error),
+            _ => Err(build_error("a document")),
+        };
+        let get_boolean = || match element.get_value() {
+            Value::Boolean(value) => Ok(value),
+            _ => Err(build_error("a boolean")),
+        };
+        let get_string = || element.get_value().as_str().ok_or_else(|| build_error("a string"));
+        let get_count = || {
+            let count = element.get_value().to_exact_integer().and_then(|number| number.try_into().ok());
+            count.ok_or_else(|| build_error("a non-negative integer"))
+        };
+        match element.name {
+            b"$db" => self.database = Some(get_string()?),
+            b"lsid" => self.session = Some(parse_session_id(get_document()?)?),
+            b"txnNumber" => self.transaction_number = Some(get_count()?),
+            b"autocommit" => self.autocommit = Some(get_boolean()?),
+            b"startTransaction" => self.start_transaction = Some(get_boolean()?),
+            b"maxTimeMS" => self.max_time_ms = get_count()?,
+            b"readConcern" => self.read_concern = Some(get_document()?),
+            b"writeConcern" => self.write_concern = Some(get_document()?),
+            b"recoveryToken" => self.recovery_token = Some(get_document()?),
+            b"apiVersion" if get_string()? != "1" => {
                 return Err(CommandError::new(ErrorCode::APIVersionError, "apiVersion must be \"1\""));
             }
-            "$clusterTime" | "$readPreference" | "comment" | "apiVersion" | "apiStrict" | "apiDeprecationErrors" => {}
+            b"$clusterTime"
+            | b"$readPreference"
+            | b"comment"
+            | b"apiVersion"
+            | b"apiStrict"
+            | b"apiDeprecationErrors" => {}
             _ => return Ok(false),
         }
         Ok(true)
@@ -139,7 +146,10 @@ impl<'a> GenericFields<'a> {
 }
 
 pub fn parse_session_id(lsid: &RawDocument) -> Result<SessionId, CommandError> {
-    let uuid = lsid.get_binary("id").ok().and_then(|binary| binary.bytes.try_into().ok());
+    let uuid = match Document::new(lsid.as_bytes()).get("id") {
+        Value::Binary(_, bytes) => bytes.try_into().ok(),
+        _ => None,
+    };
     uuid.map(SessionId::from_le_bytes).ok_or_else(|| build_type_error("lsid.id", "a UUID"))
 }
 
