@@ -22,7 +22,8 @@ pub fn select_founders(stores: &[NodeDescriptor], settings: &PlacementSettings) 
     ranked_stores.iter().take(replica_count).map(|store| store.get_id()).collect()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a store does with replicas, in order of its fitness to lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Eligibility {
     Accepting,
     /// Down for a short time, or out of disk space.
@@ -111,9 +112,7 @@ impl Balancer {
         {
             target.push(store.node);
         }
-        self.select_leader(class, &mut target);
-        self.count_target(class, &target, 1);
-        target
+        self.finish_target(class, target)
     }
 
     pub fn needs_repair(&self, target: &NodeList) -> bool {
@@ -139,9 +138,7 @@ impl Balancer {
         }
         let missing_count = self.replica_count - target.len();
         target.extend(leaving.into_iter().take(missing_count));
-        self.select_leader(class, &mut target);
-        self.count_target(class, &target, 1);
-        target
+        self.finish_target(class, target)
     }
 
     /// Returns `current` with at most one replica moved to a cheaper store, and the cheapest leader first.
@@ -160,9 +157,13 @@ impl Balancer {
             target[index] = destination;
             self.get_store_mut(destination).copy_count += 1;
         }
-        self.select_leader(class, &mut target);
-        self.count_target(class, &target, 1);
-        target
+        self.finish_target(class, target)
+    }
+
+    /// Returns `current` with the cheapest leader first.
+    pub fn balance_leader(&mut self, class: ShardClass, current: &NodeList) -> NodeList {
+        self.count_target(class, current, -1);
+        self.finish_target(class, current.clone())
     }
 
     fn get_store(&self, node: NodeId) -> &StoreLoad {
@@ -215,11 +216,13 @@ impl Balancer {
         self.find_cheapest_store(class, others).filter(|store| !self.is_at_copy_limit(store))
     }
 
-    /// Moves the cheapest leader to the front of `target`. A tie keeps the current one.
-    fn select_leader(&self, class: ShardClass, target: &mut NodeList) {
-        let get_cost = |node: NodeId| (self.is_losing_replicas(node), self.get_store(node).leaders.get_cost(class));
-        if let Some(index) = (0..target.len()).min_by_key(|index| get_cost(target[*index])) {
+    /// Moves the cheapest leader to the front of `target`, and counts the result. A tie keeps the current leader.
+    fn finish_target(&mut self, class: ShardClass, mut target: NodeList) -> NodeList {
+        let get_cost = |store: &StoreLoad| (store.eligibility, store.leaders.get_cost(class));
+        if let Some(index) = (0..target.len()).min_by_key(|index| get_cost(self.get_store(target[*index]))) {
             target.swap(0, index);
         }
+        self.count_target(class, &target, 1);
+        target
     }
 }

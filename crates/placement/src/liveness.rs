@@ -82,9 +82,13 @@ impl Liveness {
         self.shards.get(&shard).filter(|known| self.now - known.report_time < REPORT_LIFETIME)
     }
 
-    /// Returns whether a leader would have reported by now.
+    /// Returns whether every live store has had time to report in this term.
+    pub fn is_complete(&self) -> bool {
+        self.get_uptime() >= REPORT_LIFETIME
+    }
+
     pub fn is_leaderless(&self, shard: ShardId) -> bool {
-        self.get_uptime() >= REPORT_LIFETIME && self.get_leader_report(shard).is_none()
+        self.is_complete() && self.get_leader_report(shard).is_none()
     }
 
     pub fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {

@@ -74,8 +74,12 @@ impl Planner<'_> {
                     if repaired_count <= MAX_REPAIRED_SHARDS_PER_ROUND {
                         record.target = balancer.repair_target(class, &record.target);
                     }
-                } else if index < MAX_BALANCED_SHARDS_PER_ROUND && is_settled(&record, &known.report) {
-                    record.target = balancer.balance_target(class, &record.target);
+                } else if index < MAX_BALANCED_SHARDS_PER_ROUND && self.liveness.is_complete() {
+                    record.target = if is_settled(&record, &known.report) {
+                        balancer.balance_target(class, &record.target)
+                    } else {
+                        balancer.balance_leader(class, &record.target)
+                    };
                 }
             } else if self.has_lost_founder(shard, &record) {
                 record = ShardRecord::default();

@@ -173,6 +173,19 @@ fn keep_the_replicas_of_a_dead_store_until_a_replacement_joins() {
 }
 
 #[test]
+fn spread_the_leaders_of_a_store_that_is_down_until_it_returns() {
+    let mut model = Model::new(3, 3, 1);
+    model.silent_stores.push(get_node(0));
+    for _ in 0..3 {
+        model.run_round();
+    }
+    assert_eq!([0, 1, 2].map(|index| model.count_first_generation(index)), [(12, 0), (12, 6), (12, 6)]);
+    model.silent_stores.clear();
+    model.run_until_stable();
+    (0..3).for_each(|index| assert_eq!(model.count_first_generation(index), (12, 4)));
+}
+
+#[test]
 fn move_all_replicas_off_a_decommissioned_store() {
     let mut model = Model::new(4, 3, 1);
     model.set_store(1, true);
