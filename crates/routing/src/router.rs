@@ -207,6 +207,12 @@ impl<T> Router<T> {
         }
     }
 
+    /// Lets calls go to a store that neither the topology nor the map lists, but that can be sent messages.
+    pub fn add_connected_store(&mut self, region: RegionId, node: NodeId) {
+        let region_index = self.resolve_region(region);
+        self.regions[region_index].add_node(node);
+    }
+
     fn initialize(&mut self, context: &mut dyn Context) {
         if self.first_id == 0 {
             self.first_id = (context.generate_random() >> 1) + 1;

@@ -197,6 +197,19 @@ fn search_for_the_leader_after_a_disconnection() {
 }
 
 #[test]
+fn follow_a_hint_to_an_unlisted_store_only_once_it_is_connected() {
+    for (is_connected, expected_names) in [(false, &["a"][..]), (true, &["a", "d"])] {
+        let mut fixture = Fixture::new();
+        let call = fixture.start_call(false);
+        if is_connected {
+            fixture.router.add_connected_store(SHARD.region, NodeId::from_name("d"));
+        }
+        fixture.deliver_message("a", Message::NotLeader { call, leader: Some(NodeId::from_name("d")) });
+        fixture.assert_recipients(call, expected_names);
+    }
+}
+
+#[test]
 fn bound_a_cycle_of_redirects() {
     let mut fixture = Fixture::new();
     let call = fixture.start_call(false);

@@ -26,7 +26,7 @@ const VIEW_FILE_NAME: &str = "cluster-view";
 const MIN_VIEW_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-struct Identity {
+pub(crate) struct Identity {
     node_name: String,
     region_name: String,
     cluster_id: String,
@@ -35,6 +35,16 @@ struct Identity {
 }
 
 impl Identity {
+    pub fn new(settings: &StoreSettings, disk: DiskId) -> Self {
+        Self {
+            node_name: settings.node.name.clone(),
+            region_name: settings.node.region.clone(),
+            cluster_id: settings.cluster_id.clone(),
+            engine: settings.storage.engine,
+            disk,
+        }
+    }
+
     fn format_owner(&self) -> String {
         let Self { node_name, region_name, cluster_id, engine, .. } = self;
         format!("node={node_name:?} region={region_name:?} cluster={cluster_id:?} engine={engine:?}")
@@ -59,15 +69,9 @@ impl WorkerDirectory {
         format!("{}/{name}", self.path)
     }
 
-    /// Claims a new directory with `new_disk`, or checks that an existing one belongs to this node.
-    pub fn verify_identity(&self, settings: &StoreSettings, new_disk: DiskId) -> io::Result<DiskId> {
-        let mut identity = Identity {
-            node_name: settings.node.name.clone(),
-            region_name: settings.node.region.clone(),
-            cluster_id: settings.cluster_id.clone(),
-            engine: settings.storage.engine,
-            disk: new_disk,
-        };
+    /// Checks that the directory belongs to the owner in `identity`, and returns its disk id. A directory without a
+    /// readable identity is claimed: its replicas start as recovering, like any others.
+    pub fn verify_identity(&self, mut identity: Identity) -> io::Result<DiskId> {
         let copies = IDENTITY_FILE_NAMES.map(|name| self.read_value::<Identity>(name));
         if let Some(stored) = copies.iter().flatten().next() {
             let (stored_owner, configured_owner) = (stored.format_owner(), identity.format_owner());
@@ -76,13 +80,22 @@ impl WorkerDirectory {
                 return Err(io::Error::new(ErrorKind::InvalidInput, message));
             }
             identity.disk = stored.disk;
-        } else if let Some(error) =
-            copies.iter().filter_map(|copy| copy.as_ref().err()).find(|error| error.kind() != ErrorKind::NotFound)
-        {
-            return Err(io::Error::new(error.kind(), format!("cannot identify the data directory: {error}")));
         }
-        for (name, _) in IDENTITY_FILE_NAMES.iter().zip(&copies).filter(|(_, copy)| copy.is_err()) {
-            self.write_value(name, &identity)?;
+        let is_new = copies.iter().all(|copy| copy.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound));
+        let mut unreadable_names = Vec::new();
+        for (name, copy) in IDENTITY_FILE_NAMES.into_iter().zip(copies) {
+            match copy {
+                Ok(_) => {}
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+                    unreadable_names.push(name)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        match unreadable_names.into_iter().try_for_each(|name| self.write_value(name, &identity)) {
+            Err(error) if is_new => return Err(error),
+            Err(error) => tracing::warn!(%error, "cannot repair the data directory's identity"),
+            Ok(()) => {}
         }
         Ok(identity.disk)
     }
@@ -92,9 +105,9 @@ impl WorkerDirectory {
         let file = self.file_system.open_file(&path, OpenOptions::default())?;
         let mut contents = vec![0; file.get_length()? as usize];
         file.read_exact_at(&mut contents, 0)?;
-        decode_value(&contents).map_err(|reason| {
-            tracing::warn!(path, reason, "file is unreadable");
-            io::Error::new(ErrorKind::InvalidData, format!("{path}: {reason}"))
+        decode_value(&contents).map_err(|error| {
+            tracing::warn!(path, %error, "file is unreadable");
+            io::Error::new(error.kind(), format!("{path}: {error}"))
         })
     }
 
@@ -113,15 +126,16 @@ impl WorkerDirectory {
     }
 }
 
-fn decode_value<T: DeserializeOwned>(contents: &[u8]) -> Result<T, String> {
-    let (checksum, body) = contents.split_first_chunk().ok_or("the file is truncated")?;
-    let (version, value) = body.split_first_chunk().ok_or("the file is truncated")?;
-    if u32::from_le_bytes(*checksum) != crc32c::crc32c(body) {
-        return Err("checksum mismatch".to_owned());
-    }
+fn decode_value<T: DeserializeOwned>(contents: &[u8]) -> io::Result<T> {
+    let (version, value) = (contents.split_first_chunk())
+        .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32c::crc32c(body))
+        .and_then(|(_, body)| body.split_first_chunk())
+        .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "checksum mismatch"))?;
     match u32::from_le_bytes(*version) {
-        FORMAT_VERSION => postcard::from_bytes(value).map_err(|error| error.to_string()),
-        version => Err(format!("the format version is {version}, but this release reads {FORMAT_VERSION}")),
+        FORMAT_VERSION => postcard::from_bytes(value).map_err(io::Error::other),
+        version => {
+            Err(io::Error::other(format!("the format version is {version}, but this release reads {FORMAT_VERSION}")))
+        }
     }
 }
 
@@ -166,4 +180,38 @@ impl ViewCache {
 
 fn get_versions(host: &Host) -> (u64, u64) {
     (host.router.get_topology().version, host.get_map().version)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hearthdb_base::MemoryFileSystem;
+
+    #[test]
+    fn repair_the_identity_and_refuse_another_cluster() {
+        let file_system = Arc::new(MemoryFileSystem::new(1));
+        let directory = WorkerDirectory::open(file_system.clone(), 0).unwrap();
+        let verify_identity = |cluster_id: &str, disk| {
+            let [node_name, region_name, cluster_id] = ["store", "region", cluster_id].map(str::to_owned);
+            directory.verify_identity(Identity { node_name, region_name, cluster_id, engine: EngineKind::Image, disk })
+        };
+        let flip_bit = |name| file_system.flip_bit(&directory.join_path(name), 10, 0);
+        assert_eq!(verify_identity("a", DiskId(1)).unwrap(), DiskId(1));
+        for name in IDENTITY_FILE_NAMES {
+            flip_bit(name);
+            assert!(verify_identity("b", DiskId(2)).unwrap_err().to_string().contains(r#"cluster="a""#));
+            assert_eq!(verify_identity("a", DiskId(2)).unwrap(), DiskId(1));
+        }
+        IDENTITY_FILE_NAMES.into_iter().for_each(flip_bit);
+        assert_eq!(verify_identity("a", DiskId(3)).unwrap(), DiskId(3));
+        assert_eq!(verify_identity("a", DiskId(4)).unwrap(), DiskId(3));
+    }
+
+    #[test]
+    fn refuse_another_format_version() {
+        let body = 2u32.to_le_bytes();
+        let error = decode_value::<()>(&[crc32c::crc32c(&body).to_le_bytes(), body].concat()).unwrap_err();
+        assert_eq!(error.to_string(), "the format version is 2, but this release reads 1");
+        assert_eq!(error.kind(), ErrorKind::Other);
+    }
 }

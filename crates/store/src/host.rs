@@ -78,6 +78,8 @@ impl Host {
             find_own_region(&settings).map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
         let mut router = Router::new(settings.topology.clone());
         router.update_topology(context, &settings.topology);
+        context.register_peer(&settings.node);
+        router.add_connected_store(region, settings.node.get_id());
         let mut engine = open_engine(EngineOptions {
             settings: settings.storage.clone(),
             worker_count: settings.worker_count.into(),

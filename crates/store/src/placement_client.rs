@@ -25,7 +25,7 @@ pub(crate) struct PlacementClient {
     is_heartbeat_in_flight: bool,
     is_heartbeat_urgent: bool,
     last_heartbeat_time: Instant,
-    /// When the last answered heartbeat was sent.
+    /// When the last completed heartbeat was sent. `None` if it failed.
     map_confirmation_time: Option<Instant>,
     processed_map_version: u64,
     assigned_shards: Option<Vec<ShardId>>,
@@ -47,6 +47,10 @@ impl PlacementClient {
     /// Returns the shards in which the map expects this worker to vote, once placement has sent a map with shards.
     pub fn get_assigned_shards(&self) -> Option<&[ShardId]> {
         self.assigned_shards.as_deref()
+    }
+
+    pub fn is_placement_reachable(&self) -> bool {
+        self.map_confirmation_time.is_some()
     }
 
     /// Makes the next tick send a heartbeat.
@@ -128,7 +132,7 @@ impl PlacementClient {
                 }
             }
             Ok(Response::Placement(PlacementResponse::Refused { reason })) => host.failure = Some(reason),
-            Ok(_) | Err(_) => {}
+            Ok(_) | Err(_) => self.map_confirmation_time = None,
         }
         Vec::new()
     }

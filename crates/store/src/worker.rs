@@ -3,7 +3,7 @@
 mod maintenance;
 
 use crate::applier::{Applier, Role};
-use crate::data_directory::{ViewCache, WorkerDirectory};
+use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
 use crate::founding::Founding;
 use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
@@ -61,7 +61,7 @@ impl StoreWorker {
     ) -> io::Result<Self> {
         let worker = context.get_address().worker;
         let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
-        let disk = directory.verify_identity(&settings, DiskId(context.generate_random()))?;
+        let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
         let mut host = Host::open(context, settings, file_system, &directory)?;
         let view_cache = ViewCache::load(context, &mut host, directory);
         let now = context.get_time();
@@ -103,6 +103,10 @@ impl StoreWorker {
                 self.founding.take_if(|founding| founding.handle_reply(host, from.node, &reply));
             }
             Message::Replication(message) => {
+                // After a restart, the placement shard may be led by a store that is newer than the cached map.
+                if !self.placement_client.is_placement_reachable() {
+                    host.router.add_connected_store(host.region, from.node);
+                }
                 host.replication.handle_message(context, from.node, message);
                 self.handle_replication_events(context);
             }
