@@ -1,4 +1,4 @@
-//! Drives an engine and accounts for its time. Jobs are charged their CPU time, and all else its wall time.
+//! Drives an engine and accounts for its time. A job's time is split into CPU time and waiting.
 
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_runtime::DataDirectory;
@@ -16,6 +16,7 @@ pub enum Operation {
     Apply,
     Snapshot,
     Job,
+    JobWait,
     Get,
     GetAbsent,
     Scan,
@@ -25,6 +26,7 @@ pub enum Operation {
 pub struct Harness {
     engine: Box<dyn Engine>,
     options: EngineOptions,
+    is_cold: bool,
     log_index: u64,
     /// The count and the total time of each operation in the current phase.
     totals: BTreeMap<Operation, (u64, Duration)>,
@@ -46,13 +48,28 @@ fn get_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is positive")
 }
 
+fn evict_page_cache(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        return path.read_dir()?.try_for_each(|entry| evict_page_cache(&entry?.path()));
+    }
+    Ok(rustix::fs::fadvise(std::fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 impl Harness {
-    pub fn open(path: &Path, settings: StorageSettings) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, settings: StorageSettings, is_cold: bool) -> anyhow::Result<Self> {
         let (file_system, root_path) = (Arc::new(DataDirectory::open(path)?), Some(path.into()));
         let options = EngineOptions { settings, worker_count: 1, file_system, directory: "engine".into(), root_path };
         let mut engine = open_engine(options.clone())?;
         (0..SHARD_COUNT).for_each(|number| engine.create_shard(get_shard(number)));
-        Ok(Self { engine, options, log_index: 0, totals: BTreeMap::new(), applied_bytes: 0, initial_written_bytes: 0 })
+        Ok(Self {
+            engine,
+            options,
+            is_cold,
+            log_index: 0,
+            totals: BTreeMap::new(),
+            applied_bytes: 0,
+            initial_written_bytes: 0,
+        })
     }
 
     fn record_time(&mut self, operation: Operation, duration: Duration) {
@@ -90,9 +107,14 @@ impl Harness {
     /// Time stands still for the engine, so that only memory triggers its checkpoints.
     pub fn run_jobs(&mut self) {
         while let Some(job) = self.engine.poll_job(hearthdb_base::Instant::default()) {
-            let start = get_cpu_time();
+            let (start, initial_cpu_time) = (Instant::now(), get_cpu_time());
             self.engine.handle_job(job.run());
-            self.record_time(Operation::Job, get_cpu_time() - start);
+            let cpu_time = get_cpu_time() - initial_cpu_time;
+            self.record_time(Operation::Job, cpu_time);
+            self.record_time(Operation::JobWait, start.elapsed().saturating_sub(cpu_time));
+            if let Some(path) = self.options.root_path.as_ref().filter(|_| self.is_cold) {
+                evict_page_cache(path).expect("the directory is readable");
+            }
         }
     }
 
@@ -115,11 +137,11 @@ impl Harness {
         }
     }
 
-    pub fn report_restart(self) -> anyhow::Result<()> {
-        drop(self.engine);
+    /// Must follow `report_phase`.
+    pub fn restart_engine(&mut self) {
         let start = Instant::now();
-        let engine = open_engine(self.options)?;
-        println!("restart: shards={} open_ms={:.1}", engine.list_shards().len(), start.elapsed().as_secs_f64() * 1e3);
-        Ok(())
+        let engine = open_engine(self.options.clone()).expect("the directory is intact");
+        println!("restart: open_ms={:.1}", start.elapsed().as_secs_f64() * 1e3);
+        self.engine = engine;
     }
 }

@@ -7,8 +7,7 @@ use rand::prelude::*;
 use rand_distr::{LogNormal, Zipf};
 
 const HABIT_COUNT: u64 = 12;
-const INITIAL_DAY_COUNT: u64 = 500;
-const INITIAL_ENTRY_COUNT: u64 = 1500;
+const WAKE_COUNT: u64 = 500;
 const MOVE_COUNT: u64 = 100;
 
 #[derive(Clone, Copy)]
@@ -166,19 +165,20 @@ fn move_database(harness: &mut Harness, source: u64, target: u64) {
 
 pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
     let (mut generator, database_count) = (Generator::new(), arguments.databases);
+    let (day_count, entry_count) = (arguments.database_kb / 8, arguments.database_kb * 3 / 8);
     for database in 0..database_count {
         harness.apply_batch(database, |batch, keyspace| {
             generator.put_profile(batch, keyspace);
             for habit in 0..HABIT_COUNT {
                 generator.put_habit(batch, keyspace, habit);
-                (0..INITIAL_DAY_COUNT).for_each(|day| generator.put_checkin(batch, keyspace, habit, day));
+                (0..day_count).for_each(|day| generator.put_checkin(batch, keyspace, habit, day));
             }
-            (0..INITIAL_ENTRY_COUNT).for_each(|id| generator.put_entry(batch, keyspace, id, true));
+            (0..entry_count).for_each(|id| generator.put_entry(batch, keyspace, id, true));
         });
     }
     harness.report_phase("load", database_count);
 
-    let journal = Journal { day_counts: [INITIAL_DAY_COUNT; _], entry_count: INITIAL_ENTRY_COUNT };
+    let journal = Journal { day_counts: [day_count; _], entry_count };
     let (mut journals, is_leader) = (vec![journal; database_count as usize], arguments.workload == Workload::Leader);
     let ranks = Zipf::new(database_count as f64, 0.8).expect("there are databases");
     for _ in 0..arguments.transactions {
@@ -186,6 +186,13 @@ pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
         run_transaction(harness, &mut generator, database, &mut journals[database as usize], is_leader);
     }
     harness.report_phase("transactions", arguments.transactions);
+
+    harness.restart_engine();
+    let wake_count = WAKE_COUNT.min(database_count);
+    for database in (0..wake_count).map(|index| index * database_count / wake_count) {
+        run_transaction(harness, &mut generator, database, &mut journals[database as usize], true);
+    }
+    harness.report_phase("first transactions", wake_count);
 
     let move_count = MOVE_COUNT.min(database_count);
     (database_count - move_count..database_count)

@@ -15,7 +15,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Workload {
-    /// The Pulsewell transactions on databases of 4 MB, with their reads.
+    /// The Pulsewell transactions, with their reads.
     Leader,
     /// The same without the reads.
     Follower,
@@ -31,8 +31,13 @@ struct Arguments {
     /// Uses the LSM engine instead of the image engine.
     #[arg(long)]
     lsm: bool,
+    /// Evicts the engine's files from the page cache after every job.
+    #[arg(long)]
+    cold: bool,
     #[arg(long, default_value_t = 500)]
     databases: u64,
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u64).range(32..))]
+    database_kb: u64,
     #[arg(long, default_value_t = 1_000_000)]
     transactions: u64,
     #[arg(long, default_value_t = 1024)]
@@ -75,11 +80,12 @@ fn main() -> anyhow::Result<()> {
     let engine = if arguments.lsm { EngineKind::Lsm } else { EngineKind::Image };
     let settings = StorageSettings { engine, memory_budget_bytes: arguments.memory_mib << 20, ..Default::default() };
     let directory = tempfile::tempdir()?;
-    let mut harness = Harness::open(directory.path(), settings)?;
+    let mut harness = Harness::open(directory.path(), settings, arguments.cold)?;
     match arguments.workload {
         Workload::Leader | Workload::Follower => journals::run_journals(&mut harness, &arguments),
         Workload::Tiny => run_tiny_databases(&mut harness, &arguments),
         Workload::Directory => run_directory(&mut harness, &arguments),
     }
-    harness.report_restart()
+    harness.restart_engine();
+    Ok(())
 }
