@@ -37,6 +37,8 @@ pub trait File: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Fills `buffer` from the page cache without blocking. Returns `false` if that needs a disk read.
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool>;
+    /// Hints that the range will be read soon. It starts the disk read, but does not wait for it.
+    fn prefetch_range(&self, _offset: u64, _length: u64) {}
     /// Fails with `ErrorKind::StorageFull` on a full disk.
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;

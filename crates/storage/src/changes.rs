@@ -77,6 +77,12 @@ impl KeyspaceChanges {
         }
     }
 
+    /// Returns an upper bound on `RowMap::get_size_bytes` of all rows, without indexing them.
+    pub fn estimate_row_bytes(&self) -> u64 {
+        let unindexed_bytes = self.full_buffers.iter().map(Bytes::len).sum::<usize>() + self.open_buffer.len();
+        self.indexed_rows.get_size_bytes() + unindexed_bytes as u64
+    }
+
     /// Returns all rows, for a snapshot.
     pub fn get_active_rows(&mut self) -> &RowMap {
         self.is_read = true;

@@ -28,8 +28,11 @@ use segment::{Segment, SegmentMap, SegmentUsage};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+const MAX_PREFETCHED_TABLES: usize = 16;
+const MAX_PREFETCH_BYTES: u64 = 32 << 10;
 
 /// The image engine's part of the manifest.
 #[derive(Serialize, Deserialize)]
@@ -88,7 +91,13 @@ impl ImageShard {
 impl StoredShard for ImageShard {
     fn get_keyspace(self: Arc<Self>, keyspace: KeyspaceId) -> Arc<dyn StoredKeyspace> {
         let resources = self.directory.resources.clone();
-        Arc::new(LazyImage { image: OnceLock::new(), resources, keyspace, shard: Mutex::new(Some(self)) })
+        Arc::new(LazyImage {
+            image: OnceLock::new(),
+            resources,
+            keyspace,
+            is_prefetched: AtomicBool::new(false),
+            shard: Mutex::new(Some(self)),
+        })
     }
 
     fn find_keyspace(&self, start: KeyspaceId) -> Result<Option<KeyspaceId>> {
@@ -145,6 +154,7 @@ struct LazyImage {
     image: OnceLock<Image>,
     resources: Arc<Resources>,
     keyspace: KeyspaceId,
+    is_prefetched: AtomicBool,
     /// Released after `image` is set, so that a snapshot retains only the segments of its own keyspace.
     shard: Mutex<Option<Arc<ImageShard>>>,
 }
@@ -160,7 +170,12 @@ impl LazyImage {
                 lock_shard().take();
             }
         }
-        Ok(self.image.get().expect("the shard is released only after the image is set"))
+        let image = self.image.get().expect("the shard is released only after the image is set");
+        // A blocking read suggests that the keyspace is cold, and that reads of its other tables will follow.
+        if mode == ReadMode::Blocking && !self.is_prefetched.swap(true, Ordering::Relaxed) {
+            image.get_runs().flatten().take(MAX_PREFETCHED_TABLES).for_each(|table| table.prefetch(MAX_PREFETCH_BYTES));
+        }
+        Ok(image)
     }
 }
 

@@ -21,4 +21,3 @@ impl KeyPrefix {
         (self.0 < other.0) | ((self.0 == other.0) & (self.1 < other.1))
     }
 }
-

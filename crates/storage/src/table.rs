@@ -24,6 +24,9 @@ use std::sync::Arc;
 pub(crate) trait TableSource: Send + Sync {
     fn read_range(&self, range: Range<u64>, mode: ReadMode) -> Result<Bytes>;
 
+    /// Starts to read `range` in the background. May block, to open a file.
+    fn prefetch_range(&self, _range: Range<u64>) {}
+
     /// Names the source in error messages.
     fn get_name(&self) -> &str;
 }
@@ -88,6 +91,12 @@ impl Table {
             self.source.read_range(self.offset..self.offset + self.summary.stored_bytes, ReadMode::Blocking)?;
         let index = slice_checked(&contents, self.get_index_range()).and_then(|stored| Block::decode(&stored));
         Ok((contents, index.map_err(|error| self.describe_damage(error))?))
+    }
+
+    /// Starts to read the whole table if it has at most `max_bytes`, and otherwise its index.
+    pub fn prefetch(&self, max_bytes: u64) {
+        let start = if self.summary.stored_bytes <= max_bytes { 0 } else { self.summary.index_offset };
+        self.source.prefetch_range(self.offset + start..self.offset + self.summary.stored_bytes);
     }
 
     fn get_index_range(&self) -> Range<u64> {

@@ -16,8 +16,11 @@ use crate::table::builder::{RunBuilder, TableBuffers, TableOutput, is_reusable};
 use crate::table::merge::{MergeInput, merge_inputs};
 use crate::table::{Table, TableSummary};
 use crate::{KeyspaceId, ReadMode};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+
+/// The job reads this far ahead, so that it does not wait for the disk once per cold keyspace.
+const PREFETCHED_KEYSPACE_COUNT: usize = 32;
 
 pub(super) fn write_checkpoint(shard: &ImageShard, changes: &ChangeSet) -> Result<WriteOutput> {
     let sizes = shard.directory.resources.sizes;
@@ -58,8 +61,17 @@ impl CheckpointWriter<'_> {
         }
 
         let mut descriptors = RowMap::default();
-        for keyspace in keyspaces {
-            let Some(image) = self.write_keyspace(keyspace, changes.keyspaces.get(&keyspace))? else { continue };
+        let (mut remaining_keyspaces, mut prefetched) = (keyspaces.into_iter(), VecDeque::new());
+        loop {
+            while prefetched.len() < PREFETCHED_KEYSPACE_COUNT
+                && let Some(keyspace) = remaining_keyspaces.next()
+            {
+                let image = self.prefetch_keyspace(keyspace, changes.keyspaces.get(&keyspace))?;
+                prefetched.extend(image.map(|image| (keyspace, image)));
+            }
+            let Some((keyspace, mut image)) = prefetched.pop_front() else { break };
+            self.keyspace = Some(keyspace);
+            self.write_keyspace(&mut image, changes.keyspaces.get(&keyspace))?;
             if policy::find_run_to_merge(&image, &self.sizes).is_some() {
                 shard.merging_keyspaces.insert(keyspace);
             }
@@ -85,24 +97,34 @@ impl CheckpointWriter<'_> {
         Ok(WriteOutput { stored: Arc::new(shard), replaced_paths, created_paths })
     }
 
-    /// Returns the new image, or `None` if the keyspace needs no work.
-    fn write_keyspace(&mut self, keyspace: KeyspaceId, changes: Option<&KeyspaceChanges>) -> Result<Option<Image>> {
-        let mut image = self.shard.load_image(keyspace, ReadMode::Blocking)?;
-        let is_collected = |table: &Table| self.collected_segments.contains(&table.file_number);
-        let is_merging = self.shard.merging_keyspaces.contains(&keyspace);
-        if changes.is_none() && !is_merging && !image.get_runs().flatten().any(is_collected) {
-            return Ok(None);
+    /// Starts to read the tables that the job is likely to rewrite. Returns the image, unless it needs no work.
+    fn prefetch_keyspace(&self, keyspace: KeyspaceId, changes: Option<&KeyspaceChanges>) -> Result<Option<Image>> {
+        let image = self.shard.load_image(keyspace, ReadMode::Blocking)?;
+        let count_runs =
+            |changes: &KeyspaceChanges| policy::count_runs_to_merge(&image, changes.estimate_row_bytes(), &self.sizes);
+        let merged_run_count = changes.filter(|changes| !changes.is_dropped).map_or(0, count_runs);
+        let mut needs_work = changes.is_some() || self.shard.merging_keyspaces.contains(&keyspace);
+        for (run_index, run) in image.get_runs().enumerate() {
+            for table in run {
+                let is_collected = self.collected_segments.contains(&table.file_number);
+                needs_work |= is_collected;
+                if is_collected || (run_index < merged_run_count && !is_reusable(&table.summary, &self.sizes)) {
+                    table.prefetch(u64::MAX);
+                }
+            }
         }
-        self.keyspace = Some(keyspace);
-        self.release_tables(&image);
+        Ok(needs_work.then_some(image))
+    }
+
+    fn write_keyspace(&mut self, image: &mut Image, changes: Option<&KeyspaceChanges>) -> Result<()> {
+        self.release_tables(image);
         if changes.is_some_and(|changes| changes.is_dropped) {
-            image = Image::default();
+            *image = Image::default();
         }
         for table in changes.iter().flat_map(|changes| &changes.ingested_tables) {
-            self.append_ingested_table(&mut image, table)?;
+            self.append_ingested_table(image, table)?;
         }
-        self.update_image(&mut image, &changes.map(KeyspaceChanges::collect_rows).unwrap_or_default())?;
-        Ok(Some(image))
+        self.update_image(image, &changes.map(KeyspaceChanges::collect_rows).unwrap_or_default())
     }
 
     /// Counts the tables of `image` as dead. `update_image` counts those that remain as live again.

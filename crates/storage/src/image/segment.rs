@@ -11,9 +11,10 @@ use crate::stored::ObsoletePath;
 use crate::table::{Table, TableSource, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
-use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, OpenOptions};
+use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, OpenOptions};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -99,19 +100,19 @@ impl Segment {
         error.into().add_location(format_args!("{} offset={offset}", self.path))
     }
 
+    fn open_file(&self) -> io::Result<Arc<dyn File>> {
+        let open_file = || self.directory.get_file_system().open_file(&self.path, OpenOptions::default());
+        self.directory.resources.open_files.get_or_insert_with(&self.cache_id, open_file)
+    }
+
     fn read_into(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> Result<()> {
-        let resources = &self.directory.resources;
-        let file = match (resources.open_files.get(&self.cache_id), mode) {
-            (Some(file), ReadMode::NonBlocking) if file.read_cached_at(buffer, offset)? => return Ok(()),
-            (_, ReadMode::NonBlocking) => return Err(StorageError::WouldBlock),
-            (Some(file), ReadMode::Blocking) => file,
-            (None, ReadMode::Blocking) => {
-                let file = self.directory.get_file_system().open_file(&self.path, OpenOptions::default())?;
-                resources.open_files.insert(self.cache_id, file.clone());
-                file
-            }
-        };
-        Ok(file.read_exact_at(buffer, offset)?)
+        if mode == ReadMode::Blocking {
+            return Ok(self.open_file()?.read_exact_at(buffer, offset)?);
+        }
+        match self.directory.resources.open_files.get(&self.cache_id) {
+            Some(file) if file.read_cached_at(buffer, offset)? => Ok(()),
+            _ => Err(StorageError::WouldBlock),
+        }
     }
 }
 
@@ -120,6 +121,12 @@ impl TableSource for Segment {
         let mut buffer = vec![0; range.end.saturating_sub(range.start) as usize];
         self.read_into(&mut buffer, range.start, mode).map_err(|error| self.describe_error(error, range.start))?;
         Ok(buffer.into())
+    }
+
+    fn prefetch_range(&self, range: Range<u64>) {
+        if let Ok(file) = self.open_file() {
+            file.prefetch_range(range.start, range.end - range.start);
+        }
     }
 
     fn get_name(&self) -> &str {
