@@ -61,7 +61,9 @@ def report_usage(store: dict[str, Any]) -> Iterator[None]:
 def evict_page_cache(stores: list[dict[str, Any]]) -> Iterator[None]:
     def evict_until_stopped() -> None:
         while not stop_event.wait(EVICTION_INTERVAL_S):
-            for path in (Path(root, name) for store in stores for root, _, names in os.walk(store["data_dir"]) for name in names):
+            for path in (
+                Path(root, name) for store in stores for root, _, names in os.walk(store["data_dir"]) for name in names
+            ):
                 with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -81,7 +83,9 @@ def restart_store(binary: str, directory: str, store: dict[str, Any]) -> float:
     while Path(f"/proc/{store['pid']}").exists():
         time.sleep(0.01)
     start_time = time.monotonic()
-    subprocess.run([binary, "cluster", "restart", store["name"], "--dir", directory], stdout=subprocess.DEVNULL, check=True)
+    subprocess.run(
+        [binary, "cluster", "restart", store["name"], "--dir", directory], stdout=subprocess.DEVNULL, check=True
+    )
     while time.monotonic() - start_time < RESTART_TIMEOUT_S:
         with contextlib.suppress(OSError), urllib.request.urlopen(store["metrics_url"].replace("/metrics", "/ready")):
             return time.monotonic() - start_time
