@@ -20,6 +20,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// A round's cost grows with the shards. After `ACTIVE_ROUND_COUNT` rounds without a decision, the interval therefore
+/// grows by this much per shard.
+const IDLE_ROUND_DELAY_PER_SHARD: Duration = Duration::from_micros(500);
+const ACTIVE_ROUND_COUNT: usize = 10;
 /// Further requests are dropped, and resent by their callers.
 const MAX_DEFERRED_REQUEST_COUNT: usize = 4096;
 
@@ -40,6 +44,7 @@ pub struct PlacementService {
     /// Requests that wait for the stored state or for the stores' first reports.
     deferred_requests: BTreeMap<Caller, PlacementRequest>,
     round_index: usize,
+    last_decision_round_index: usize,
 }
 
 impl PlacementService {
@@ -54,6 +59,7 @@ impl PlacementService {
             applied_actions: VecDeque::new(),
             deferred_requests: BTreeMap::new(),
             round_index: 0,
+            last_decision_round_index: 0,
         }
     }
 
@@ -63,6 +69,7 @@ impl PlacementService {
 
     fn propose_record(&mut self, context: &mut dyn LeaderContext, record: Record) -> ProposalId {
         tracing::debug!(?record, "placement decision");
+        self.last_decision_round_index = self.round_index;
         let (proposal, batch) = context.extend_proposal();
         record.write_to(batch);
         self.state.insert_record(record.clone());
@@ -99,7 +106,9 @@ impl PlacementService {
             }
         }
         self.round_index += 1;
-        context.set_timer(context.get_time() + ROUND_INTERVAL);
+        let is_idle = self.round_index > self.last_decision_round_index + ACTIVE_ROUND_COUNT;
+        let delay = if is_idle { IDLE_ROUND_DELAY_PER_SHARD * self.state.shards.len() as u32 } else { Duration::ZERO };
+        context.set_timer(context.get_time() + ROUND_INTERVAL + delay);
     }
 
     fn dispatch_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: PlacementRequest) {
