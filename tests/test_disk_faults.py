@@ -110,7 +110,10 @@ def test_store_behind_the_truncated_log_receives_snapshots() -> None:
         store = list_stores(cluster)[1]
         with run_writers(databases) as writers:
             cluster.kill_nodes(store)
+            segments = [path for path in cluster.directory.glob("*-store-*/*/log/*.log") if store not in path.parts]
+            assert segments
             load_documents(databases)
+            wait_until(lambda: not any(map(Path.exists, segments)), "the other stores have truncated their logs")
             writers.wait_for_commits(100)
             cluster.restart_node(store)
             wait_until_ready(cluster, store)
