@@ -55,10 +55,11 @@ impl Worker for Relay {
                 context.send_message(store, &Message::Response { call: CallId(connection.0), response, claim: None });
             }
             Event::Message { from, message } if self.stores.is_empty() => context.send_message(from, &message),
-            Event::Message { message: Message::Response { call, response, .. }, .. } => {
-                if let Response::Data(DataResponse::Executed { reply, .. }) = response {
-                    context.send_to_client(ConnectionId(call.0), &reply);
-                }
+            Event::Message {
+                message: Message::Response { call, response: Response::Data(DataResponse::Executed { reply, .. }), .. },
+                ..
+            } => {
+                context.send_to_client(ConnectionId(call.0), &reply);
             }
             _ => {}
         }

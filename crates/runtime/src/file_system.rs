@@ -104,6 +104,13 @@ impl File for DiskFile {
         }
     }
 
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        // A length of 0 would mean the rest of the file. A failure only makes the later read slower.
+        if let Some(length) = std::num::NonZeroU64::new(length) {
+            let _ = rustix::fs::fadvise(&self.file, offset, Some(length), rustix::fs::Advice::WillNeed);
+        }
+    }
+
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(buffer, offset)
     }
