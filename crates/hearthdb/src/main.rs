@@ -1,6 +1,7 @@
 //! The `hearthdb` binary: every node role, the local cluster and the operator's commands.
 
 mod admin;
+mod allocator;
 mod backup;
 mod cluster;
 mod config;
@@ -16,9 +17,6 @@ mod workers;
 use clap::{Parser, Subcommand};
 use hearthdb_protocol::topology::NodeRole;
 use std::process::ExitCode;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -53,6 +51,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     let result = match Cli::parse().command {
         Command::Demo(args) => run_async(demo::run_demo(args)),
         Command::Bench(args) => hearthdb_bench::run_bench(&args),
