@@ -7,7 +7,7 @@ import bson
 import pytest
 from pymongo.errors import WriteError
 
-from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb
+from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, run_writers
 
 
@@ -84,3 +84,28 @@ def test_failed_commands_change_nothing(cluster: Cluster, database: Database, tm
         assert expected_text in result.stderr
     assert sorted(tmp_path.iterdir()) == [path, damaged_path]
     assert list(database.entries.find()) == [{"_id": "after the backup"}]
+
+
+def test_restored_database_follows_its_schema(cluster: Cluster, tmp_path: Path) -> None:
+    schema, path, admin = generate_name("schema"), tmp_path / "backup", cluster.connect_client().admin
+
+    def apply_schema(field: str) -> None:
+        entries = {
+            "validator": {"$jsonSchema": {"required": [field]}},
+            "indexes": [{"key": {field: 1}, "name": "main"}],
+        }
+        admin.command("applySchema", schema, collections={"entries": entries})
+
+    apply_schema("first")
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_one({"_id": 1, "first": 1})
+    database.entries.create_index("own")
+    # The idle database is still on the first version when the backup reads it.
+    apply_schema("second")
+    run_hearthdb("backup", database.name, "--output", path, "--dir", cluster.directory)
+    run_hearthdb("restore", "--input", path, "--drop", "--dir", cluster.directory)
+    apply_schema("third")
+    reference = cluster.create_database(schema=schema)
+    reference.entries.insert_one({"_id": 1, "first": 1}, bypass_document_validation=True)
+    reference.entries.create_index("own")
+    wait_until(lambda: read_contents(database) == read_contents(reference), "the third version is adopted")

@@ -113,7 +113,13 @@ impl Dumper<'_> {
             Err(_) => None,
         };
         let region = description.get_str("region")?.to_owned();
-        let mut header = DatabaseHeader { name: name.to_owned(), region, schema, collections: Vec::new() };
+        let mut header = DatabaseHeader {
+            name: name.to_owned(),
+            region,
+            schema,
+            collections: Vec::new(),
+            own_collections: Vec::new(),
+        };
         // A move or a failover aborts the transaction, and the next attempt starts a new entry.
         let read_attempt = async |session: &mut Session| read_snapshot(session, &mut header).await.map_err(DumpError);
         self.connection.client.start_session().with_transaction(read_attempt).await.map_err(|error| error.0)
@@ -144,7 +150,10 @@ impl CallbackError for DumpError {
 }
 
 async fn read_snapshot(session: &mut Session, header: &mut DatabaseHeader) -> anyhow::Result<Dump> {
-    header.collections = read_collection_definitions(session, &header.name).await?;
+    header.collections = read_collection_definitions(session, &header.name, false).await?;
+    if header.schema.is_some() {
+        header.own_collections = read_collection_definitions(session, &header.name, true).await?;
+    }
     let mut dump = Dump { entry: EntryWriter::new(), document_count: 0 };
     dump.entry.write_record(&bson::serialize_to_raw_document_buf(header)?)?;
     for collection in &header.collections {
@@ -162,16 +171,18 @@ async fn read_snapshot(session: &mut Session, header: &mut DatabaseHeader) -> an
 async fn read_collection_definitions(
     session: &mut Session,
     database: &str,
+    excludes_schema: bool,
 ) -> anyhow::Result<Vec<CollectionDefinition>> {
     let mut collections = Vec::new();
-    read_cursor(session, database, rawdoc! {"listCollections": 1}, |collection| {
+    read_cursor(session, database, rawdoc! {"listCollections": 1, "excludeSchema": excludes_schema}, |collection| {
         let (name, options) = (collection.get_str("name")?.to_owned(), collection.get_document("options")?.to_owned());
         collections.push(CollectionDefinition { name, options, indexes: Vec::new() });
         Ok(())
     })
     .await?;
     for CollectionDefinition { name, indexes, .. } in &mut collections {
-        read_cursor(session, database, rawdoc! {"listIndexes": name.as_str()}, |index| {
+        let command = rawdoc! {"listIndexes": name.as_str(), "excludeSchema": excludes_schema};
+        read_cursor(session, database, command, |index| {
             indexes.extend((index.get_str("name")? != "_id_").then(|| index.to_owned()));
             Ok(())
         })

@@ -21,6 +21,8 @@ struct DatabaseHeader {
     region: String,
     schema: Option<SchemaDefinition>,
     collections: Vec<CollectionDefinition>,
+    /// With a schema: `collections` without what the schema contributes, so that its later versions replace that part.
+    own_collections: Vec<CollectionDefinition>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -151,7 +151,7 @@ impl Restorer<'_> {
 /// Returns the number of inserted documents.
 async fn fill_database(session: &mut Session, header: &DatabaseHeader, entry: &mut EntryReader) -> anyhow::Result<i64> {
     let mut document_count = 0;
-    for collection in &header.collections {
+    for collection in if header.schema.is_some() { &header.own_collections } else { &header.collections } {
         // Indexes come first, because building one later is a single transaction, whose size is limited.
         define_collection(session, &header.name, collection).await?;
         let mut document = entry.read_record()?;
@@ -187,7 +187,9 @@ async fn define_collection(
     };
     let result = session.run_command(database, &append_options(rawdoc! {"create": name})?).await;
     if ignore_error(result, ErrorCode::NamespaceExists)?.is_none() && !collection.options.is_empty() {
-        session.run_command(database, &append_options(rawdoc! {"collMod": name})?).await?;
+        // The schema has created the collection. If it also has a validator, that one takes precedence.
+        let result = session.run_command(database, &append_options(rawdoc! {"collMod": name})?).await;
+        ignore_error(result, ErrorCode::IllegalOperation)?;
     }
     if !collection.indexes.is_empty() {
         let indexes: RawArrayBuf = collection.indexes.iter().collect();

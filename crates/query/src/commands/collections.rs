@@ -152,7 +152,7 @@ pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>
 }
 
 pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &["filter", "nameOnly", "authorizedCollections", "cursor"])?;
+    check_option_names(command, &["filter", "nameOnly", "authorizedCollections", "cursor", "excludeSchema"])?;
     let scope = statement.create_scope(&None);
     let filter = command.get("filter");
     let filter = if filter.is_nullish() {
@@ -167,10 +167,12 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
         let digest = Sha256::digest(statement.format_namespace(name));
         let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &digest[..16]) };
         let (options, id_index) = (collection.build_options()?, collection.get_primary_index().build_specification());
+        let options: &[u8] =
+            if command.get("excludeSchema").is_truthy() { &collection.record.options } else { &options };
         let description = build_document! {
             "name" => name,
             "type" => "collection",
-            "options" => Document::new(&options),
+            "options" => Document::new(options),
             "info" => information.as_value(),
             "idIndex" => id_index.as_value(),
         };

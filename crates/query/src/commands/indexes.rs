@@ -97,12 +97,11 @@ pub(super) fn drop_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
 }
 
 pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &["cursor"])?;
+    check_option_names(command, &["cursor", "excludeSchema"])?;
     let (name, metadata) = (parse_collection_name(command)?, statement.get_metadata());
-    open_list_cursor(
-        statement,
-        command,
-        name,
-        metadata.require_collection(name)?.indexes.iter().map(Index::build_specification),
-    )
+    let (collection, excludes_schema) = (metadata.require_collection(name)?, command.get("excludeSchema").is_truthy());
+    let is_only_from_schema =
+        |id| collection.record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
+    let indexes = collection.indexes.iter().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));
+    open_list_cursor(statement, command, name, indexes.map(Index::build_specification))
 }
