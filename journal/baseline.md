@@ -3,6 +3,8 @@
 Commit `9af5a711e20b7a6f34665a1c179990a5e9f48410` is the first on which the main job ran end to end. It uses the shared
 LSM tree and no tuning. On it, the PyMongo and Node.js tests of routing, isolation anomalies and SIGKILL passed, and the
 generator used for PostgreSQL and MongoDB loaded, ran and verified 1,000 databases of 4 MB without a wrong answer.
+The tag `baseline` is on `baf1999`, the first commit that also has the README, with the same storage engine. The figures
+below are from `9af5a71`.
 
 ## Figures
 

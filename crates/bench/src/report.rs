@@ -83,11 +83,11 @@ impl SeriesReport {
     fn new(series: &Series, measurement: &Measurement) -> Self {
         let end = measurement.duration_seconds;
         let success_count = merge_seconds(series, 0..end).latencies.get_success_count();
-        let extra_count: u64 = series.retry_counts.values().chain(series.failure_counts.values()).sum();
+        let retry_count: u64 = series.retry_counts.values().sum();
         let phases = measurement.event_seconds.clone().map(|event| [0..event.start, event.clone(), event.end..end]);
         Self {
             total: Summary::new(series, 0..end),
-            attempts_per_commit: round_value((success_count + extra_count) as f64 / success_count as f64),
+            attempts_per_commit: round_value((success_count + retry_count) as f64 / success_count as f64),
             retries: series.retry_counts.clone(),
             failures: series.failure_counts.clone(),
             phases: phases.map(|phases| phases.map(|seconds| Summary::new(series, seconds))),
