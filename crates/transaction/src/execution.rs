@@ -1,7 +1,7 @@
 //! Runs one statement on a view, on any thread, recording what it reads and buffering what it writes.
 
 use crate::read_set::ReadSet;
-use crate::view::{Rows, View, WriteSet};
+use crate::view::{Rows, UndoLog, View, WriteSet};
 use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
@@ -46,6 +46,8 @@ pub(crate) struct Program {
 pub(crate) struct Footprint {
     pub reads: ReadSet,
     pub writes: WriteSet,
+    /// Reverts the latest statement.
+    pub undo_log: UndoLog,
 }
 
 /// How a statement may use its thread.
@@ -95,8 +97,6 @@ pub(crate) struct Access<'a> {
     footprint: &'a mut Footprint,
     mode: ReadMode,
     remaining_work_bytes: u64,
-    /// The writes that the running statement has replaced. `None` if the transaction had written nothing before it.
-    undo_log: Option<Vec<(Bytes, Option<Option<Bytes>>)>>,
     /// `None` after an interrupt means that the writes became too large.
     interruption: Option<Interruption>,
 }
@@ -104,7 +104,7 @@ pub(crate) struct Access<'a> {
 impl<'a> Access<'a> {
     pub fn new(settings: &'a DatabaseSettings, view: &'a View, footprint: &'a mut Footprint, budget: Budget) -> Self {
         let remaining_work_bytes = budget.work_units.saturating_mul(BYTES_PER_WORK_UNIT);
-        Self { settings, view, footprint, mode: budget.mode, remaining_work_bytes, undo_log: None, interruption: None }
+        Self { settings, view, footprint, mode: budget.mode, remaining_work_bytes, interruption: None }
     }
 
     pub fn get_remaining_work_units(&self) -> u64 {
@@ -128,7 +128,7 @@ impl<'a> Access<'a> {
                 ..QueryLimits::default()
             },
         };
-        self.undo_log = (!self.footprint.writes.is_empty()).then(Vec::new);
+        self.footprint.undo_log = UndoLog::new(&self.footprint.writes);
         let command = &program.command;
         let result = match &program.kind {
             ProgramKind::Command => hearthdb_query::execute_statement(self, cache, &context, command),
@@ -141,26 +141,14 @@ impl<'a> Access<'a> {
             }
         };
         if !result.as_ref().is_ok_and(|output| output.is_ok) {
-            self.roll_back_writes();
+            let Footprint { writes, undo_log, .. } = self.footprint;
+            undo_log.roll_back_writes(writes);
+            *undo_log = UndoLog::new(writes);
         }
         result.or_else(|Interrupt| match self.interruption.take() {
             Some(interruption) => Err(interruption),
             None => Ok(build_error_output(&build_too_large_error(limits))),
         })
-    }
-
-    fn roll_back_writes(&mut self) {
-        let writes = &mut self.footprint.writes;
-        let Some(undo_log) = self.undo_log.take() else {
-            *writes = WriteSet::default();
-            return;
-        };
-        for (key, replaced) in undo_log.into_iter().rev() {
-            match replaced {
-                Some(value) => drop(writes.insert(key, value)),
-                None => writes.remove(&key),
-            }
-        }
     }
 
     fn record_read_error(&mut self, error: &ReadError) -> Interrupt {
@@ -182,10 +170,7 @@ impl<'a> Access<'a> {
 
     fn buffer_write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), Interrupt> {
         self.charge_bytes((2 * ROW_WORK_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64)?;
-        match &mut self.undo_log {
-            Some(undo_log) => undo_log.push((key.clone(), self.footprint.writes.insert(key, value))),
-            None => drop(self.footprint.writes.insert(key, value)),
-        }
+        self.footprint.undo_log.insert_write(&mut self.footprint.writes, key, value);
         if self.footprint.writes.get_size_bytes() > self.settings.limits.max_transaction_write_bytes {
             return Err(Interrupt);
         }

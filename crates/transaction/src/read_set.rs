@@ -12,6 +12,7 @@ const MERGE_FACTOR: usize = 4;
 pub(crate) struct ReadSet {
     keys: Vec<u8>,
     ranges: Vec<(Range<usize>, Range<usize>)>,
+    is_merged: bool,
 }
 
 impl ReadSet {
@@ -27,6 +28,11 @@ impl ReadSet {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
         self.ranges.iter().map(|(start, end)| (&self.keys[start.clone()], &self.keys[end.clone()]))
+    }
+
+    /// Returns whether the ranges have lost the order of their reads.
+    pub fn is_merged(&self) -> bool {
+        self.is_merged
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -64,7 +70,7 @@ impl ReadSet {
             is_overlapping
         });
         let group_size = if ranges.len() > MAX_RANGE_COUNT / 2 { MERGE_FACTOR } else { 1 };
-        let mut merged = Self::default();
+        let mut merged = Self { is_merged: true, ..Self::default() };
         for group in ranges.chunks(group_size) {
             merged.add_range(group[0].0, group[group.len() - 1].1, false);
         }

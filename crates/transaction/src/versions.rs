@@ -34,6 +34,8 @@ impl Pin {
 /// A write to `key`, inside the range `start..end` that a transaction read earlier.
 pub(crate) struct Conflict {
     pub key: Bytes,
+    /// The position of the range in the read set.
+    pub read_index: usize,
     pub start: Vec<u8>,
     pub end: Vec<u8>,
 }
@@ -107,10 +109,10 @@ impl Versions {
             return None;
         }
         self.index_pending_commits();
-        reads.iter().skip(first_read_index).find_map(|(start, end)| {
+        reads.iter().enumerate().skip(first_read_index).find_map(|(read_index, (start, end))| {
             let mut writes = self.history.range::<[u8], _>(to_bounds(start, end));
             let (key, _) = writes.find(|(_, write)| write.sequence > *pin.0)?;
-            Some(Conflict { key: key.clone(), start: start.to_vec(), end: end.to_vec() })
+            Some(Conflict { key: key.clone(), read_index, start: start.to_vec(), end: end.to_vec() })
         })
     }
 

@@ -91,6 +91,45 @@ impl WriteSet {
     }
 }
 
+/// What reverts the writes of one statement.
+#[derive(Clone, Default)]
+pub(crate) struct UndoLog {
+    /// Each written key with the write that it replaced. `None` if the write set was empty before the statement.
+    entries: Option<Vec<(Bytes, Option<Option<Bytes>>)>>,
+}
+
+impl UndoLog {
+    pub fn new(writes: &WriteSet) -> Self {
+        Self { entries: (!writes.is_empty()).then(Vec::new) }
+    }
+
+    pub fn insert_write(&mut self, writes: &mut WriteSet, key: Bytes, value: Option<Bytes>) {
+        match &mut self.entries {
+            Some(entries) => entries.push((key.clone(), writes.insert(key, value))),
+            None => drop(writes.insert(key, value)),
+        }
+    }
+
+    /// `writes` must be as the statement left it.
+    pub fn roll_back_writes(&self, writes: &mut WriteSet) {
+        let Some(entries) = &self.entries else {
+            *writes = WriteSet::default();
+            return;
+        };
+        for (key, replaced) in entries.iter().rev() {
+            match replaced {
+                Some(value) => drop(writes.insert(key.clone(), value.clone())),
+                None => writes.remove(key),
+            }
+        }
+    }
+
+    /// Returns the size of the replaced values, which only this log keeps alive.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.entries.iter().flatten().filter_map(|(_, replaced)| replaced.as_ref()?.as_ref()).map(Bytes::len).sum()
+    }
+}
+
 /// One state of a database: applied data, and optionally the commits that are still being replicated.
 #[derive(Clone)]
 pub(crate) struct View {

@@ -3,6 +3,8 @@
 //! Repair runs the transaction's statements again on the newest state. If every reply equals the one that the client
 //! received, the client cannot tell the two executions apart, so committing the second one is serializable. Updates
 //! such as `$inc`, and reads of fields that did not change, then never abort.
+//!
+//! The statements before the first overwritten read would read and write the same again, so their writes are kept.
 
 use super::ServingCopy;
 use super::statement::MAX_INLINE_WORK_UNITS;
@@ -32,14 +34,17 @@ enum ReplayError {
     ReplyChanged { first_read_index: usize },
 }
 
+/// `writes` are those of the whole transaction, and `transcript` is a suffix of its statements.
 fn replay_transcript(
     settings: &DatabaseSettings,
     view: &View,
     transcript: &[ExecutedStatement],
+    mut writes: WriteSet,
     cache: &mut QueryCache,
     mode: ReadMode,
 ) -> Result<WriteSet, ReplayError> {
-    let mut footprint = Footprint::default();
+    transcript.iter().rev().for_each(|statement| statement.undo_log.roll_back_writes(&mut writes));
+    let mut footprint = Footprint { writes, ..Footprint::default() };
     let mut access = Access::new(settings, view, &mut footprint, Budget { mode, work_units: MAX_INLINE_WORK_UNITS });
     for statement in transcript {
         if access.run_program(&statement.program, cache).map_err(ReplayError::Interrupted)?.reply != statement.reply {
@@ -63,8 +68,13 @@ impl ServingCopy {
             return Ok(Repair::NotNeeded);
         };
         let Some(transcript) = &open.transcript else { return Ok(Repair::Failed(conflict)) };
+        let first_statement_index = match open.footprint.reads.is_merged() {
+            true => 0,
+            false => transcript.partition_point(|statement| statement.first_read_index <= conflict.read_index) - 1,
+        };
+        let (transcript, writes) = (&transcript[first_statement_index..], &open.footprint.writes);
         let (settings, cache) = (&self.executor.settings, &mut shard.resources.query_cache.borrow_mut());
-        match replay_transcript(settings, view, transcript, cache, ReadMode::NonBlocking) {
+        match replay_transcript(settings, view, transcript, writes.clone(), cache, ReadMode::NonBlocking) {
             Ok(writes) => {
                 self.repair_count += 1;
                 shard.resources.repairs.increment(1);
@@ -72,10 +82,18 @@ impl ServingCopy {
             }
             Err(ReplayError::Interrupted(Interruption::WouldBlock)) if progress.retry_count < MAX_PREFETCH_COUNT => {
                 progress.retry_count += 1;
-                let (settings, view, transcript) = (settings.clone(), view.clone(), transcript.clone());
+                let (settings, view, transcript) = (settings.clone(), view.clone(), transcript.to_vec());
+                let writes = writes.clone();
                 Err(Blocked::Prefetch(Job::new(JobClass::Read, move || {
-                    replay_transcript(&settings, &view, &transcript, &mut QueryCache::default(), ReadMode::Blocking)
-                        .is_ok()
+                    replay_transcript(
+                        &settings,
+                        &view,
+                        &transcript,
+                        writes,
+                        &mut QueryCache::default(),
+                        ReadMode::Blocking,
+                    )
+                    .is_ok()
                 })))
             }
             Err(ReplayError::Interrupted(_)) => Ok(Repair::Failed(conflict)),

@@ -12,7 +12,7 @@ use crate::resources::Charge;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
 use crate::versions::Pin;
-use crate::view::View;
+use crate::view::{UndoLog, View};
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::{
@@ -22,7 +22,7 @@ use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{Cursor, StatementOutput};
 use rustc_hash::FxHashMap;
 
-/// A transaction whose commands and replies exceed this is not kept for repair.
+/// A transaction whose commands, replies and overwritten own writes exceed this is not kept for repair.
 const MAX_TRANSCRIPT_BYTES: usize = 256 << 10;
 
 /// A statement and the reply that its client has seen.
@@ -32,6 +32,7 @@ pub(super) struct ExecutedStatement {
     pub reply: Bytes,
     /// The length of the read set before the statement.
     pub first_read_index: usize,
+    pub undo_log: UndoLog,
 }
 
 pub(super) struct Transaction {
@@ -63,6 +64,8 @@ impl Transaction {
         self.statement_count += 1;
         self.last_reply = output.reply.into();
         self.transcript_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
+        let undo_log = std::mem::take(&mut self.footprint.undo_log);
+        self.transcript_bytes += undo_log.get_retained_bytes();
         let uses_cursor = output.cursor.is_some() || matches!(program.kind, ProgramKind::GetMore(_));
         if uses_cursor {
             self.cursor_bytes -= self.cursors.remove(&program.cursor_id).map_or(0, |cursor| cursor.get_memory_bytes());
@@ -74,9 +77,12 @@ impl Transaction {
         }
         let first_read_index = std::mem::replace(&mut self.read_count, self.footprint.reads.iter().len());
         match &mut self.transcript {
-            Some(transcript) => {
-                transcript.push(ExecutedStatement { program, reply: self.last_reply.clone(), first_read_index })
-            }
+            Some(transcript) => transcript.push(ExecutedStatement {
+                program,
+                reply: self.last_reply.clone(),
+                first_read_index,
+                undo_log,
+            }),
             None => self.transcript_bytes = self.last_reply.len(),
         }
         let footprint_bytes = self.footprint.reads.get_size_bytes() + self.footprint.writes.get_memory_bytes();

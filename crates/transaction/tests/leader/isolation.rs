@@ -92,6 +92,23 @@ fn repair_increments_and_projected_reads() {
 }
 
 #[test]
+fn repair_from_the_first_overwritten_read() {
+    for contended_id in 0..3 {
+        let shard = &mut create_habits(Limits::default(), 3);
+        let mut session = Session::new(1);
+        session.begin_transaction(shard, &build_insert([doc! {"_id": 3, "count": 0}]));
+        for id in [0, 3, 1, 0, 3, 2, 1, 0] {
+            session.run_statement(shard, &build_increment(id));
+        }
+        Session::new(2).run_write(shard, &build_update(contended_id, doc! {"$inc": {"count": 10}}));
+        assert_eq!(session.commit_transaction(shard), None);
+        let mut expected_counts = [3, 2, 1, 2];
+        expected_counts[contended_id as usize] += 10;
+        assert_eq!([0, 1, 2, 3].map(|id| read_count(shard, id)), expected_counts);
+    }
+}
+
+#[test]
 fn finish_an_expensive_write_despite_concurrent_commits() {
     let shard = &mut create_habits(Limits::default(), 3000);
     let update_all = doc! {"update": "habits", "updates": [{"q": {}, "u": {"$inc": {"count": 1}}, "multi": true}]};
