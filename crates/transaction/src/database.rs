@@ -11,6 +11,7 @@ use crate::resources::Charge;
 use crate::serving::{self, ServingCopy};
 use crate::shard::{JobContinuation, Shard, Validity};
 use crate::task::{Blocked, Progress, Reservation, Task, TaskKind};
+use crate::time_slice::TimeSlice;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
@@ -49,6 +50,7 @@ pub(crate) struct Database {
     pub should_resume: bool,
     pub scheduled_at: Option<Instant>,
     queued_expensive: VecDeque<(Task, Box<Execution>, Reservation)>,
+    time_slice: TimeSlice,
     running_expensive_count: usize,
     running_statement_count: usize,
     last_used_at: Instant,
@@ -74,6 +76,7 @@ impl Database {
             should_resume: false,
             scheduled_at: None,
             queued_expensive: VecDeque::new(),
+            time_slice: TimeSlice::default(),
             running_expensive_count: 0,
             running_statement_count: 0,
             last_used_at: shard.now,
@@ -93,6 +96,7 @@ impl Database {
             && self.outgoing.is_none()
             && self.incoming.as_ref().is_none_or(|incoming| incoming.is_abandoned(now))
             && self.waiting.is_empty()
+            && self.time_slice.deferred.is_empty()
             && self.running_statement_count == 0
             && self.copy.as_ref().is_none_or(ServingCopy::is_idle)
     }
@@ -100,6 +104,7 @@ impl Database {
     pub fn get_deadline(&self) -> Instant {
         let deadlines = [
             (!self.waiting.is_empty()).then_some(self.next_retry_at),
+            self.time_slice.get_deadline(),
             self.copy.as_ref().and_then(|copy| copy.retry_queues.get_deadline()),
             self.outgoing.as_ref().map(|outgoing| outgoing.get_deadline()),
         ];
@@ -111,6 +116,7 @@ impl Database {
         let tasks =
             self.waiting.iter().chain(self.queued_expensive.iter().map(|(task, ..)| task)).chain(queued_retries);
         tasks
+            .chain(&self.time_slice.deferred)
             .filter_map(Task::get_caller)
             .chain(self.outgoing.as_ref().and_then(|outgoing| outgoing.get_caller()))
             .collect()
@@ -118,13 +124,24 @@ impl Database {
 
     pub fn handle_task(&mut self, shard: &mut Shard<'_>, task: Task) {
         self.last_used_at = shard.now;
-        if (self.waiting.len() >= MAX_WAITING_TASK_COUNT || self.queued_expensive.len() >= MAX_QUEUED_EXPENSIVE_COUNT)
+        let waiting_count = self.waiting.len() + self.time_slice.deferred.len();
+        if (waiting_count >= MAX_WAITING_TASK_COUNT || self.queued_expensive.len() >= MAX_QUEUED_EXPENSIVE_COUNT)
             && let TaskKind::Data(caller, request) = &task.kind
             && serving::get_schema_hint(&request.operation).is_some()
         {
             return shard.send_response(*caller, Response::Data(DataResponse::Overloaded), Validity::Permanent);
         }
+        let is_thread_shared = shard.resources.thread_sharing.record_request(shard.database, shard.now);
+        if !self.time_slice.deferred.is_empty() || (is_thread_shared && self.time_slice.is_exhausted(shard.now)) {
+            return self.time_slice.deferred.push_back(task);
+        }
+        self.run_request(shard, task);
+    }
+
+    fn run_request(&mut self, shard: &mut Shard<'_>, task: Task) {
         self.run_task(shard, task);
+        let start = std::mem::replace(&mut shard.now, shard.context.get_time());
+        self.time_slice.record_request(start, shard.now);
     }
 
     pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {
@@ -159,6 +176,11 @@ impl Database {
             }
         }
         self.advance_move(shard);
+        self.time_slice.start_slice();
+        while let Some(task) = self.time_slice.take_deferred_task() {
+            self.run_request(shard, task);
+            self.resume_tasks(shard);
+        }
     }
 
     pub fn evict_snapshots(&mut self, shard: &mut Shard<'_>, max_age: Duration) {

@@ -1,5 +1,6 @@
 //! What the data shards of one worker thread share: limits, the query cache, memory accounting and metrics.
 
+use crate::time_slice::ThreadSharing;
 use hearthdb_base::Instant;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::QueryCache;
@@ -23,6 +24,7 @@ impl WorkerResources {
         Self(Rc::new(Resources {
             limits,
             query_cache: RefCell::default(),
+            thread_sharing: ThreadSharing::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
             version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
             transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
@@ -46,6 +48,7 @@ impl WorkerResources {
 pub(crate) struct Resources {
     pub limits: Limits,
     pub query_cache: RefCell<QueryCache>,
+    pub thread_sharing: ThreadSharing,
     pub transaction_bytes: Rc<Account>,
     pub version_bytes: Rc<Account>,
     pub transfer_bytes: Rc<Account>,

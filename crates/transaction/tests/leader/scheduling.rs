@@ -1,9 +1,12 @@
-//! Retries on a contended key.
+//! Retries on a contended key, and the time slices of a busy database.
 
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
+use hearthdb_base::DatabaseId;
+use hearthdb_protocol::data::DataRequest;
 use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::message::Request;
 use hearthdb_protocol::service::Caller;
 use std::time::Duration;
 
@@ -52,4 +55,27 @@ fn pass_the_turn_of_a_stalled_client_within_milliseconds() {
     session.accept_response(shard.get_response(caller).unwrap());
     session.run_statement(shard, &build_increment(0));
     assert_eq!(session.commit_transaction(shard), None);
+}
+
+#[test]
+fn defer_a_burst_only_on_a_shared_thread() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let read = build_read(&build_find(doc! {"_id": 0}));
+    let send_burst = |shard: &mut TestShard| Vec::from_iter((0..200).map(|_| shard.send_operation(read.clone())));
+    let count_answered = |shard: &mut TestShard, callers: &[Caller]| {
+        shard.run_until_idle();
+        callers.iter().take_while(|caller| shard.get_response(**caller).is_some()).count()
+    };
+    let callers = send_burst(shard);
+    assert_eq!(count_answered(shard, &callers), 200);
+
+    shard.advance_time(Duration::from_millis(1));
+    let other_request = Request::Data(DataRequest { database: DatabaseId(999), epoch: 1, operation: read.clone() });
+    shard.send_request(other_request.clone());
+    let callers = send_burst(shard);
+    let other_caller = shard.send_request(other_request);
+    assert!((1..200).contains(&count_answered(shard, &callers)));
+    assert!(shard.get_response(other_caller).is_some());
+    shard.advance_time(Duration::from_micros(10));
+    assert_eq!(count_answered(shard, &callers), 200);
 }
