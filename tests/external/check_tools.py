@@ -65,5 +65,7 @@ def test_mongosh(cluster: Cluster, database: Database, tmp_path: Path) -> None:
 
 def test_rust_driver(cluster: Cluster, database: Database) -> None:
     manifest_path = Path(__file__).with_name("rust_driver") / "Cargo.toml"
-    run_tool("cargo", "run", "--quiet", "--manifest-path", manifest_path, "--", cluster.get_uri(), database.name)
+    # An example, because a second binary in the repository would make `cargo install --git` ambiguous.
+    options = ["--quiet", "--manifest-path", manifest_path, "--example", "check"]
+    run_tool("cargo", "run", *options, "--", cluster.get_uri(), database.name)
     assert database.counters.find_one({"_id": 0}) == {"_id": 0, "value": 20}
