@@ -6,13 +6,14 @@ import pytest
 from pymongo import monitoring
 from pymongo.errors import OperationFailure
 
-from harness import Cluster, Database, run_hearthdb, wait_until
+from harness import Cluster, Database, run_cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, run_writers, write_entry
 from region_helpers import (
     REGION,
     add_store,
     count_data_leaders,
     create_databases,
+    list_replica_nodes,
     list_stores,
     run_region,
     wait_for_layout,
@@ -104,6 +105,24 @@ def test_five_replicas_survive_two_failures_and_shrink_to_three() -> None:
         wait_for_members(cluster, stores)
         cluster.connect_client().admin.command("configureRegion", REGION, replicas=3)
         wait_for_layout(cluster, lambda shards: {len(shard["replicas"]) for shard in shards} == {3}, "shards shrink")
+
+
+def test_new_front_reaches_a_data_shard_while_the_placement_shard_is_down() -> None:
+    with run_cluster(arguments=["--stores", 6, "--fronts", 1, "--set=placement.replica_count=3"]) as cluster:
+        admin = cluster.connect_client().admin
+        names = [database.name for database in create_databases(cluster, 12)]
+        shards = wait_for_layout(cluster, bool, "the region is settled")["shards"]
+        nodes = {shard["id"]: set(list_replica_nodes(shard)) for shard in shards}
+        placement_nodes = nodes["1-1"]
+        name = min(
+            names, key=lambda name: len(nodes[admin.command("describeDatabase", name)["shard"]] & placement_nodes)
+        )
+        cluster.kill_nodes(*placement_nodes)
+        front = cluster.list_nodes("front", "eu-west")[0].name
+        cluster.restart_node(front)
+        wait_until_ready(cluster, front)
+        database = cluster.connect_client("eu-west")[name]
+        check_entries(database, [write_entry(database)])
 
 
 def test_wiped_catalog_nodes_are_rebuilt_in_turn() -> None:
