@@ -42,7 +42,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_millis(1200);
 pub(crate) enum Condition {
     #[default]
     Healthy,
-    /// Committed entries wait to be applied.
+    /// A replica is catching up, or committed entries wait to be applied.
     Lagging,
     DiskFull,
     Stopping,
@@ -142,6 +142,7 @@ impl Handover {
         if is_urgent || (is_due && (plan.is_required || is_idle)) {
             *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1 };
             let deadline = now + Duration::from_millis(attempt.drain_timeout_ms);
+            tracing::info!(%shard, timeout_ms = attempt.drain_timeout_ms, "draining for a leader transfer");
             self.drains.push(Drain { shard, successors: plan.successors, deadline, is_forced: attempt.is_forced });
             leaders.call_service(context, host, shard, |service, context| service.set_draining(context, true));
         }

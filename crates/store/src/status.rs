@@ -38,6 +38,11 @@ pub(crate) fn has_recovering_follower(host: &Host) -> bool {
     statuses.flat_map(|status| status.followers).any(|follower| follower.state == Some(LogState::Recovering))
 }
 
+pub(crate) fn is_catching_up(host: &Host) -> bool {
+    let mut answers = host.replicas.keys().filter_map(|shard| host.replication.get_probe_answer(*shard));
+    answers.any(|answer| !answer.is_recovered && answer.leader.is_some())
+}
+
 /// Describes the shards of this worker that have no leader, for use while the placement shard is one of them.
 pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
     let shards: Vec<_> = (host.replicas.keys())

@@ -2,7 +2,7 @@
 
 use super::StoreWorker;
 use crate::handover::Condition;
-use crate::status::{explain_unready_replica, has_recovering_follower};
+use crate::status::{explain_unready_replica, has_recovering_follower, is_catching_up};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
@@ -63,7 +63,7 @@ impl StoreWorker {
             Condition::Stopping
         } else if self.host.is_disk_full() {
             Condition::DiskFull
-        } else if self.applier.has_backlog() {
+        } else if self.applier.has_backlog() || is_catching_up(&self.host) {
             Condition::Lagging
         } else {
             Condition::Healthy
