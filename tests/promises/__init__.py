@@ -1,0 +1,1 @@
+"""The promise check: recording clients, a fault schedule, and a checker of the record. See docs/promise-check.md."""

@@ -1,0 +1,104 @@
+"""Records what clients see while a HearthDB cluster fails, and checks the record against each promise."""
+
+import argparse
+import contextlib
+import math
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+from harness import REGIONS, Cluster, reserve_ports
+from promises.checker import check_history
+from promises.faults import FaultInjector
+from promises.history import Fault, Plan, append_record, get_record_path, read_history
+from promises.stalls import StallIndex
+from promises.workload import record_clients
+
+
+def parse_region_uri(text: str) -> tuple[str, str]:
+    region, _, uri = text.partition("=")
+    if not uri.startswith("mongodb://") or "@" not in uri:
+        raise argparse.ArgumentTypeError("expected REGION=mongodb://root:PASSWORD@HOSTS/?authSource=admin")
+    return region, uri
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="start a local cluster, record clients during faults, and check the record")
+    record = commands.add_parser("record", help="record clients of a running cluster, with faults from outside")
+    check = commands.add_parser("check", help="check a record")
+    for command in (run, record, check):
+        command.add_argument("directory", type=Path, help="the directory of the record")
+    for command in (run, record):
+        command.add_argument("--seed", type=int, default=1, help="selects faults and operations (default: 1)")
+        command.add_argument("--duration-s", type=float, default=75, help="the time under load (default: 75)")
+    run.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="replicas per shard (default: 3)")
+    run.add_argument("--fault", action="append", default=[], help="inject only this fault; repeatable")
+    record.add_argument(
+        "--uri", type=parse_region_uri, action="append", required=True, metavar="REGION=URI", help="once per region"
+    )
+    arguments = parser.parse_args()
+    if arguments.command == "check":
+        if not get_record_path(arguments.directory, Plan).exists():
+            parser.error(f"directory {arguments.directory} contains no record")
+    elif any(arguments.directory.glob("*")):
+        parser.error(f"directory {arguments.directory} is not empty")
+    return arguments
+
+
+def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None:
+    with reserve_ports() as base_port, contextlib.ExitStack() as cleanup:
+        options = ["--base-port", base_port, "--stores", arguments.replicas, "--front-threads", 2]
+        cluster = Cluster(directory / "cluster", REGIONS, options, {})
+        cleanup.callback(cluster.stop_nodes)
+        cleanup.callback(cluster.close_clients)
+        cluster.start_nodes()
+        injector = FaultInjector(cluster, directory, arguments.seed)
+        if unknown_names := set(arguments.fault) - injector.scenarios.keys():
+            sys.exit(f"unknown faults {sorted(unknown_names)}: choose from {', '.join(injector.scenarios)}")
+        with record_clients(directory, {region: cluster.get_uri(region) for region in REGIONS}, arguments.seed):
+            injector.run_schedule(arguments.duration_s, arguments.fault)
+
+
+def record_external_cluster(directory: Path, arguments: argparse.Namespace) -> None:
+    with record_clients(directory, dict(arguments.uri), arguments.seed) as recording:
+        append_record(directory, Fault("external", "external", None, 0, 0, math.inf, math.inf))
+        print(f"recording for {arguments.duration_s:.0f} s: faults may start", flush=True)
+        recording.stop_event.wait(arguments.duration_s)
+
+
+def check_record(directory: Path) -> bool:
+    history = read_history(directory)
+    verdicts = check_history(history)
+    start_s = history.plan.start_s
+    end_s = max((operation.requests[-1].end_s for operation in history.operations), default=start_s)
+    stalled_s = end_s - start_s - StallIndex(history.stalls).compute_running_time(start_s, end_s)
+    print(
+        f"seed {history.plan.seed}: {len(history.operations)} operations, {len(history.steps)} control steps and "
+        f"{len(history.faults)} faults in {end_s - start_s:.0f} s, of which the machine stalled for {stalled_s:.0f} s"
+    )
+    print(verdicts.format_report(start_s))
+    return verdicts.has_passed()
+
+
+def run_command() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = arguments.directory.resolve()
+    directory.mkdir(parents=True, exist_ok=True)
+    if arguments.command == "record":
+        record_external_cluster(directory, arguments)
+        return 0
+    if arguments.command == "run":
+        record_local_cluster(directory, arguments)
+    if not check_record(directory):
+        return 1
+    if arguments.command == "run":
+        shutil.rmtree(directory / "cluster")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(run_command())

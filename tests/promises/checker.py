@@ -1,0 +1,33 @@
+"""Checks a record against every promise. It uses nothing but the record."""
+
+from promises.check_availability import AvailabilityChecker
+from promises.check_control import check_credentials, check_names, check_schemas
+from promises.check_homes import check_single_home
+from promises.check_isolation import IsolationChecker
+from promises.check_outcomes import check_final_state, check_replies, find_committed_ids
+from promises.history import History, group_by
+from promises.verdicts import SCHEDULE_PROMISES, Promise, Verdicts
+
+
+def check_history(history: History) -> Verdicts:
+    verdicts = Verdicts()
+    if any(fault.scope == "external" for fault in history.faults):
+        verdicts.skipped = SCHEDULE_PROMISES
+    final_states = {state.database: state for state in history.final_states}
+    moves = history.group_steps("moves")
+    for database, operations in group_by(history.operations, lambda operation: operation.database).items():
+        state = final_states.get(database)
+        committed_ids = find_committed_ids(operations, state)
+        end_s = operations[-1].requests[-1].end_s
+        verdicts.add_case(Promise.RECOVERY, state is not None, end_s, database, "is unreadable at the end")
+        if state:
+            check_final_state(operations, committed_ids, state, verdicts)
+        for operation in operations:
+            check_replies(operation, operation.id in committed_ids, verdicts)
+        IsolationChecker(operations, committed_ids, state, verdicts).check_history()
+        check_single_home(history.plan.homes[database], operations, moves.get(database, []), verdicts)
+    check_names(history, verdicts)
+    check_credentials(history, verdicts)
+    check_schemas(history, verdicts)
+    AvailabilityChecker(history, verdicts).check_history()
+    return verdicts

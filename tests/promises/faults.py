@@ -1,0 +1,283 @@
+"""The seeded fault schedule for a local cluster. One fault runs at a time, and the cluster must then recover.
+
+Disk faults always hit the same minority of a region's stores or of the catalog, because damage can stay undetected
+for a while and the guarantees cover only a minority of damaged disks.
+"""
+
+import contextlib
+import random
+import shutil
+import time
+import urllib.request
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from pymongo.errors import PyMongoError
+
+from harness import Cluster, Document, run_hearthdb, wait_until
+from promises.history import Fault, FaultScope, Stall, append_record, read_records
+from promises.stalls import StallIndex
+
+RECOVERY_TIMEOUT_S = 180
+MAX_NODE_COUNT = 50
+# Exceeds the 10 s limits for revocations and for the detection of a cut-off region.
+LONG_FAULT_S = 14
+MAX_HOLD_FACTOR = 5
+Disruption = Callable[[Sequence[str]], contextlib.AbstractContextManager[None]]
+Scenario = tuple[FaultScope, Callable[[], None]]
+# Every run starts with these, which together exercise all promises.
+REQUIRED_FAULTS = ("kill_store", "cut_off_region", "stale_leader", "old_disk_quorum", "kill_catalog", "kill_cluster")
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, directory: Path, seed: int) -> None:
+        self._cluster = cluster
+        self._directory = directory
+        self._seed = seed
+        self._random = random.Random(seed)
+        self._region = cluster.regions[0]
+        self._removed_stores: set[str] = set()
+        self._fault = Fault("none", "minority", None, 0, 0, 0, 0)
+        self._admins = {region: cluster.connect_client(region).admin for region in cluster.regions}
+        self.scenarios: dict[str, Scenario] = {
+            "cut_off_region": (
+                "cut_off",
+                lambda: self._disrupt_targets(self._isolate_targets, lambda: [self._region], LONG_FAULT_S),
+            ),
+            "kill_region": ("quorum", partial(self._disrupt_targets, self._kill_nodes, self._list_stores, 1)),
+            "kill_cluster": ("cluster", partial(self._disrupt_targets, self._kill_nodes, self._list_nodes, 1)),
+            "kill_catalog": (
+                "catalog",
+                partial(self._disrupt_targets, self._kill_nodes, self._list_catalog, LONG_FAULT_S),
+            ),
+            "stale_leader": ("quorum", self._expose_stale_leader),
+            "rolling_restart": ("front", self._restart_gracefully),
+            "replace_store": ("minority", self._replace_store),
+        }
+        disruptions: dict[str, Disruption] = {
+            "kill": self._kill_nodes,
+            "pause": self._pause_nodes,
+            "isolate": self._isolate_targets,
+        }
+        for verb, disruption in disruptions.items():
+            disrupt = partial(self._disrupt_targets, disruption)
+            self.scenarios[f"{verb}_store"] = ("minority", partial(disrupt, self._choose_leader, 5))
+            self.scenarios[f"{verb}_minority"] = ("minority", partial(disrupt, self._choose_minority, 5))
+            self.scenarios[f"{verb}_front"] = ("front", partial(disrupt, self._choose_front, LONG_FAULT_S))
+        for damage in ("empty", "old", "flipped"):
+            self.scenarios[f"{damage}_disk"] = ("minority", partial(self._damage_minority, damage))
+        for damage in ("empty", "old"):
+            self.scenarios[f"{damage}_disk_quorum"] = ("quorum", partial(self._offer_stale_quorum, damage))
+
+    def run_schedule(self, duration_s: float, names: Sequence[str]) -> None:
+        """Runs each of `names`, or of `REQUIRED_FAULTS`, and then shuffled rounds until `duration_s` has passed."""
+        deadline_s = time.monotonic() + duration_s
+        order = random.Random(self._seed)
+        first_names, all_names = names or REQUIRED_FAULTS, names or list(self.scenarios)
+        pending = order.sample(first_names, len(first_names))
+        self._wait_for_recovery()
+        self._hold_state(5)
+        fault_count = 0
+        while fault_count < len(first_names) or time.monotonic() < deadline_s:
+            pending = pending or order.sample(all_names, len(all_names))
+            self._region = order.choice(self._cluster.regions)
+            self._random.seed(order.random())
+            self._run_fault(pending.pop())
+            if self._fault.error:
+                return
+            fault_count += 1
+            time.sleep(order.uniform(0, 2))
+
+    def _run_fault(self, name: str) -> None:
+        scope, run_scenario = self.scenarios[name]
+        start_s = time.monotonic()
+        region = None if scope in ("catalog", "cluster") else self._region
+        fault = self._fault = Fault(name, scope, region, start_s, start_s, start_s, start_s)
+        try:
+            run_scenario()
+            self._wait_for_recovery()
+        except (AssertionError, TimeoutError, PyMongoError) as error:
+            fault.error = f"{type(error).__name__}: {error}"
+        fault.end_s = time.monotonic()
+        append_record(self._directory, fault)
+        print(f"fault {name} in {region or 'all regions'}: {fault.end_s - start_s:.1f} s {fault.error}", flush=True)
+
+    def _hold_state(self, duration_s: float) -> None:
+        """Waits for `duration_s` outside stalls, and records that interval as the fault's active one."""
+        start_s = self._fault.active_s = time.monotonic()
+        remaining_s = duration_s
+        while remaining_s > 0 and time.monotonic() < start_s + MAX_HOLD_FACTOR * duration_s:
+            time.sleep(remaining_s + 0.1)
+            stalls = StallIndex(read_records(self._directory, Stall))
+            remaining_s = duration_s - stalls.compute_running_time(start_s, time.monotonic())
+        self._fault.repair_s = time.monotonic()
+
+    def _wait_for_recovery(self) -> None:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def is_ready(name: str) -> bool:
+            node = self._cluster.get_node(name)
+            assert node.state == "running", f"node {name} exited by itself: see {node.log_file}"
+            with contextlib.suppress(OSError), opener.open(node.metrics_url.replace("/metrics", "/ready"), timeout=5):
+                return True
+            return False
+
+        for name in self._list_nodes():
+            wait_until(partial(is_ready, name), f"{name} is ready", RECOVERY_TIMEOUT_S)
+        self._wait_for_region(
+            lambda region: all(each["state"] == "healthy" for shard in region["shards"] for each in shard["replicas"]),
+            "all replicas are healthy",
+        )
+
+    def _wait_for_region(self, condition: Callable[[Document], bool], description: str) -> Document:
+        def describe_region() -> Document | None:
+            with contextlib.suppress(PyMongoError):
+                region = self._admins[self._region].command("describeRegion", self._region)
+                return region if condition(region) else None
+            return None
+
+        return wait_until(describe_region, f"{description} in {self._region}", RECOVERY_TIMEOUT_S)
+
+    def _list_nodes(self, role: str | None = None, region: str | None = None) -> list[str]:
+        return [node.name for node in self._cluster.list_nodes(role, region) if node.name not in self._removed_stores]
+
+    def _list_stores(self) -> list[str]:
+        return self._list_nodes("store", self._region)
+
+    def _list_catalog(self) -> list[str]:
+        return self._list_nodes("catalog")
+
+    def _choose_front(self) -> list[str]:
+        return [self._random.choice(self._list_nodes("front", self._region))]
+
+    def _choose_leader(self) -> list[str]:
+        region = self._wait_for_region(
+            lambda region: all(shard.get("leader") for shard in region["shards"]), "all shards have a leader"
+        )
+        return [self._random.choice(region["shards"])["leader"]]
+
+    def _choose_minority(self) -> list[str]:
+        stores = self._list_stores()
+        return [*self._random.sample(stores, len(stores) // 2), self._random.choice(self._list_catalog())]
+
+    @contextlib.contextmanager
+    def _kill_nodes(self, names: Sequence[str]) -> Iterator[None]:
+        self._fault.nodes.extend(names)
+        self._cluster.kill_nodes(*names)
+        try:
+            yield
+        finally:
+            with ThreadPoolExecutor(len(names)) as pool:
+                list(pool.map(self._cluster.restart_node, names))
+
+    @contextlib.contextmanager
+    def _pause_nodes(self, names: Sequence[str]) -> Iterator[None]:
+        self._fault.nodes.extend(names)
+        with contextlib.ExitStack() as cleanup:
+            for name in names:
+                self._cluster.pause_node(name)
+                cleanup.callback(self._cluster.resume_node, name)
+            yield
+
+    @contextlib.contextmanager
+    def _isolate_targets(self, names: Sequence[str]) -> Iterator[None]:
+        self._fault.nodes.extend(names)
+        try:
+            for name in names:
+                self._cluster.isolate_target(name)
+            yield
+        finally:
+            self._cluster.heal_network()
+
+    def _disrupt_targets(
+        self, disruption: Disruption, choose_targets: Callable[[], list[str]], duration_s: float
+    ) -> None:
+        with disruption(choose_targets()):
+            self._hold_state(duration_s)
+
+    def _expose_stale_leader(self) -> None:
+        """Resumes a replaced leader, which has heard nothing of its successor, as the only store that answers."""
+        leader = self._choose_leader()
+        with contextlib.ExitStack() as leader_fault:
+            leader_fault.enter_context(self._isolate_targets(leader))
+            leader_fault.enter_context(self._pause_nodes(leader + self._choose_front()))
+            self._hold_state(2.5)
+            with self._pause_nodes([name for name in self._list_stores() if name not in leader]):
+                leader_fault.close()
+                self._hold_state(2)
+
+    def _restart_gracefully(self) -> None:
+        for name in self._list_nodes(region=self._region):
+            self._cluster.restart_node(name)
+            self._wait_for_recovery()
+
+    def _replace_store(self) -> None:
+        if len(self._cluster.list_nodes()) == MAX_NODE_COUNT:
+            return
+        name = self._random.choice(self._list_stores())
+        self._fault.nodes.append(name)
+        store_count = len(self._cluster.list_nodes("store", self._region))
+        run_hearthdb("cluster", "add-store", self._region, "--dir", self._cluster.directory)
+        added_name = self._cluster.list_nodes("store", self._region)[store_count].name
+
+        def get_states(region: Document) -> dict[str, str]:
+            return {store["node"]: store["state"] for store in region["stores"]}
+
+        self._wait_for_region(lambda region: added_name in get_states(region), f"{added_name} has joined")
+        self._admins[self._region].command("decommissionStore", name, region=self._region)
+        self._wait_for_region(lambda region: get_states(region)[name] == "decommissioned", f"{name} is decommissioned")
+        self._cluster.kill_nodes(name)
+        self._removed_stores.add(name)
+
+    def _get_copy_directory(self, name: str) -> Path:
+        return self._cluster.directory / "old-disks" / name
+
+    def _copy_disks(self, names: Sequence[str]) -> None:
+        """Keeps the first copy of each data directory, so a later fault restores an ever older state."""
+        if missing_names := [name for name in names if not self._get_copy_directory(name).exists()]:
+            with self._kill_nodes(missing_names):
+                for name in missing_names:
+                    shutil.copytree(self._cluster.get_node(name).data_dir, self._get_copy_directory(name))
+            self._wait_for_recovery()
+
+    def _damage_disk(self, name: str, damage: str) -> None:
+        data_directory = Path(self._cluster.get_node(name).data_dir)
+        if damage == "flipped":
+            paths = sorted(path for path in data_directory.rglob("*") if path.is_file() and path.stat().st_size)
+            for path in self._random.sample(paths, min(3, len(paths))):
+                contents = bytearray(path.read_bytes())
+                offset = self._random.randrange(len(contents.rstrip(b"\0")) or 1)
+                contents[offset] ^= 1 << self._random.randrange(8)
+                path.write_bytes(contents)
+                print(f"flipped a bit at offset {offset} of {path}", flush=True)
+            return
+        shutil.rmtree(data_directory)
+        if damage == "old":
+            shutil.copytree(self._get_copy_directory(name), data_directory)
+
+    def _damage_minority(self, damage: str) -> None:
+        stores, catalog = self._list_stores(), self._list_catalog()
+        names = [*stores[: len(stores) // 2], catalog[self._seed % len(catalog)]]
+        if damage == "old":
+            self._copy_disks(names)
+        with self._kill_nodes(names):
+            for name in names:
+                self._damage_disk(name, damage)
+        self._hold_state(3)
+
+    def _offer_stale_quorum(self, damage: str) -> None:
+        """Leaves a majority running in which no store has the latest commits: one lost them, the rest missed them."""
+        damaged, *others = self._list_stores()
+        self._random.shuffle(others)
+        lagging, current = others[: len(others) // 2], others[len(others) // 2 :]
+        if damage == "old":
+            self._copy_disks([damaged])
+        with contextlib.ExitStack() as pause:
+            with self._isolate_targets(lagging):
+                self._hold_state(3)
+                with self._kill_nodes([damaged]):
+                    pause.enter_context(self._pause_nodes(current))
+                    self._damage_disk(damaged, damage)
+            self._hold_state(4)

@@ -1,0 +1,131 @@
+"""Creates the databases, runs one client process per region and one for control commands, and reads the final state."""
+
+import contextlib
+import itertools
+import multiprocessing
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from functools import partial
+from pathlib import Path
+
+from harness import Client, generate_name, wait_until
+from promises.control_clients import ControlClient, build_schema
+from promises.data_clients import ClientRole, DataClient
+from promises.history import OK, FinalState, Plan, Step, append_record, read_records
+from promises.recorder import Recording, capture_requests, connect_client
+from promises.stalls import record_disk_stalls, record_scheduler_stalls
+
+# The number of mixed clients in the home region for each of its stationary databases. Other regions add one each.
+LOCAL_CLIENT_COUNTS = (4, 1)
+MOVING_DATABASE_COUNT = 2
+FINAL_READ_TIMEOUT_S = 120
+
+
+def create_databases(uris: dict[str, str], seed: int) -> Plan:
+    prefix, regions = generate_name("check"), list(uris)
+    moving_databases = [f"{prefix}_moving_{index}" for index in range(MOVING_DATABASE_COUNT)]
+    homes = {f"{prefix}_{region}_{index}": region for region in regions for index in range(len(LOCAL_CLIENT_COUNTS))}
+    homes.update(zip(moving_databases, itertools.cycle(regions)))
+    with connect_client(uris[regions[0]]) as client:
+        client.admin.command("applySchema", prefix, collections=build_schema(0))
+        for name, region in {**homes, f"{prefix}_idle": regions[-1]}.items():
+            client.admin.command("createDatabase", name, region=region, schema=prefix)
+    return Plan(seed, prefix, time.monotonic(), homes, moving_databases)
+
+
+def run_threads(recording: Recording, tasks: list[Callable[[], None]]) -> None:
+    """Runs `tasks` beside a stall monitor. The failure of one, or the parent's exit, stops the recording."""
+    parent = multiprocessing.parent_process()
+    assert parent is not None, "clients run in child processes"
+    monitor: Callable[[], None] = partial(
+        record_scheduler_stalls, recording.directory, lambda: recording.stop_event.is_set() or not parent.is_alive()
+    )
+    with ThreadPoolExecutor(len(tasks) + 1) as pool:
+        for future in as_completed(pool.submit(task) for task in [*tasks, monitor]):
+            recording.stop_event.set()
+            future.result()
+
+
+def run_data_clients(recording: Recording, region: str) -> None:
+    region_client = connect_client(recording.uris[region])
+    fronts = [connect_client(uri) for uri in recording.list_front_uris(region)]
+    indexes = itertools.count(list(recording.uris).index(region) + 1, len(recording.uris))
+    local_counts = {f"{recording.plan.prefix}_{region}_{index}": n for index, n in enumerate(LOCAL_CLIENT_COUNTS)}
+    tasks: list[Callable[[], None]] = []
+    for name in recording.plan.homes:
+        roles: list[tuple[ClientRole, Client]] = [("mixed", region_client)] * local_counts.get(name, 1)
+        if name in local_counts or name in recording.plan.moving_databases:
+            roles.extend(("write_probe", front) for front in fronts)
+            roles.extend(("read_probe", front) for front in fronts)
+        else:
+            roles.append(("read_probe", fronts[len(tasks) // 2 % len(fronts)]))
+        for role, client in roles:
+            data_client = DataClient(recording, next(indexes), region, name, client, fronts)
+            tasks.append(partial(data_client.run_operations, role))
+    run_threads(recording, tasks)
+
+
+def run_control_clients(recording: Recording) -> None:
+    create_client = partial(ControlClient, recording, {key: connect_client(uri) for key, uri in recording.uris.items()})
+    tasks: list[Callable[[], None]] = [
+        create_client("names").cycle_names,
+        create_client("schemas").change_schema,
+        partial(record_disk_stalls, recording.directory, recording.stop_event.is_set),
+    ]
+    for index, name in enumerate(recording.plan.moving_databases):
+        tasks.append(partial(create_client("moves", index).move_database, name))
+    for index, method in enumerate(("drop", "password", "role")):
+        tasks.append(partial(create_client("credentials", index).revoke_users, method))
+    run_threads(recording, tasks)
+
+
+def record_final_state(recording: Recording) -> None:
+    """Reads every database once more. The checker reports those that stay unreadable."""
+    clients = {region: connect_client(uri) for region, uri in recording.uris.items()}
+    deadline_s = time.monotonic() + FINAL_READ_TIMEOUT_S
+
+    def read_database(name: str) -> bool:
+        database = clients[recording.plan.homes[name]][name]
+        with capture_requests([]):
+            lists = {document["_id"]: document["values"] for document in database.lists.find()}
+            rows, receipts = ([row["_id"] for row in database[each].find({}, ["_id"])] for each in ("rows", "receipts"))
+            append_record(recording.directory, FinalState(name, lists, rows, receipts))
+            return True
+        return False
+
+    def repeat_read(read: Callable[[], bool]) -> None:
+        with contextlib.suppress(TimeoutError):
+            wait_until(read, "the final state is readable", deadline_s - time.monotonic())
+
+    reads = [partial(read_database, name) for name in recording.plan.homes]
+    inspector = ControlClient(recording, clients, "names")
+    for step in read_records(recording.directory, Step):
+        if step.action == "queue_move" and step.request.code == OK and step.values["generation"] == 1:
+            reads.append(partial(inspector.inspect_name, step.subject, generation=1))
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(repeat_read, reads))
+    for client in clients.values():
+        client.close()
+
+
+@contextlib.contextmanager
+def record_clients(directory: Path, uris: dict[str, str], seed: int) -> Iterator[Recording]:
+    """Runs all clients for the duration of the block, and then records the final state."""
+    context = multiprocessing.get_context("spawn")
+    recording = Recording(directory, create_databases(uris, seed), uris, context.Event())
+    append_record(directory, recording.plan)
+    processes = [context.Process(target=run_data_clients, args=(recording, region)) for region in uris]
+    processes.append(context.Process(target=run_control_clients, args=(recording,)))
+    for process in processes:
+        process.start()
+    try:
+        yield recording
+    finally:
+        recording.stop_event.set()
+        for process in processes:
+            process.join()
+    exit_codes = [process.exitcode for process in processes]
+    if any(exit_codes):
+        raise RuntimeError(f"the record is incomplete: client processes exited with {exit_codes}")
+    record_final_state(recording)
