@@ -40,3 +40,8 @@ A region is unreachable after 16 unanswered query rounds, at least 100 ms apart.
 that a front which resumes from a pause does not refuse every region.
 
 `crates/routing/tests/router.rs` scripts these cases. The planted bug `NoTermProbe` skips the confirmation.
+
+## Cost
+
+A call with its response and confirmation takes 0.15 to 0.17 us in the router (three runs of 1.6 million calls to one
+shard, 32 per flush, `quick` profile, without message encoding or clock reads).
