@@ -143,8 +143,9 @@ fn run_transaction(
             let Some(snapshot) = snapshot else { return };
             read_row(harness, &*snapshot, encode_key(Table::Profile, &[0]), true);
             read_last_rows(harness, &*snapshot, encode_key(Table::Habits, &[]), HABIT_COUNT as usize);
-            read_last_rows(harness, &*snapshot, encode_key(Table::EntriesByTime, &[]), 10);
-            for age in 1..=10 {
+            let entry_count = journal.entry_count.min(10);
+            read_last_rows(harness, &*snapshot, encode_key(Table::EntriesByTime, &[]), entry_count as usize);
+            for age in 1..=entry_count {
                 read_row(harness, &*snapshot, encode_key(Table::Entries, &[journal.entry_count - age]), true);
             }
         }

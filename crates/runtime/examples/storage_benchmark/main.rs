@@ -36,7 +36,7 @@ struct Arguments {
     cold: bool,
     #[arg(long, default_value_t = 500)]
     databases: u64,
-    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u64).range(32..))]
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u64).range(8..))]
     database_kb: u64,
     #[arg(long, default_value_t = 1_000_000)]
     transactions: u64,
