@@ -18,6 +18,7 @@ use crate::changes::ChangeSet;
 use crate::codec::{append_record, decode_record, describe_truncation};
 use crate::error::{Result, StorageError};
 use crate::resources::Resources;
+use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::ShardDirectory;
 use crate::stored::{ObsoletePath, RowVisitor, StoredKeyspace, StoredShard, WriteOutput};
 use crate::table::merge::MergeInput;
@@ -91,13 +92,9 @@ impl ImageShard {
 impl StoredShard for ImageShard {
     fn get_keyspace(self: Arc<Self>, keyspace: KeyspaceId) -> Arc<dyn StoredKeyspace> {
         let resources = self.directory.resources.clone();
-        Arc::new(LazyImage {
-            image: OnceLock::new(),
-            resources,
-            keyspace,
-            is_prefetched: AtomicBool::new(false),
-            shard: Mutex::new(Some(self)),
-        })
+        let (image, is_prefetched, shard) = (OnceLock::new(), AtomicBool::new(false), Mutex::new(Some(self)));
+        let image = LazyImage { image, resources: resources.clone(), keyspace, is_prefetched, shard };
+        Arc::new(CachedKeyspace::new(image, resources))
     }
 
     fn find_keyspace(&self, start: KeyspaceId) -> Result<Option<KeyspaceId>> {

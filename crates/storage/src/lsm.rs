@@ -12,6 +12,7 @@
 use crate::changes::{ChangeSet, KeyspaceChanges};
 use crate::codec::{append_record, decode_record, describe_truncation};
 use crate::error::{Result, StorageError};
+use crate::result_cache::CachedKeyspace;
 use crate::row_map::Row;
 use crate::shard_directory::ShardDirectory;
 use crate::stored::{RowVisitor, StoredKeyspace, StoredShard, WriteOutput, estimate_new_size_bytes};
@@ -137,7 +138,8 @@ impl LsmShard {
 
 impl StoredShard for LsmShard {
     fn get_keyspace(self: Arc<Self>, keyspace: KeyspaceId) -> Arc<dyn StoredKeyspace> {
-        Arc::new(LsmKeyspace { shard: self, keyspace })
+        let resources = self.shared.directory.resources.clone();
+        Arc::new(CachedKeyspace::new(LsmKeyspace { shard: self, keyspace }, resources))
     }
 
     fn find_keyspace(&self, start: KeyspaceId) -> Result<Option<KeyspaceId>> {

@@ -30,6 +30,7 @@ pub(crate) struct Resources {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sizes {
     pub cache_bytes: usize,
+    pub max_pinned_bytes: usize,
     pub max_cached_result_bytes: usize,
     pub max_unwritten_bytes: usize,
     /// The bound on keyspaces whose table lists are kept in memory.
@@ -50,8 +51,9 @@ impl Resources {
         let budget_bytes = options.settings.memory_budget_bytes / worker_count;
         let table_bytes = (budget_bytes / 256).clamp(1 << 10, 512 << 10);
         let sizes = Sizes {
-            cache_bytes: budget_bytes / 16 * 5,
-            max_cached_result_bytes: budget_bytes / 8,
+            cache_bytes: budget_bytes / 4,
+            max_pinned_bytes: budget_bytes / 8,
+            max_cached_result_bytes: budget_bytes / 16,
             max_unwritten_bytes: budget_bytes / 2,
             max_resident_keyspaces: budget_bytes / 16 / 2048,
             max_open_files: (options.settings.max_open_files / worker_count).max(1),

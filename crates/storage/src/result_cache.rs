@@ -70,15 +70,15 @@ struct Entries {
     read_count: u64,
 }
 
-pub(crate) struct CachedKeyspace {
+pub(crate) struct CachedKeyspace<K> {
     /// A reader that finds it locked does without it.
     entries: Mutex<Entries>,
-    stored: Arc<dyn StoredKeyspace>,
+    stored: K,
     resources: Arc<Resources>,
 }
 
-impl CachedKeyspace {
-    pub fn new(stored: Arc<dyn StoredKeyspace>, resources: Arc<Resources>) -> Self {
+impl<K: StoredKeyspace> CachedKeyspace<K> {
+    pub fn new(stored: K, resources: Arc<Resources>) -> Self {
         Self { entries: Mutex::default(), stored, resources }
     }
 
@@ -138,14 +138,14 @@ impl CachedKeyspace {
     }
 }
 
-impl Drop for CachedKeyspace {
+impl<K> Drop for CachedKeyspace<K> {
     fn drop(&mut self) {
         let memory_bytes = self.entries.get_mut().map_or(0, |entries| entries.memory_bytes);
         self.resources.cached_result_bytes.fetch_sub(memory_bytes, Ordering::Relaxed);
     }
 }
 
-impl StoredKeyspace for CachedKeyspace {
+impl<K: StoredKeyspace> StoredKeyspace for CachedKeyspace<K> {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
         let query = Query { start: key, end: &[], is_reverse: false };
         let should_insert = match self.find_result(query)? {

@@ -40,27 +40,27 @@ pub(crate) struct TableSummary {
     /// The uncompressed bytes of the keys and values.
     pub raw_bytes: u64,
     pub has_tombstones: bool,
+    /// The table has one data block, of ordinary size, which readers load instead of the index.
+    pub is_single_block: bool,
 }
 
 impl TableSummary {
     pub fn encode(&self, output: &mut Vec<u8>) {
         put_bytes(output, &self.first_key);
         put_bytes(output, &self.last_key);
-        for value in [self.index_offset, self.stored_bytes, self.raw_bytes, self.has_tombstones.into()] {
+        let flags = u64::from(self.has_tombstones) | u64::from(self.is_single_block) << 1;
+        for value in [self.index_offset, self.stored_bytes, self.raw_bytes, flags] {
             put_varint(output, value);
         }
     }
 
     /// The keys are slices of `buffer`, which `decoder` must be reading.
     pub fn decode(decoder: &mut Decoder<'_>, buffer: &Bytes) -> Result<Self, FormatError> {
-        Ok(Self {
-            first_key: buffer.slice_ref(decoder.read_bytes()?),
-            last_key: buffer.slice_ref(decoder.read_bytes()?),
-            index_offset: decoder.read_varint()?,
-            stored_bytes: decoder.read_varint()?,
-            raw_bytes: decoder.read_varint()?,
-            has_tombstones: decoder.read_byte()? != 0,
-        })
+        let (first_key, last_key) = (buffer.slice_ref(decoder.read_bytes()?), buffer.slice_ref(decoder.read_bytes()?));
+        let (index_offset, stored_bytes) = (decoder.read_varint()?, decoder.read_varint()?);
+        let (raw_bytes, flags) = (decoder.read_varint()?, decoder.read_varint()?);
+        let (has_tombstones, is_single_block) = (flags & 1 != 0, flags & 2 != 0);
+        Ok(Self { first_key, last_key, index_offset, stored_bytes, raw_bytes, has_tombstones, is_single_block })
     }
 }
 
@@ -73,6 +73,7 @@ pub(crate) struct Table {
     /// Identifies `source` within its shard, if it is a file.
     pub file_number: u64,
     pub offset: u64,
+    pub root_block: cache::PinnedBlock,
 }
 
 impl Table {

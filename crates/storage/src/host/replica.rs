@@ -9,7 +9,6 @@ use crate::error::{Result, StorageError};
 use crate::image::ImageShard;
 use crate::layered_snapshot::LayeredSnapshot;
 use crate::lsm::LsmShard;
-use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::{Manifest, ShardDirectory};
 use crate::stored::{DamagedShard, StoredKeyspace, StoredShard, WriteOutput};
 use crate::{Checkpoint, EngineKind, FormatError, KeyspaceId};
@@ -130,9 +129,8 @@ impl Replica {
         for changes in self.frozen.iter().rev().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
             snapshot.add_changes(changes.get_frozen_rows().clone(), changes);
         }
-        let stored = self.resident_keyspaces.entry(keyspace).or_insert_with(|| {
-            Arc::new(CachedKeyspace::new(self.stored.clone().get_keyspace(keyspace), self.directory.resources.clone()))
-        });
+        let stored =
+            self.resident_keyspaces.entry(keyspace).or_insert_with(|| self.stored.clone().get_keyspace(keyspace));
         snapshot.add_stored(stored.clone())
     }
 

@@ -64,7 +64,14 @@ impl Segment {
     }
 
     pub fn get_table(self: &Arc<Self>, offset: u64, summary: TableSummary) -> Table {
-        Table { summary, source: self.clone(), cache_id: self.cache_id, file_number: self.number, offset }
+        Table {
+            summary,
+            source: self.clone(),
+            cache_id: self.cache_id,
+            file_number: self.number,
+            offset,
+            root_block: Default::default(),
+        }
     }
 
     pub fn get_obsolete_path(self: &Arc<Self>) -> ObsoletePath {

@@ -13,6 +13,8 @@ use bytes::Bytes;
 use std::ops::Range;
 
 const TOMBSTONE_FLAG: u32 = 1 << 31;
+/// The allocations and the cache entry of a decoded block.
+const BLOCK_OVERHEAD_BYTES: usize = 256;
 /// LZ4 cannot expand its input by more.
 const MAX_COMPRESSION_RATIO: usize = 255;
 
@@ -133,7 +135,7 @@ impl Block {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.contents.len() + size_of_val(&*self.offsets)
+        self.contents.len() + size_of_val(&*self.offsets) + BLOCK_OVERHEAD_BYTES
     }
 
     pub fn get_row_count(&self) -> usize {

@@ -38,6 +38,7 @@ impl IndexBuilder {
         if self.block.is_empty() {
             self.summary.first_key = Bytes::copy_from_slice(entry.first_key);
         }
+        self.summary.is_single_block = self.block.is_empty();
         self.summary.raw_bytes += entry.raw_bytes;
         self.summary.has_tombstones |= entry.has_tombstones;
         self.encoded_entry.clear();
@@ -96,6 +97,7 @@ impl<O: TableOutput> RunBuilder<'_, O> {
         }
         let mut summary = std::mem::take(&mut index.summary);
         summary.last_key = Bytes::copy_from_slice(index.block.get_last_key());
+        summary.is_single_block &= summary.raw_bytes <= 2 * self.sizes.block_bytes as u64;
         summary.index_offset = contents.len() as u64;
         index.block.encode(contents, false);
         summary.stored_bytes = contents.len() as u64;

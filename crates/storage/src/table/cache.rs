@@ -9,29 +9,51 @@ use metrics::Counter;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rustc_hash::FxBuildHasher;
+use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
-/// The allocations and the cache entry of a block.
-const BLOCK_OVERHEAD_BYTES: usize = 256;
 /// Decoding a larger block would hold the worker's thread for more than about 0.2 ms.
 const MAX_NON_BLOCKING_RAW_BYTES: u64 = 512 << 10;
 
 /// The cache id of a table source, and an offset in it.
 type BlockKey = (u64, u64);
 
+/// Borrowed if a table has pinned the block.
+pub(crate) type BlockReference<'t> = Cow<'t, Arc<Block>>;
+
 #[derive(Clone)]
 struct BlockWeighter;
 
 impl Weighter<BlockKey, Arc<Block>> for BlockWeighter {
     fn weight(&self, _: &BlockKey, block: &Arc<Block>) -> u64 {
-        (block.get_memory_bytes() + BLOCK_OVERHEAD_BYTES) as u64
+        block.get_memory_bytes() as u64
+    }
+}
+
+/// A table's direct reference to a block, and the total that counts its memory. A clone is empty.
+#[derive(Default)]
+pub(crate) struct PinnedBlock(OnceLock<(Arc<Block>, Arc<AtomicUsize>)>);
+
+impl Clone for PinnedBlock {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl Drop for PinnedBlock {
+    fn drop(&mut self) {
+        if let Some((block, pinned_bytes)) = self.0.get() {
+            pinned_bytes.fetch_sub(block.get_memory_bytes(), Ordering::Relaxed);
+        }
     }
 }
 
 pub(crate) struct BlockCache {
     blocks: Cache<BlockKey, Arc<Block>, BlockWeighter, FxBuildHasher>,
+    pinned_bytes: Arc<AtomicUsize>,
+    max_pinned_bytes: usize,
     next_id: AtomicU64,
     miss_count: Counter,
 }
@@ -40,6 +62,8 @@ impl BlockCache {
     pub fn new(sizes: Sizes) -> Self {
         Self {
             blocks: build_cache(sizes.cache_bytes / sizes.block_bytes, sizes.cache_bytes, BlockWeighter),
+            pinned_bytes: Arc::default(),
+            max_pinned_bytes: sizes.max_pinned_bytes,
             next_id: AtomicU64::new(0),
             miss_count: metrics::counter!("hearthdb_storage_cache_misses_total"),
         }
@@ -52,6 +76,22 @@ impl BlockCache {
 
     pub fn get_memory_bytes(&self) -> u64 {
         self.blocks.weight()
+    }
+
+    /// Returns the block at which every read of `table` starts: its single data block, or else its index. It stays
+    /// pinned to `table` if the budget allows, which spares later reads the lookup and its atomic operations.
+    pub fn get_root_block<'t>(&self, table: &'t Table, mode: ReadMode) -> Result<BlockReference<'t>> {
+        if let Some((block, _)) = table.root_block.0.get() {
+            return Ok(Cow::Borrowed(block));
+        }
+        let range = if table.summary.is_single_block { 0..table.summary.index_offset } else { table.get_index_range() };
+        let block = self.get_block(table, range, 0, mode)?;
+        if self.pinned_bytes.load(Ordering::Relaxed) < self.max_pinned_bytes
+            && table.root_block.0.set((block.clone(), self.pinned_bytes.clone())).is_ok()
+        {
+            self.pinned_bytes.fetch_add(block.get_memory_bytes(), Ordering::Relaxed);
+        }
+        Ok(Cow::Owned(block))
     }
 
     /// Returns the block that is stored at `range` of `table`, and decodes to about `raw_bytes`.

@@ -1,13 +1,14 @@
 //! Point reads and scans over runs, through the block cache. Runs are always given newest first.
 
 use super::block::Block;
-use super::cache::BlockCache;
+use super::cache::{BlockCache, BlockReference};
 use super::{IndexEntry, Table, filter, find_table};
 use crate::error::{Result, StorageError};
 use crate::stored::RowVisitor;
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
 use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
@@ -32,12 +33,14 @@ impl Reader<'_> {
             let Some(table) = run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key) else {
                 continue;
             };
-            let index = self.get_index(table)?;
-            let entry = IndexEntry::decode(&index, index.find_row(key).min(index.get_row_count() - 1))?;
-            if key < entry.first_key || !filter::may_contain(entry.filter, key_hash) {
-                continue;
+            let mut block = self.cache.get_root_block(table, self.mode)?;
+            if !table.summary.is_single_block {
+                let entry = IndexEntry::decode(&block, block.find_row(key).min(block.get_row_count() - 1))?;
+                if key < entry.first_key || !filter::may_contain(entry.filter, key_hash) {
+                    continue;
+                }
+                block = Cow::Owned(self.get_block(table, entry)?);
             }
-            let block = self.get_block(table, entry)?;
             let row_index = block.find_row(key);
             if row_index < block.get_row_count() && block.get_key(row_index) == key {
                 return Ok(block.share_value(row_index));
@@ -83,31 +86,35 @@ impl Reader<'_> {
         }
     }
 
-    fn get_index(self, table: &Table) -> Result<Arc<Block>> {
-        self.cache.get_block(table, table.get_index_range(), 0, self.mode)
-    }
-
     fn get_block(self, table: &Table, entry: IndexEntry<'_>) -> Result<Arc<Block>> {
         self.cache.get_block(table, entry.stored_range, entry.raw_bytes, self.mode)
     }
 }
 
-struct BlockPosition {
-    block: Arc<Block>,
+struct BlockPosition<'t> {
+    block: BlockReference<'t>,
     row_index: usize,
     remaining_rows: Range<usize>,
+}
+
+impl<'t> BlockPosition<'t> {
+    fn find_first_row(block: BlockReference<'t>, range: &ScanRange<'_>) -> Option<Self> {
+        let mut remaining_rows = find_scanned_rows(&block, range, 0);
+        let row_index = range.take_next(&mut remaining_rows)?;
+        (!range.ends_before(block.get_key(row_index))).then_some(Self { block, row_index, remaining_rows })
+    }
 }
 
 /// The blocks of a run that a scan has not reached yet.
 struct RemainingBlocks<'t> {
     /// The current table, its index and the rows of that index.
-    open_table: Option<(&'t Table, Arc<Block>, Range<usize>)>,
+    open_table: Option<(&'t Table, BlockReference<'t>, Range<usize>)>,
     tables: std::slice::Iter<'t, Table>,
 }
 
-impl RemainingBlocks<'_> {
-    /// Returns the first row in `range` of the next block that has one.
-    fn open_next(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<Option<BlockPosition>> {
+impl<'t> RemainingBlocks<'t> {
+    /// Returns the first row in `range` of the next block that overlaps it. If that has none, no later one has.
+    fn open_next(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<Option<BlockPosition<'t>>> {
         loop {
             if let Some((table, index, block_indexes)) = &mut self.open_table {
                 while let Some(block_index) = range.take_next(block_indexes) {
@@ -118,19 +125,17 @@ impl RemainingBlocks<'_> {
                     if range.is_reverse && entry.first_key >= range.end {
                         continue;
                     }
-                    let block = reader.get_block(table, entry)?;
-                    let mut remaining_rows = find_scanned_rows(&block, range, 0);
-                    if let Some(row_index) = range.take_next(&mut remaining_rows) {
-                        let is_in_range = !range.ends_before(block.get_key(row_index));
-                        return Ok(is_in_range.then_some(BlockPosition { block, row_index, remaining_rows }));
-                    }
+                    return Ok(BlockPosition::find_first_row(Cow::Owned(reader.get_block(table, entry)?), range));
                 }
             }
             let Some(table) = range.take_next(&mut self.tables) else { return Ok(None) };
-            let index = reader.get_index(table)?;
+            let root_block = reader.cache.get_root_block(table, reader.mode)?;
+            if table.summary.is_single_block {
+                return Ok(BlockPosition::find_first_row(root_block, range));
+            }
             // The first block that ends beyond the range may start within it.
-            let block_indexes = find_scanned_rows(&index, range, 1);
-            self.open_table = Some((table, index, block_indexes));
+            let block_indexes = find_scanned_rows(&root_block, range, 1);
+            self.open_table = Some((table, root_block, block_indexes));
         }
     }
 }
@@ -146,7 +151,7 @@ fn find_scanned_rows(block: &Block, range: &ScanRange<'_>, extra_row_count: usiz
 
 /// A row of one run that lies in the range of the scan.
 struct RunCursor<'t> {
-    position: BlockPosition,
+    position: BlockPosition<'t>,
     blocks: RemainingBlocks<'t>,
 }
 
