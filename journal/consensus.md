@@ -51,6 +51,30 @@ samples, so we did not optimize them.
 An idle region of 100 store processes and 2,500 shards used 1.9% of a core per store with three replicas (230 wake-ups a
 second) and 0.8% with five (57). The cost follows the number of peers, not of groups.
 
+## Failover and light load
+
+`hearthdb bench run --rate 14000 --failover FAULT --seconds 16 --event-seconds 5`, on the cluster described under
+[spacing the syncs](shared-log.md#spacing-the-syncs). That is 70% of 20,000/s, the highest rate that we saw hold a p99 of
+25 ms; we did not search for the peak. Each fault ran once with the default settings, and no transaction failed.
+
+| Fault | Slowest affected transaction | Other databases' p99 in the second of the fault | Worst second's p99 afterwards, return included |
+| --- | --- | --- | --- |
+| `kill` | 74 ms | 17 ms | 26 ms |
+| `pause` | 896 ms | 81 ms | 18 ms |
+| `isolate` | 918 ms | 111 ms | 19 ms |
+
+In one kill's logs the new leaders served 13 to 23 ms after the connection reset. The rest of the pause is mostly the
+kernel, which took 95 ms to close the sockets of a killed store with 850 MB of memory. Nine more kills with other settings,
+some on a loaded machine, had a slowest transaction of 78 to 333 ms. We did not test much larger processes; for those the
+750 ms election timeout is the bound.
+
+After a silent failure the other databases are not paused, but their p99 rises for one second, probably because they share
+threads with 0.8 s of released requests.
+
+At 300 transactions/s, p50 is 4.13 to 4.21 ms. The median transaction thinks for 2.1 ms and a log write takes 0.45 ms, so
+the remainder is 1.6 ms, against a goal of 1 ms plus one round trip between stores. It covers five client round trips, each
+with four wake-ups of idle threads. We did not try busy polling.
+
 ## Bugs found
 
 | Found by | Bug | Fix |

@@ -12,7 +12,7 @@ disk but not an old copy, so a restart cannot be told from a rollback.
 | --- | --- |
 | Trust the disk | Loses the commit above. As a planted bug it fails 27 of the 54 random schedules and every scripted bad-disk case with a paused leader, in 1.5 s. |
 | No vote until recovered | Never elects after all nodes restart. |
-| Recovered on holding any committed entry | The model finds a violation: a delayed message can recover a replica to a stale state. |
+| Recovered on holding any committed entry | The model finds a violation with two entries and one restart. |
 | **A majority of recovered voters, or all; recovered through an entry appended after the restart** | Chosen. With three replicas, one dead and one restarted stop the shard. |
 
 A node without data never votes, but taken literally that stops a shard forever when all nodes restart and one disk is
@@ -38,9 +38,10 @@ mutations of the rules each produce a violation.
 | 3 | 3 | 3 | 2 | 2 | 13,697,804 |
 | 4 | 3 | 2 | 2 | 2 | 37,799,607 |
 | 4 | 3 | 2 | 3 | 1 | 199,404,093 |
+| 4 | 3 | 3 | 2 | 1 | 294,025,757 |
 
 We expected single-step membership change to carry over unchanged. The model found two exceptions, while 6,000 random
-schedules of the implementation found neither:
+schedules of the implementation, which never go below three voters, found neither:
 
 1. **Two voters tolerate no lost disk, even briefly.** A cut-off leader A removes B, leaving {A, C}. B and C elect B and
    commit. C rolls back, and "all of {A, C}" confirms A's stale reads. So a voter is replaced by promoting its successor
@@ -57,4 +58,5 @@ others have lost theirs, they are indistinguishable from that group.
 
 Each runs three groups on three to seven nodes for 1,200 steps, with message loss and duplication, one-way partitions,
 pauses, power loss during writes, failed syncs, full, old, empty and corrupt disks, repeated creations, leader transfers
-and membership changes. Afterwards every group must recover by itself. Omitting the sync fails 31 of 54 schedules.
+and membership changes. Afterwards every group must recover by itself. 10,000 schedules pass.
+Omitting the sync fails 31 of the first 54.
