@@ -15,6 +15,13 @@ from promises.history import Fault, Plan, append_record, get_record_path, read_h
 from promises.stalls import StallIndex
 from promises.workload import record_clients
 
+SMALL_BUFFER_SETTINGS = (
+    f"raft_log.checkpoint_log_bytes={2**20}",
+    f"raft_log.max_segment_bytes={2**20}",
+    f"raft_log.max_retained_log_bytes={2**21}",
+    f"storage.memory_budget_bytes={2**23}",
+)
+
 
 def parse_region_uri(text: str) -> tuple[str, str]:
     region, _, uri = text.partition("=")
@@ -35,7 +42,10 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--seed", type=int, default=1, help="selects faults and operations (default: 1)")
         command.add_argument("--duration-s", type=float, default=75, help="the time under load (default: 75)")
     run.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="replicas per shard (default: 3)")
+    run.add_argument("--store-threads", type=int, default=1, help="worker threads per store (default: 1)")
     run.add_argument("--fault", action="append", default=[], help="inject only this fault; repeatable")
+    run.add_argument("--small-buffers", action="store_true", help="force frequent checkpoints, snapshots and evictions")
+    run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="configure every node")
     record.add_argument(
         "--uri", type=parse_region_uri, action="append", required=True, metavar="REGION=URI", help="once per region"
     )
@@ -51,6 +61,8 @@ def parse_arguments() -> argparse.Namespace:
 def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None:
     with reserve_ports() as base_port, contextlib.ExitStack() as cleanup:
         options = ["--base-port", base_port, "--stores", arguments.replicas, "--front-threads", 2]
+        settings = [*(SMALL_BUFFER_SETTINGS if arguments.small_buffers else ()), *arguments.set]
+        options += ["--store-threads", arguments.store_threads, *(f"--set={setting}" for setting in settings)]
         cluster = Cluster(directory / "cluster", REGIONS, options, {})
         cleanup.callback(cluster.stop_nodes)
         cleanup.callback(cluster.close_clients)

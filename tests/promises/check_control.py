@@ -38,6 +38,15 @@ def check_new_name(history: History, creation: Step, probe: Step, verdicts: Verd
         verdicts.add_duration(Promise.NEW_NAMES, 0 if request.code == OK else request.start_s - creation.request.end_s)
 
 
+def is_outcome_query(history: History, revocation: Step, probe: Step, steps: list[Step]) -> bool:
+    """Tells whether a user who can still log in repeats a commit that may have applied before the limit."""
+    if revocation.values.get("method") != "role" or probe.request.command != "commitTransaction":
+        return False
+    requests = (step.request for step in steps if step.request.front == probe.request.front)
+    first = next(request for request in requests if request.command == "commitTransaction")
+    return first.code in (OK, NO_REPLY, 6) and not is_due(history, revocation.request, first, REVOCATION_LIMIT_S)
+
+
 def check_credentials(history: History, verdicts: Verdicts) -> None:
     for steps in history.group_steps("credentials").values():
         actions = group_by(steps, lambda step: step.action)
@@ -46,7 +55,8 @@ def check_credentials(history: History, verdicts: Verdicts) -> None:
         for probe in actions["use_revoked"]:
             request, revocation = probe.request, actions["revoke"][0].request
             if request.code not in (NO_REPLY, NOT_SENT) and is_due(history, revocation, request, REVOCATION_LIMIT_S):
-                verdicts.add_case(Promise.REVOCATION, request.code != OK, request.end_s, probe, "after", revocation)
+                is_kept = request.code != OK or is_outcome_query(history, actions["revoke"][0], probe, steps)
+                verdicts.add_case(Promise.REVOCATION, is_kept, request.end_s, probe, "after", revocation)
 
 
 def check_names(history: History, verdicts: Verdicts) -> None:

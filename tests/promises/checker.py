@@ -21,6 +21,8 @@ def check_history(history: History) -> Verdicts:
         end_s = operations[-1].requests[-1].end_s
         verdicts.add_case(Promise.RECOVERY, state is not None, end_s, database, "is unreadable at the end")
         if state:
+            is_intact = state.entry_checksum == history.plan.entry_checksums.get(database, 0)
+            verdicts.add_case(Promise.DURABLE, is_intact, end_s, database, "has other entries than were loaded")
             check_final_state(operations, committed_ids, state, verdicts)
         for operation in operations:
             check_replies(operation, operation.id in committed_ids, verdicts)

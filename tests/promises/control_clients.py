@@ -67,8 +67,8 @@ class ControlClient:
             subject, action, region, lambda: self._clients[region].admin.command(command), **values
         )
 
-    def move_database(self, name: str) -> None:
-        for _ in self._count_rounds(2):
+    def move_database(self, name: str, max_interval_s: float) -> None:
+        for _ in self._count_rounds(max_interval_s):
             home = self._run_admin_command("describe", {"describeDatabase": name}).values.get("region")
             target = self._random.choice([region for region in self._regions if region != home] or self._regions)
             self._run_admin_command("move", {"moveDatabase": name, "toRegion": target}, target=target)
@@ -149,7 +149,7 @@ class ControlClient:
                 probe = partial(self._probe_user, user, password, barrier, revocation)
                 probes = [pool.submit(probe, region, uri) for region, uri in fronts]
                 barrier.wait()
-                revocation.set_result(self._run_admin_command("revoke", commands[method]).request)
+                revocation.set_result(self._run_admin_command("revoke", commands[method], method=method).request)
                 for future in probes:
                     future.result()
 

@@ -21,8 +21,8 @@ GROUP_DURATION_S = 2
 KEYS_PER_GROUP = 4
 MAX_CLIENT_COUNT = 1_000
 READ_PROBE_TIMEOUT_MS = 400
-ClientRole = Literal["mixed", "write_probe", "read_probe"]
-MEAN_THINK_TIME_S = {"mixed": 0.04, "write_probe": 0.15, "read_probe": 0.2}
+ClientRole = Literal["mixed", "slow", "write_probe", "read_probe"]
+MEAN_THINK_TIME_S = {"mixed": 0.04, "slow": 0.2, "write_probe": 0.15, "read_probe": 0.2}
 
 
 class DataClient:
@@ -42,12 +42,15 @@ class DataClient:
         self._fronts = fronts
         self._repeat_sessions: list[ClientSession] = []
         self._seen_rows = Statement("read_rows")
+        self._repeat_delays_s = [0] * 19 + [1]
 
     def run_operations(self, role: ClientRole) -> None:
+        if role == "slow":
+            self._repeat_delays_s = [0, 1, 2, 10]
         while not self._recording.stop_event.is_set():
             operation = Operation(next(self._operation_ids), "command", self._region, self._database.name)
             group = self._choose_group()
-            if role != "mixed":
+            if role == "write_probe" or role == "read_probe":
                 operation.kind = role
                 self._run_probe(operation, group)
             elif self._random.random() < 0.7:
@@ -123,8 +126,8 @@ class DataClient:
         if not requests or requests[-1].command == "connect" or self._random.random() > 0.15:
             return
         command = {name: value for name, value in LISTENER.last_command.items() if not name.startswith("$")}
-        if self._random.random() < 0.05:
-            time.sleep(1)  # Lets a move or an election come between the two deliveries.
+        # Lets moves, elections and restarts come between the two deliveries.
+        self._recording.stop_event.wait(self._random.choice(self._repeat_delays_s))
         self._repeat_sessions = self._repeat_sessions or [front.start_session() for front in self._fronts]
         session = self._random.choice(self._repeat_sessions)
         # PyMongo overwrites a command's `lsid` with that of its session, so this session adopts the id.

@@ -1,4 +1,4 @@
-"""The seeded fault schedule for a local cluster. One fault runs at a time, and the cluster must then recover.
+"""The seeded fault schedule for a local cluster. After each scenario, the cluster must recover.
 
 Disk faults always hit the same minority of a region's stores or of the catalog, because damage can stay undetected
 for a while and the guarantees cover only a minority of damaged disks.
@@ -25,6 +25,8 @@ MAX_NODE_COUNT = 50
 # Exceeds the 10 s limits for revocations and for the detection of a cut-off region.
 LONG_FAULT_S = 14
 MAX_HOLD_FACTOR = 5
+MAX_OVERLAPPING_FAULTS = 3
+DISK_DAMAGES = ("empty", "old", "flipped")
 Disruption = Callable[[Sequence[str]], contextlib.AbstractContextManager[None]]
 Scenario = tuple[FaultScope, Callable[[], None]]
 # Every run starts with these, which together exercise all promises.
@@ -53,20 +55,22 @@ class FaultInjector:
                 partial(self._disrupt_targets, self._kill_nodes, self._list_catalog, LONG_FAULT_S),
             ),
             "stale_leader": ("quorum", self._expose_stale_leader),
+            "overlapping": ("cluster", self._overlap_faults),
+            "interrupted_replacement": ("quorum", partial(self._replace_store, is_interrupted=True)),
             "rolling_restart": ("front", self._restart_gracefully),
             "replace_store": ("minority", self._replace_store),
         }
-        disruptions: dict[str, Disruption] = {
+        self._disruptions: dict[str, Disruption] = {
             "kill": self._kill_nodes,
             "pause": self._pause_nodes,
             "isolate": self._isolate_targets,
         }
-        for verb, disruption in disruptions.items():
+        for verb, disruption in self._disruptions.items():
             disrupt = partial(self._disrupt_targets, disruption)
             self.scenarios[f"{verb}_store"] = ("minority", partial(disrupt, self._choose_leader, 5))
             self.scenarios[f"{verb}_minority"] = ("minority", partial(disrupt, self._choose_minority, 5))
             self.scenarios[f"{verb}_front"] = ("front", partial(disrupt, self._choose_front, LONG_FAULT_S))
-        for damage in ("empty", "old", "flipped"):
+        for damage in DISK_DAMAGES:
             self.scenarios[f"{damage}_disk"] = ("minority", partial(self._damage_minority, damage))
         for damage in ("empty", "old"):
             self.scenarios[f"{damage}_disk_quorum"] = ("quorum", partial(self._offer_stale_quorum, damage))
@@ -208,12 +212,35 @@ class FaultInjector:
                 leader_fault.close()
                 self._hold_state(2)
 
+    def _overlap_faults(self) -> None:
+        damageable_nodes = self._list_damageable_nodes()
+        self._copy_disks(damageable_nodes)
+        targets = [*self._list_nodes(), *self._list_catalog(), *self._list_stores(), *self._cluster.regions]
+        self._disrupt_randomly(targets, damageable_nodes, duration_s=20)
+
+    def _disrupt_randomly(self, targets: list[str], damageable_nodes: list[str], duration_s: float) -> None:
+        """Starts and ends short faults in quick succession, so that they also hit elections and recoveries."""
+        active: dict[str, contextlib.ExitStack] = {}
+        deadline_s = time.monotonic() + duration_s
+        with contextlib.ExitStack() as cleanup:
+            while time.monotonic() < deadline_s:
+                time.sleep(self._random.expovariate(3))
+                if self._random.randrange(MAX_OVERLAPPING_FAULTS) < len(active):
+                    active.pop(self._random.choice(list(active))).close()
+                    continue
+                target = self._random.choice([target for target in targets if target not in active])
+                verb = "isolate" if target in self._cluster.regions else self._random.choice(list(self._disruptions))
+                active[target] = cleanup.enter_context(contextlib.ExitStack())
+                active[target].enter_context(self._disruptions[verb]([target]))
+                if verb == "kill" and target in damageable_nodes:
+                    self._damage_disk(target, self._random.choice(DISK_DAMAGES))
+
     def _restart_gracefully(self) -> None:
         for name in self._list_nodes(region=self._region):
             self._cluster.restart_node(name)
             self._wait_for_recovery()
 
-    def _replace_store(self) -> None:
+    def _replace_store(self, is_interrupted: bool = False) -> None:
         if len(self._cluster.list_nodes()) == MAX_NODE_COUNT:
             return
         name = self._random.choice(self._list_stores())
@@ -227,6 +254,8 @@ class FaultInjector:
 
         self._wait_for_region(lambda region: added_name in get_states(region), f"{added_name} has joined")
         self._admins[self._region].command("decommissionStore", name, region=self._region)
+        if is_interrupted:
+            self._disrupt_randomly(self._list_stores(), [], duration_s=10)
         self._wait_for_region(lambda region: get_states(region)[name] == "decommissioned", f"{name} is decommissioned")
         self._cluster.kill_nodes(name)
         self._removed_stores.add(name)
@@ -257,9 +286,12 @@ class FaultInjector:
         if damage == "old":
             shutil.copytree(self._get_copy_directory(name), data_directory)
 
-    def _damage_minority(self, damage: str) -> None:
+    def _list_damageable_nodes(self) -> list[str]:
         stores, catalog = self._list_stores(), self._list_catalog()
-        names = [*stores[: len(stores) // 2], catalog[self._seed % len(catalog)]]
+        return [*stores[: len(stores) // 2], catalog[self._seed % len(catalog)]]
+
+    def _damage_minority(self, damage: str) -> None:
+        names = self._list_damageable_nodes()
         if damage == "old":
             self._copy_disks(names)
         with self._kill_nodes(names):

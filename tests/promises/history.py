@@ -90,6 +90,7 @@ class FinalState:
     lists: dict[str, list[int]]
     rows: list[int]
     receipts: list[int]
+    entry_checksum: int = 0
 
 
 @dataclass
@@ -142,6 +143,8 @@ class Plan:
     start_s: float
     homes: dict[str, str]
     moving_databases: list[str]
+    # For each database that is loaded with entries before the run. No client changes them.
+    entry_checksums: dict[str, int] = field(default_factory=dict)
 
 
 @dataclass

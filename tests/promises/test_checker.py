@@ -161,6 +161,11 @@ def test_find_dirty_read() -> None:
     assert "NOT_WRITTEN" in find_violations(writer, build_transaction(2, build_read(x=[1])))
 
 
+def test_find_changed_entries() -> None:
+    state = FinalState("db", {}, [], [], entry_checksum=1)
+    assert find_violations(build_transaction(1, build_read(x=[])), state) == {"DURABLE"}
+
+
 def test_find_partial_commit() -> None:
     writer = build_transaction(1, build_append("x"), build_append("y"), code=6)
     assert find_violations(writer, build_state(x=[1], receipts=[1])) == {"DURABLE"}
@@ -245,6 +250,18 @@ def test_check_credential_limit(command: str, probe: str, code: int, limit_s: fl
     assert check_probe(limit_s - 0.1, build_fault("front")) == set()
     assert check_probe(limit_s, build_fault("front")) == {promise}
     assert check_probe(0.1) == {promise}
+
+
+@pytest.mark.parametrize(
+    ("method", "first_code", "expected"),
+    [("role", OK, set()), ("role", 13, {"REVOCATION"}), ("drop", OK, {"REVOCATION"})],
+)
+def test_check_commit_repeated_after_revocation(method: str, first_code: int, expected: set[str]) -> None:
+    commits = [build_step("credentials", "use_revoked", 2, first_code), build_step("credentials", "use_revoked", 12)]
+    for commit in commits:
+        commit.request.command = "commitTransaction"
+    revocation = build_step("credentials", "revoke", 1, method=method)
+    assert find_violations(build_fault("front"), revocation, *commits) == expected
 
 
 def test_check_names() -> None:

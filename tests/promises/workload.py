@@ -3,13 +3,15 @@
 import contextlib
 import itertools
 import multiprocessing
+import random
 import time
-from collections.abc import Callable, Iterator
+import zlib
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from functools import partial
 from pathlib import Path
 
-from harness import Client, generate_name, wait_until
+from harness import Client, Document, generate_name, wait_until
 from promises.control_clients import ControlClient, build_schema
 from promises.data_clients import ClientRole, DataClient
 from promises.history import OK, FinalState, Plan, Step, append_record, read_records
@@ -18,20 +20,32 @@ from promises.stalls import record_disk_stalls, record_scheduler_stalls
 
 # The number of mixed clients in the home region for each of its stationary databases. Other regions add one each.
 LOCAL_CLIENT_COUNTS = (4, 1)
-MOVING_DATABASE_COUNT = 2
+# The longest stay of each moving database. The first is large, and those after the busy ones have only slow clients.
+MOVE_INTERVALS_S = (5, 2, 1, 1, 1, 1, 1, 1)
+BUSY_MOVING_DATABASE_COUNT = 2
+LARGE_DATABASE_KILOBYTES = 4_000
 FINAL_READ_TIMEOUT_S = 120
+
+
+def compute_checksum(entries: Iterable[Document]) -> int:
+    return zlib.crc32(b"".join(entry["body"] for entry in entries))
 
 
 def create_databases(uris: dict[str, str], seed: int) -> Plan:
     prefix, regions = generate_name("check"), list(uris)
-    moving_databases = [f"{prefix}_moving_{index}" for index in range(MOVING_DATABASE_COUNT)]
+    moving_databases = [f"{prefix}_moving_{index}" for index in range(len(MOVE_INTERVALS_S))]
     homes = {f"{prefix}_{region}_{index}": region for region in regions for index in range(len(LOCAL_CLIENT_COUNTS))}
     homes.update(zip(moving_databases, itertools.cycle(regions)))
     with connect_client(uris[regions[0]]) as client:
         client.admin.command("applySchema", prefix, collections=build_schema(0))
         for name, region in {**homes, f"{prefix}_idle": regions[-1]}.items():
             client.admin.command("createDatabase", name, region=region, schema=prefix)
-    return Plan(seed, prefix, time.monotonic(), homes, moving_databases)
+        generator = random.Random(seed)
+        entries = [{"_id": index, "body": generator.randbytes(1_000)} for index in range(LARGE_DATABASE_KILOBYTES)]
+        client[moving_databases[0]].entries.insert_many(entries)
+    return Plan(
+        seed, prefix, time.monotonic(), homes, moving_databases, {moving_databases[0]: compute_checksum(entries)}
+    )
 
 
 def run_threads(recording: Recording, tasks: list[Callable[[], None]]) -> None:
@@ -55,7 +69,9 @@ def run_data_clients(recording: Recording, region: str) -> None:
     tasks: list[Callable[[], None]] = []
     for name in recording.plan.homes:
         roles: list[tuple[ClientRole, Client]] = [("mixed", region_client)] * local_counts.get(name, 1)
-        if name in local_counts or name in recording.plan.moving_databases:
+        if name in recording.plan.moving_databases[BUSY_MOVING_DATABASE_COUNT:]:
+            roles = [("slow", region_client)]
+        elif name in local_counts or name in recording.plan.moving_databases:
             roles.extend(("write_probe", front) for front in fronts)
             roles.extend(("read_probe", front) for front in fronts)
         else:
@@ -74,7 +90,7 @@ def run_control_clients(recording: Recording) -> None:
         partial(record_disk_stalls, recording.directory, recording.stop_event.is_set),
     ]
     for index, name in enumerate(recording.plan.moving_databases):
-        tasks.append(partial(create_client("moves", index).move_database, name))
+        tasks.append(partial(create_client("moves", index).move_database, name, MOVE_INTERVALS_S[index]))
     for index, method in enumerate(("drop", "password", "role")):
         tasks.append(partial(create_client("credentials", index).revoke_users, method))
     run_threads(recording, tasks)
@@ -90,7 +106,8 @@ def record_final_state(recording: Recording) -> None:
         with capture_requests([]):
             lists = {document["_id"]: document["values"] for document in database.lists.find()}
             rows, receipts = ([row["_id"] for row in database[each].find({}, ["_id"])] for each in ("rows", "receipts"))
-            append_record(recording.directory, FinalState(name, lists, rows, receipts))
+            checksum = compute_checksum(database.entries.find().sort("_id"))
+            append_record(recording.directory, FinalState(name, lists, rows, receipts, checksum))
             return True
         return False
 
