@@ -393,6 +393,10 @@ pub enum DirectoryResponse {
     Entries {
         entries: Vec<Option<Entry>>,
         control_sequence: u64,
+        /// An absent user was dropped, or created after this point of the names feed.
+        min_names_sequence: u64,
+        /// A present user was created at or before this point.
+        max_names_sequence: u64,
     },
     Proof(RevocationProof),
     Sequences(FeedSequences),

@@ -184,7 +184,7 @@ impl Catalog {
     fn advance_waiter(&mut self, context: &mut dyn LeaderContext, waiter: Waiter) {
         let is_unmet = |condition: &&Condition| match **condition {
             Condition::TaskFinished(id) => self.tasks.get_task(id).is_some(),
-            Condition::InDirectory(region, sequence) => self.regions.get_sequences(region).names < sequence,
+            Condition::InDirectory(region, sequence) => self.regions.get_available_names_sequence(region) < sequence,
             Condition::InAnyDirectory(sequence) => self.regions.get_highest_names_sequence() < sequence,
             Condition::ControlAcknowledged(sequence) => self.regions.get_acknowledged_control_sequence() < sequence,
             Condition::CommitApplied(number) => self.state.get_applied_commit_number() < number,
@@ -226,9 +226,11 @@ impl Catalog {
             topology.regions[index].stores = stores;
             self.state.publish_topology(topology);
         }
-        let sequence = self.regions.get_sequences(region).names;
-        self.release_waiters(context, |sequence| Condition::InDirectory(region, sequence), sequence);
-        self.release_waiters(context, Condition::InAnyDirectory, sequence);
+        for home in &self.state.applied_metadata.topology.clone().regions {
+            let sequence = self.regions.get_available_names_sequence(home.id);
+            self.release_waiters(context, |sequence| Condition::InDirectory(home.id, sequence), sequence);
+        }
+        self.release_waiters(context, Condition::InAnyDirectory, self.regions.get_sequences(region).names);
         self.acknowledge_control_changes(context);
     }
 
@@ -309,7 +311,9 @@ impl ShardService for Catalog {
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),
             Err(error) if self.tasks.find_caller(call).is_some() => self.tasks.repeat_step(call, error.to_string()),
             result => {
-                if let Some((region, stores)) = self.regions.handle_response(call, result.ok()) {
+                if let Some((region, stores)) =
+                    self.regions.handle_response(&self.state.applied_metadata, call, result.ok())
+                {
                     self.handle_region_answer(context, region, stores);
                 }
             }

@@ -73,7 +73,12 @@ impl Catalog {
             DirectoryRequest::Lookup(keys) => self.reader.answer_point_reads(context, caller, move |mode| {
                 let entries = keys.iter().map(|key| read_entry(&*snapshots[get_entry_feed(key)], key, mode));
                 let entries = entries.collect::<Result<_, _>>()?;
-                Ok(Response::Directory(DirectoryResponse::Entries { entries, control_sequence: sequences.control }))
+                Ok(Response::Directory(DirectoryResponse::Entries {
+                    entries,
+                    control_sequence: sequences.control,
+                    min_names_sequence: sequences.names,
+                    max_names_sequence: sequences.names,
+                }))
             }),
             DirectoryRequest::ReadFeed { feed, after_sequence } => {
                 self.reader.answer_feed_read(context, caller, feed, after_sequence, sequences[feed]);

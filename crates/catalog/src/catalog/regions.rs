@@ -48,6 +48,7 @@ impl RegionLink {
 pub struct Regions {
     links: BTreeMap<RegionId, RegionLink>,
     calls: FxHashMap<CallId, RegionId>,
+    majority_names_sequence: u64,
     acknowledged_control_sequence: u64,
     /// Sequence numbers that the directories hold, and the times by which their fronts have polled them.
     replicated_control_sequences: VecDeque<(Instant, u64)>,
@@ -61,6 +62,11 @@ impl Regions {
     /// Returns what the directory of `region` is known to hold.
     pub fn get_sequences(&self, region: RegionId) -> FeedSequences {
         self.links.get(&region).map(|link| link.sequences).unwrap_or_default()
+    }
+
+    /// Returns how much of the names feed `region` holds, or can obtain from any majority of the regions.
+    pub fn get_available_names_sequence(&self, region: RegionId) -> u64 {
+        self.get_sequences(region).names.max(self.majority_names_sequence)
     }
 
     pub fn get_highest_names_sequence(&self) -> u64 {
@@ -118,6 +124,7 @@ impl Regions {
     /// Returns the region that answered, and its stores if its placement reported them.
     pub fn handle_response(
         &mut self,
+        applied: &Metadata,
         call: CallId,
         response: Option<Response>,
     ) -> Option<(RegionId, Vec<NodeDescriptor>)> {
@@ -128,6 +135,8 @@ impl Regions {
             Response::Directory(DirectoryResponse::Sequences(sequences)) => {
                 link.sequences = PerFeed::from_fn(|feed| link.sequences[feed].max(sequences[feed]));
                 link.silence_start_time = None;
+                let sequence = find_majority_value(&applied.topology.regions, |id| self.get_sequences(id).names);
+                self.majority_names_sequence = self.majority_names_sequence.max(sequence.unwrap_or(0));
                 Some((region, Vec::new()))
             }
             Response::Placement(PlacementResponse::OpenShards { shards, stores }) if !shards.is_empty() => {

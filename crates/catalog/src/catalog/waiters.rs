@@ -14,7 +14,8 @@ use std::ops::RangeInclusive;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Condition {
     TaskFinished(TaskId),
-    /// The region's directory holds the names feed up to this sequence number.
+    /// The names feed up to this sequence number is in the region's directory, or in a majority of the directories.
+    /// Either way the region can obtain it without the catalog; the majority avoids waiting for a snapshot load.
     InDirectory(RegionId, u64),
     InAnyDirectory(u64),
     /// The control feed is acknowledged up to this sequence number.

@@ -26,7 +26,7 @@ const UNCHANGED_ROUTE_DELAY: Duration = Duration::from_millis(25);
 pub enum Purpose {
     Resolve,
     Refresh(Route, RefreshReason),
-    /// Reads a user again after the client skipped changes. It has no event of its own.
+    /// Reads a user again after the client skipped changes. It is repeated until it has a definite answer.
     Revalidate,
 }
 
@@ -71,7 +71,10 @@ struct Batch {
 
 enum Answer {
     Found(Entry),
+    /// The name does not exist.
     Absent,
+    /// The directory lacks the name, which may be new.
+    Missing,
     /// The answer is older than `Batch::min_control_sequence`.
     Outdated,
     Failed,
@@ -86,6 +89,8 @@ pub struct Lookups {
     next_catalog_batch_time: Instant,
     delayed_events: VecDeque<(Instant, DirectoryEvent)>,
     revalidation_count: usize,
+    /// Every user that the client has seen was created at or before this point of the names feed.
+    user_creation_sequence: u64,
 }
 
 impl Lookups {
@@ -155,19 +160,27 @@ impl Lookups {
         let Some(batch) = self.batches.remove(&call) else { return };
         let is_catalog = batch.shard == ShardId::CATALOG;
         self.directory_batch_count -= usize::from(!is_catalog);
-        let (entries, control_sequence) = match response {
-            Some(Response::Directory(DirectoryResponse::Entries { entries, control_sequence })) => {
-                (entries, control_sequence)
-            }
-            _ => (Vec::new(), 0),
+        let (entries, control_sequence, min_names_sequence, max_names_sequence) = match response {
+            Some(Response::Directory(DirectoryResponse::Entries {
+                entries,
+                control_sequence,
+                min_names_sequence,
+                max_names_sequence,
+            })) => (entries, control_sequence, min_names_sequence, max_names_sequence),
+            _ => Default::default(),
         };
+        if entries.iter().any(|entry| matches!(entry, Some(Entry::User(_)))) {
+            self.user_creation_sequence = self.user_creation_sequence.max(max_names_sequence);
+        }
         let mut entries = entries.into_iter();
         for (key, lookups) in batch.lookups {
             let is_outdated = control_sequence < batch.min_control_sequence && !matches!(key, EntryKey::Route(_));
+            let proves_drop = min_names_sequence >= self.user_creation_sequence
+                && lookups.iter().all(|lookup| matches!(lookup.purpose, Purpose::Revalidate));
             let answer = match entries.next() {
                 None => Answer::Failed,
                 Some(_) if is_outdated => Answer::Outdated,
-                Some(None) if !is_catalog => Answer::Absent,
+                Some(None) if !is_catalog && !proves_drop => Answer::Missing,
                 Some(entry) => merge_entry(caches, &key, entry, control_sequence).map_or(Answer::Absent, Answer::Found),
             };
             for lookup in lookups {
@@ -193,9 +206,10 @@ impl Lookups {
             (Purpose::Resolve | Purpose::Revalidate, Answer::Found(entry)) => Some(entry.clone()),
             _ => None,
         };
-        if entry.is_some() {
+        let is_catalog_unavailable = lookup.has_catalog_failed || self.catalog_queue.lookup_count >= MAX_QUEUED_LOOKUPS;
+        if entry.is_some() || matches!(answer, Answer::Absent) {
             self.finish_lookup(key, &lookup, Ok(entry), caches);
-        } else if lookup.has_catalog_failed || self.catalog_queue.lookup_count >= MAX_QUEUED_LOOKUPS {
+        } else if is_catalog_unavailable && !matches!(lookup.purpose, Purpose::Revalidate) {
             let message = format!(
                 "cannot resolve {}: the regional directory has no current entry, and the catalog is unavailable",
                 describe_key(key)
@@ -224,7 +238,7 @@ impl Lookups {
                 self.delayed_events.push_back((now + UNCHANGED_ROUTE_DELAY, event));
             }
             (_, Answer::Found(entry)) => self.finish_lookup(key, &lookup, Ok(Some(entry.clone())), caches),
-            (_, Answer::Absent) => self.finish_lookup(key, &lookup, Ok(None), caches),
+            (_, Answer::Absent | Answer::Missing) => self.finish_lookup(key, &lookup, Ok(None), caches),
             (_, Answer::Outdated) => self.directory_queue.push_lookup(key.clone(), lookup),
             (_, Answer::Failed) => {
                 self.directory_queue.push_lookup(key.clone(), Lookup { has_catalog_failed: true, ..lookup });
@@ -241,12 +255,8 @@ impl Lookups {
     ) {
         let ticket = lookup.ticket;
         let event = match key {
-            EntryKey::User(name) if matches!(lookup.purpose, Purpose::Revalidate) => {
+            EntryKey::User(_) if matches!(lookup.purpose, Purpose::Revalidate) => {
                 self.revalidation_count -= 1;
-                if result.is_err() {
-                    // The user may have been dropped. Waiting for the catalog would stop the other users too.
-                    caches.merge_user(name, None, caches.control_sequence);
-                }
                 return;
             }
             EntryKey::User(_) => {

@@ -99,8 +99,7 @@ impl Directory {
         let snapshots = PerFeed::from_fn(|feed| context.get_snapshot(state.get_entries_keyspace(feed)));
         self.reader.answer_point_reads(context, caller, move |mode| {
             let entries = keys.iter().map(|key| state.find_entry(&snapshots, key, mode)).collect::<Result<_, _>>()?;
-            let control_sequence = state.get_sequences().control;
-            Ok(Response::Directory(DirectoryResponse::Entries { entries, control_sequence }))
+            Ok(Response::Directory(state.build_entries_response(entries)))
         });
     }
 

@@ -13,7 +13,7 @@ use crate::feed_log::FeedLog;
 use crate::rows::{Table, decode_value, encode_entry_key, encode_value, get_entry_feed, read_entry};
 use bytes::Bytes;
 use hearthdb_protocol::catalog::{
-    Change, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed, SnapshotPage, SnapshotPosition,
+    Change, DirectoryResponse, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed, SnapshotPage, SnapshotPosition,
 };
 use hearthdb_protocol::topology::Topology;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot, WriteBatch};
@@ -73,6 +73,20 @@ impl DirectoryState {
         self.feeds[feed].log.sequence >= self.feeds[feed].exact_sequence
     }
 
+    fn can_serve_stored_users(&self) -> bool {
+        self.feeds.names.log.sequence >= self.min_user_sequence && self.is_exact(Feed::Names)
+    }
+
+    pub fn build_entries_response(&self, entries: Vec<Option<Entry>>) -> DirectoryResponse {
+        let sequences = self.get_sequences();
+        DirectoryResponse::Entries {
+            entries,
+            control_sequence: sequences.control,
+            min_names_sequence: if self.can_serve_stored_users() { sequences.names } else { 0 },
+            max_names_sequence: sequences.names.max(self.last_user_change_sequence),
+        }
+    }
+
     pub fn find_entry(
         &self,
         snapshots: &PerFeed<Arc<dyn Snapshot>>,
@@ -83,7 +97,7 @@ impl DirectoryState {
             if let Some(change) = self.early_user_changes.iter().rfind(|change| change.key == *key) {
                 return Ok(change.entry.clone());
             }
-            if self.feeds.names.log.sequence < self.min_user_sequence || !self.is_exact(Feed::Names) {
+            if !self.can_serve_stored_users() {
                 return Ok(None);
             }
         }

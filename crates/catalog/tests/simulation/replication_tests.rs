@@ -117,6 +117,41 @@ fn a_stalled_names_feed_does_not_delay_revocations() {
 }
 
 #[test]
+fn a_front_that_skipped_changes_revokes_only_the_dropped_user() {
+    let mut cluster = Cluster::new(3, 8);
+    cluster.run_command(1, build_create_user("app", 1)).unwrap();
+    for name in ["root", "app"] {
+        cluster.resolve_user(2, name).unwrap();
+    }
+    cluster.filter_request =
+        Box::new(|_, request| !matches!(request, Request::Directory(DirectoryRequest::GetProof { .. })));
+    cluster.run_command(1, Command::DropUser { name: "app".to_owned() }).unwrap();
+    cluster.stop_leader(ShardId::CATALOG);
+    cluster.elect_leader(ShardId::for_directory(RegionId(2)));
+    cluster.filter_request = Box::new(|_, request| !matches!(request, Request::Directory(DirectoryRequest::Lookup(_))));
+    cluster.run_for_ms(30_000);
+    assert_eq!(cluster.list_serving_regions(), [1, 3]);
+
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.list_serving_regions(), [1, 2, 3]);
+    assert_eq!(Vec::from_iter(cluster.get_front(2).logins.iter().map(|user| &user.name)), ["root"]);
+}
+
+#[test]
+fn a_create_does_not_wait_for_a_home_directory_that_is_catching_up() {
+    let mut cluster = Cluster::new(3, 9);
+    cluster.filter_request = Box::new(|shard, request| {
+        if let (RegionId(3), Request::Directory(DirectoryRequest::Push(push))) = (shard.region, &mut *request) {
+            push.batches.names.clear();
+        }
+        !matches!(request, Request::Directory(DirectoryRequest::ReadFeed { .. }))
+    });
+    cluster.run_command(3, build_create("journal", 3)).unwrap();
+    assert!(cluster.resolve_route(3, "journal").unwrap().is_some());
+}
+
+#[test]
 fn a_new_majority_counts_only_after_the_old_one_knows_the_new_region() {
     let mut cluster = Cluster::new(3, 6);
     cluster.isolated_regions.extend([2, 3]);
