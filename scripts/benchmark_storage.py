@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures a storage engine on a new cluster: load, warm and cold transactions, moves and a restart.
+"""Measures storage on a new cluster: load, warm and cold transactions, moves and a restart.
 
 Each series is printed as: commits per second, attempts per commit, mean and p99 latency in milliseconds.
 A cold run keeps the stores' files out of the page cache, so their memory is their resident set and nothing else.
@@ -105,7 +105,7 @@ def main() -> None:
     parser.add_argument("--server-cpus", default="0-8")
     parser.add_argument("--generator-cpus", default="10-29")
     parser.add_argument("--load-arguments", default="--databases 1000")
-    parser.add_argument("--cluster-arguments", default="", help="for example '--set storage.engine=lsm'")
+    parser.add_argument("--cluster-arguments", default="", help="for example '--store-threads 2'")
     arguments = parser.parse_args()
     with run_cluster(arguments) as directory:
         bench = ["taskset", "-c", arguments.generator_cpus, arguments.binary, "bench", "--dir", directory, "--json"]

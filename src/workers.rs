@@ -34,7 +34,6 @@ pub fn create_store_factory(
         topology,
         cluster_id: require_value("cluster_id", &config.cluster_id)?.clone(),
         worker_count: worker_count.get(),
-        data_path: Some(data_path.clone()),
         limits: config.limits.clone(),
         storage: config.storage.clone(),
         placement: config.placement.clone(),

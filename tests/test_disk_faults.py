@@ -73,7 +73,7 @@ def count_damage_reports(cluster: Cluster, store: str) -> int:
 
 
 def test_flipped_bit_in_each_kind_of_file_is_detected_and_repaired() -> None:
-    with run_region("storage.engine=image", *SHORT_LOG_SETTINGS) as cluster:
+    with run_region(*SHORT_LOG_SETTINGS) as cluster:
         databases = create_databases(cluster)
         load_documents(databases)
         store = cluster.list_nodes("store")[0]

@@ -6,7 +6,7 @@ use hearthdb_catalog::CatalogSettings;
 use hearthdb_front::{FrontOptions, FrontSettings, derive_verifier};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
-use hearthdb_storage::{EngineKind, StorageSettings};
+use hearthdb_storage::StorageSettings;
 use hearthdb_store::{LogSettings, PlacementSettings, StoreSettings};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -72,7 +72,6 @@ impl Layout {
                 ..Limits::default()
             },
             storage: StorageSettings {
-                engine: EngineKind::Image,
                 memory_budget_bytes: choose_value(random, &[512 << 10, 2 << 20, 64 << 20]),
                 min_free_disk_bytes: 256 << 10,
                 ..StorageSettings::default()
@@ -116,7 +115,6 @@ impl Layout {
             topology: self.topology.clone(),
             cluster_id: "simulated".into(),
             worker_count: self.get_worker_count(node.role),
-            data_path: None,
             limits: self.limits.clone(),
             storage: self.storage.clone(),
             placement: self.placement.clone(),

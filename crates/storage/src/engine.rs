@@ -56,7 +56,7 @@ pub struct FormatError(pub String);
 pub trait ShardExport: Send + Sync {
     fn get_checkpoint(&self) -> Checkpoint;
 
-    /// Blocks. Starts at `position: None`. A call may be repeated. Every engine imports these chunks.
+    /// Blocks. Starts at `position: None`. A call may be repeated.
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError>;
 }
 

@@ -1,4 +1,4 @@
-//! The `Engine` that both storage formats share: replicas, their lifecycle and the memory budget.
+//! The implementation of `Engine`: replicas, their lifecycle and the memory budget.
 //!
 //! # Invariants
 //! - Generations of a shard lose their manifests in the order in which they were retired, and the shard writes no
@@ -98,7 +98,7 @@ impl Host {
             if let Some(reason) = replica.directory.get_damage().filter(|_| replica.role != Role::Damaged).cloned() {
                 let shard = replica.directory.shard;
                 tracing::error!(%shard, reason, "a replica is damaged");
-                self.cleanup.drop_later(replica.mark_damaged(reason.clone()));
+                self.cleanup.drop_later(replica.mark_damaged());
                 self.events.push_back(EngineEvent::Damaged { shard, reason });
             }
         }

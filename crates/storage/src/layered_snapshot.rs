@@ -2,13 +2,13 @@
 
 use crate::changes::KeyspaceChanges;
 use crate::error::{Result, StorageError};
+use crate::result_cache::CachedKeyspace;
 use crate::row_map::{Row, RowCursor, RowMap};
 use crate::shard_directory::ShardDirectory;
-use crate::stored::{RowVisitor, StoredKeyspace};
 use crate::table::Table;
 use crate::table::chunk::encode_chunk;
 use crate::table::merge::MergeInput;
-use crate::table::reader::get_max_skipped_rows;
+use crate::table::reader::{RowVisitor, get_max_skipped_rows};
 use crate::{ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -21,7 +21,7 @@ pub(crate) struct LayeredSnapshot {
     /// Newest first.
     changed_rows: SmallVec<[RowMap; 2]>,
     ingested_tables: Vec<Table>,
-    stored: Option<Arc<dyn StoredKeyspace>>,
+    stored: Option<Arc<CachedKeyspace>>,
     is_dropped: bool,
 }
 
@@ -45,7 +45,7 @@ impl LayeredSnapshot {
         self.is_dropped = changes.is_dropped;
     }
 
-    pub fn add_stored(mut self, stored: Arc<dyn StoredKeyspace>) -> Self {
+    pub fn add_stored(mut self, stored: Arc<CachedKeyspace>) -> Self {
         self.stored = (!self.is_dropped).then_some(stored);
         self
     }
@@ -72,13 +72,10 @@ impl LayeredSnapshot {
     }
 
     fn open_merge_inputs(&self, start: &[u8]) -> Result<Vec<MergeInput<'_>>> {
-        let mut inputs = Vec::new();
-        for rows in &self.changed_rows {
-            inputs.push(MergeInput::from_row_map(rows, start)?);
-        }
+        let mut inputs: Vec<_> = self.changed_rows.iter().map(|rows| MergeInput::from_row_map(rows, start)).collect();
         inputs.push(MergeInput::from_tables(&self.ingested_tables, start)?);
-        if let Some(stored) = &self.stored {
-            inputs.extend(stored.open_merge_inputs(start)?);
+        if let Some(cached) = &self.stored {
+            inputs.extend(cached.stored.open_merge_inputs(start)?);
         }
         Ok(inputs)
     }
@@ -111,7 +108,7 @@ impl Snapshot for LayeredSnapshot {
     }
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
-        let stored_bytes = self.stored.as_ref().map_or(Ok(0), |stored| stored.estimate_size_bytes(mode));
+        let stored_bytes = self.stored.as_ref().map_or(Ok(0), |cached| cached.stored.estimate_size_bytes(mode));
         let ingested_bytes: u64 = self.ingested_tables.iter().map(|table| table.summary.raw_bytes).sum();
         let changed_bytes: u64 = self.changed_rows.iter().map(RowMap::get_size_bytes).sum();
         Ok(self.report_failure(stored_bytes)? + ingested_bytes + changed_bytes)

@@ -9,8 +9,8 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use rustc_hash::FxBuildHasher;
 use std::hash::Hash;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 
 pub(crate) struct Resources {
     pub options: EngineOptions,
@@ -20,7 +20,6 @@ pub(crate) struct Resources {
     pub cached_result_bytes: AtomicUsize,
     /// Open segment files, by cache id.
     pub open_files: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
-    pub lsm_caches: OnceLock<crate::lsm::Caches>,
     /// Set when some `ShardDirectory` has recorded damage.
     pub has_new_damage: AtomicBool,
     pub written_bytes: Counter,
@@ -67,7 +66,6 @@ impl Resources {
             block_cache: BlockCache::new(sizes),
             cached_result_bytes: AtomicUsize::new(0),
             open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
-            lsm_caches: OnceLock::new(),
             has_new_damage: AtomicBool::new(false),
             written_bytes: metrics::counter!("hearthdb_storage_written_bytes_total"),
             options,

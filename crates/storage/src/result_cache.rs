@@ -9,17 +9,16 @@
 
 use crate::codec::{Decoder, put_bytes};
 use crate::error::Result;
+use crate::image::lazy_image::LazyImage;
 use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
-use crate::resources::Resources;
-use crate::stored::{RowVisitor, StoredKeyspace};
-use crate::table::merge::MergeInput;
+use crate::table::reader::RowVisitor;
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex};
 
 /// A keyspace that is read less often than this, between two checkpoints, is not worth the copies.
 const MIN_READ_COUNT: u64 = 16;
@@ -70,16 +69,15 @@ struct Entries {
     read_count: u64,
 }
 
-pub(crate) struct CachedKeyspace<K> {
+pub(crate) struct CachedKeyspace {
     /// A reader that finds it locked does without it.
     entries: Mutex<Entries>,
-    stored: K,
-    resources: Arc<Resources>,
+    pub stored: LazyImage,
 }
 
-impl<K: StoredKeyspace> CachedKeyspace<K> {
-    pub fn new(stored: K, resources: Arc<Resources>) -> Self {
-        Self { entries: Mutex::default(), stored, resources }
+impl CachedKeyspace {
+    pub fn new(stored: LazyImage) -> Self {
+        Self { entries: Mutex::default(), stored }
     }
 
     fn find_result(&self, query: Query<'_>) -> Result<Lookup> {
@@ -98,12 +96,12 @@ impl<K: StoredKeyspace> CachedKeyspace<K> {
             }
         }
         Ok(Lookup::Missing {
-            should_insert: entries.read_count >= MIN_READ_COUNT && self.resources.can_cache_results(),
+            should_insert: entries.read_count >= MIN_READ_COUNT && self.stored.resources.can_cache_results(),
         })
     }
 
     fn count_memory(&self, entries: &mut Entries, added_bytes: usize) {
-        self.resources.cached_result_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        self.stored.resources.cached_result_bytes.fetch_add(added_bytes, Ordering::Relaxed);
         entries.memory_bytes += added_bytes;
     }
 
@@ -131,22 +129,16 @@ impl<K: StoredKeyspace> CachedKeyspace<K> {
     fn insert_entry(&self, query: Query<'_>, entry: Vec<u8>) {
         let Ok(mut entries) = self.entries.try_lock() else { return };
         if entries.memory_bytes > MAX_KEYSPACE_BYTES {
-            self.resources.cached_result_bytes.fetch_sub(std::mem::take(&mut *entries).memory_bytes, Ordering::Relaxed);
+            self.stored
+                .resources
+                .cached_result_bytes
+                .fetch_sub(std::mem::take(&mut *entries).memory_bytes, Ordering::Relaxed);
         }
         self.count_memory(&mut entries, entry.capacity() + ENTRY_OVERHEAD_BYTES);
         entries.by_hash.insert(FxBuildHasher.hash_one(query), entry.into());
     }
-}
 
-impl<K> Drop for CachedKeyspace<K> {
-    fn drop(&mut self) {
-        let memory_bytes = self.entries.get_mut().map_or(0, |entries| entries.memory_bytes);
-        self.resources.cached_result_bytes.fetch_sub(memory_bytes, Ordering::Relaxed);
-    }
-}
-
-impl<K: StoredKeyspace> StoredKeyspace for CachedKeyspace<K> {
-    fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
+    pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
         let query = Query { start: key, end: &[], is_reverse: false };
         let should_insert = match self.find_result(query)? {
             Lookup::Absent => return Ok(None),
@@ -164,7 +156,8 @@ impl<K: StoredKeyspace> StoredKeyspace for CachedKeyspace<K> {
         Ok(value)
     }
 
-    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, visit: RowVisitor<'_>) -> Result<ControlFlow<()>> {
+    /// Ignores `range.limit`. Returns `Break` if `visit` did.
+    pub fn scan(&self, range: ScanRange<'_>, mode: ReadMode, visit: RowVisitor<'_>) -> Result<ControlFlow<()>> {
         let query = Query { start: range.start, end: range.end, is_reverse: range.is_reverse };
         let mut visited_row_count = 0;
         let should_insert = match self.find_result(query)? {
@@ -183,7 +176,7 @@ impl<K: StoredKeyspace> StoredKeyspace for CachedKeyspace<K> {
                 if decoder.read_byte()? == 1 {
                     return Ok(ControlFlow::Continue(()));
                 }
-                self.resources.can_cache_results()
+                self.stored.resources.can_cache_results()
             }
         };
         let mut entry = should_insert.then(|| query.start_entry(0));
@@ -205,12 +198,11 @@ impl<K: StoredKeyspace> StoredKeyspace for CachedKeyspace<K> {
         }
         Ok(flow)
     }
+}
 
-    fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64> {
-        self.stored.estimate_size_bytes(mode)
-    }
-
-    fn open_merge_inputs(&self, start: &[u8]) -> Result<Vec<MergeInput<'_>>> {
-        self.stored.open_merge_inputs(start)
+impl Drop for CachedKeyspace {
+    fn drop(&mut self) {
+        let memory_bytes = self.entries.get_mut().map_or(0, |entries| entries.memory_bytes);
+        self.stored.resources.cached_result_bytes.fetch_sub(memory_bytes, Ordering::Relaxed);
     }
 }

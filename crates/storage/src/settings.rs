@@ -2,30 +2,16 @@
 
 use hearthdb_base::file_system::FileSystem;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
 use std::sync::Arc;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum EngineKind {
-    /// One `lsm-tree` per shard, as a reference for measurements and tests. It is off because its reads block the
-    /// worker's thread, it does not verify all of its files, and it bypasses `FileSystem`, so the simulator cannot run
-    /// it. Turn it on only to compare. See `journal/storage-engine.md`.
-    Lsm,
-    /// One image per database.
-    #[default]
-    Image,
-}
-
-/// The settings of a whole node. Its workers get equal shares of each limit.
+/// The settings of a whole node. Its workers get equal shares of the memory and the open files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageSettings {
-    pub engine: EngineKind,
     /// Caches and unwritten changes.
     pub memory_budget_bytes: usize,
     pub max_open_files: usize,
-    /// The rate at which stored data is read back to verify its checksums. 0 disables that.
+    /// The rate at which each worker reads stored data back to verify its checksums. 0 disables that.
     pub scrub_bytes_per_second: u64,
     /// Below this much free disk space, the engine reports `Pressure::DiskFull`.
     pub min_free_disk_bytes: u64,
@@ -34,7 +20,6 @@ pub struct StorageSettings {
 impl Default for StorageSettings {
     fn default() -> Self {
         Self {
-            engine: EngineKind::default(),
             memory_budget_bytes: 2 << 30,
             max_open_files: 4096,
             scrub_bytes_per_second: 8 << 20,
@@ -51,6 +36,4 @@ pub struct EngineOptions {
     pub file_system: Arc<dyn FileSystem>,
     /// This engine's own directory in `file_system`. It is created if it is missing.
     pub directory: String,
-    /// The real path of the root of `file_system`. Only `EngineKind::Lsm` needs it.
-    pub root_path: Option<PathBuf>,
 }

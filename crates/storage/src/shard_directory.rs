@@ -7,14 +7,14 @@
 use crate::codec::{append_checksum, append_record, decode_record, verify_checksum};
 use crate::error::{Result, StorageError};
 use crate::resources::Resources;
-use crate::{Checkpoint, EngineKind, ReadError};
+use crate::{Checkpoint, ReadError};
 use bytes::Bytes;
 use hearthdb_base::file_system::{File, FileSystem, OpenOptions};
 use hearthdb_base::{RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 /// Also the version of every format that the manifest leads to: segments, tables and keyspace descriptors.
 const FORMAT_VERSION: u8 = 1;
@@ -23,9 +23,8 @@ const NEW_MANIFEST_NAME: &str = "manifest.new";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    pub engine: EngineKind,
     pub checkpoint: Checkpoint,
-    /// The result of `StoredShard::encode_root`.
+    /// The result of `ImageShard::encode_root`.
     pub root: Bytes,
 }
 
@@ -33,6 +32,13 @@ pub(crate) enum ManifestState {
     Missing,
     UnknownVersion(u8),
     Valid(Manifest),
+}
+
+/// A file or directory to delete once nothing reads it.
+pub(crate) struct ObsoletePath {
+    pub path: String,
+    pub is_directory: bool,
+    pub readers: Weak<dyn Send + Sync>,
 }
 
 pub(crate) struct ShardDirectory {
@@ -97,6 +103,10 @@ impl ShardDirectory {
 
     pub fn get_damage(&self) -> Option<&String> {
         self.damage.get()
+    }
+
+    pub fn check_intact(&self) -> Result<()> {
+        self.get_damage().map_or(Ok(()), |reason| Err(StorageError::Damaged(reason.clone())))
     }
 
     /// Records damage, from any thread, for the engine to report.

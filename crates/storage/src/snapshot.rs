@@ -47,7 +47,7 @@ impl ScanRange<'_> {
     }
 }
 
-/// A compressed, checksummed part of a keyspace, in a format that every engine ingests.
+/// A compressed, checksummed part of a keyspace.
 pub struct ExportChunk {
     pub data: Bytes,
     /// Resumes the export. `None` after the last chunk.

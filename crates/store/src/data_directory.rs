@@ -13,7 +13,6 @@ use hearthdb_base::{Instant, Job, JobClass, JobOutput};
 use hearthdb_protocol::region_map::{DiskId, RegionMap, RegionMapDelta};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
-use hearthdb_storage::EngineKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind};
@@ -30,7 +29,6 @@ pub(crate) struct Identity {
     node_name: String,
     region_name: String,
     cluster_id: String,
-    engine: EngineKind,
     disk: DiskId,
 }
 
@@ -40,14 +38,13 @@ impl Identity {
             node_name: settings.node.name.clone(),
             region_name: settings.node.region.clone(),
             cluster_id: settings.cluster_id.clone(),
-            engine: settings.storage.engine,
             disk,
         }
     }
 
     fn format_owner(&self) -> String {
-        let Self { node_name, region_name, cluster_id, engine, .. } = self;
-        format!("node={node_name:?} region={region_name:?} cluster={cluster_id:?} engine={engine:?}")
+        let Self { node_name, region_name, cluster_id, .. } = self;
+        format!("node={node_name:?} region={region_name:?} cluster={cluster_id:?}")
     }
 }
 
@@ -193,7 +190,7 @@ mod tests {
         let directory = WorkerDirectory::open(file_system.clone(), 0).unwrap();
         let verify_identity = |cluster_id: &str, disk| {
             let [node_name, region_name, cluster_id] = ["store", "region", cluster_id].map(str::to_owned);
-            directory.verify_identity(Identity { node_name, region_name, cluster_id, engine: EngineKind::Image, disk })
+            directory.verify_identity(Identity { node_name, region_name, cluster_id, disk })
         };
         let flip_bit = |name| file_system.flip_bit(&directory.join_path(name), 10, 0);
         assert_eq!(verify_identity("a", DiskId(1)).unwrap(), DiskId(1));

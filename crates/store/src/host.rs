@@ -85,7 +85,6 @@ impl Host {
             worker_count: settings.worker_count.into(),
             file_system: Arc::clone(&file_system),
             directory: directory.join_path("engine"),
-            root_path: settings.data_path.clone(),
         })?;
         let mut checkpoints = BTreeMap::from_iter(engine.list_shards());
         let orphaned_shards = checkpoints.keys().copied().collect();

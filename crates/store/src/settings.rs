@@ -7,7 +7,6 @@ use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_replication::ReplicationConfig;
 use hearthdb_storage::StorageSettings;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
 use std::time::Duration;
 
 #[derive(Clone)]
@@ -19,8 +18,6 @@ pub struct StoreSettings {
     pub cluster_id: String,
     /// 1 on a catalog node.
     pub worker_count: u8,
-    /// The real path of the data directory. `None` in the simulator.
-    pub data_path: Option<PathBuf>,
     pub limits: Limits,
     pub storage: StorageSettings,
     pub placement: PlacementSettings,

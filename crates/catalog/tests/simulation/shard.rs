@@ -7,8 +7,8 @@ use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressur
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Environment;
 use hearthdb_storage::{
-    Engine, EngineKind, EngineOptions, ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot,
-    StorageSettings, WriteBatch, open_engine,
+    Engine, EngineOptions, ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, StorageSettings,
+    WriteBatch, open_engine,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -62,11 +62,10 @@ pub struct Shard {
 impl Shard {
     pub fn new(id: ShardId, topology: Topology, seed: u64) -> Self {
         let mut engine = open_engine(EngineOptions {
-            settings: StorageSettings { engine: EngineKind::Image, ..StorageSettings::default() },
+            settings: StorageSettings::default(),
             worker_count: 1,
             file_system: Arc::new(MemoryFileSystem::new(seed)),
             directory: "engine".to_owned(),
-            root_path: None,
         })
         .unwrap();
         engine.create_shard(id);

@@ -5,7 +5,7 @@ use hearthdb_runtime::DataDirectory;
 use hearthdb_storage::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -26,7 +26,8 @@ pub enum Operation {
 pub struct Harness {
     engine: Box<dyn Engine>,
     options: EngineOptions,
-    is_cold: bool,
+    /// The directory to evict from the page cache after every job.
+    evicted_path: Option<PathBuf>,
     log_index: u64,
     /// The count and the total time of each operation in the current phase.
     totals: BTreeMap<Operation, (u64, Duration)>,
@@ -57,14 +58,14 @@ fn evict_page_cache(path: &Path) -> std::io::Result<()> {
 
 impl Harness {
     pub fn open(path: &Path, settings: StorageSettings, is_cold: bool) -> anyhow::Result<Self> {
-        let (file_system, root_path) = (Arc::new(DataDirectory::open(path)?), Some(path.into()));
-        let options = EngineOptions { settings, worker_count: 1, file_system, directory: "engine".into(), root_path };
+        let (file_system, evicted_path) = (Arc::new(DataDirectory::open(path)?), is_cold.then(|| path.into()));
+        let options = EngineOptions { settings, worker_count: 1, file_system, directory: "engine".into() };
         let mut engine = open_engine(options.clone())?;
         (0..SHARD_COUNT).for_each(|number| engine.create_shard(get_shard(number)));
         Ok(Self {
             engine,
             options,
-            is_cold,
+            evicted_path,
             log_index: 0,
             totals: BTreeMap::new(),
             applied_bytes: 0,
@@ -112,7 +113,7 @@ impl Harness {
             let cpu_time = get_cpu_time() - initial_cpu_time;
             self.record_time(Operation::Job, cpu_time);
             self.record_time(Operation::JobWait, start.elapsed().saturating_sub(cpu_time));
-            if let Some(path) = self.options.root_path.as_ref().filter(|_| self.is_cold) {
+            if let Some(path) = &self.evicted_path {
                 evict_page_cache(path).expect("the directory is readable");
             }
         }

@@ -1,4 +1,4 @@
-//! Measures one storage engine on real files, on one thread, without a cluster.
+//! Measures the storage engine on real files, on one thread, without a cluster.
 //!
 //! `cargo run --release -p hearthdb-runtime --example storage_benchmark -- --help`
 
@@ -7,7 +7,7 @@ mod journals;
 
 use clap::{Parser, ValueEnum};
 use harness::{Harness, Operation};
-use hearthdb_storage::{EngineKind, StorageSettings};
+use hearthdb_storage::StorageSettings;
 use rand::prelude::*;
 
 #[global_allocator]
@@ -28,9 +28,6 @@ enum Workload {
 #[derive(Parser)]
 struct Arguments {
     workload: Workload,
-    /// Uses the LSM engine instead of the image engine.
-    #[arg(long)]
-    lsm: bool,
     /// Evicts the engine's files from the page cache after every job.
     #[arg(long)]
     cold: bool,
@@ -77,8 +74,7 @@ fn run_directory(harness: &mut Harness, arguments: &Arguments) {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let engine = if arguments.lsm { EngineKind::Lsm } else { EngineKind::Image };
-    let settings = StorageSettings { engine, memory_budget_bytes: arguments.memory_mib << 20, ..Default::default() };
+    let settings = StorageSettings { memory_budget_bytes: arguments.memory_mib << 20, ..Default::default() };
     let directory = tempfile::tempdir()?;
     let mut harness = Harness::open(directory.path(), settings, arguments.cold)?;
     match arguments.workload {

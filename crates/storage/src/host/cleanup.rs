@@ -3,8 +3,7 @@
 use super::scheduler::FinishedJob;
 use crate::EngineEvent;
 use crate::resources::Resources;
-use crate::shard_directory::{ShardDirectory, ignore_not_found};
-use crate::stored::ObsoletePath;
+use crate::shard_directory::{ObsoletePath, ShardDirectory, ignore_not_found};
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Job, JobClass, ShardId};
 use std::collections::{BTreeSet, VecDeque};

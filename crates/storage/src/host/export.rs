@@ -2,9 +2,11 @@
 
 use super::replica::FrozenChanges;
 use crate::codec::{append_checksum, append_record, decode_record};
+use crate::image::ImageShard;
+use crate::image::lazy_image::LazyImage;
 use crate::layered_snapshot::LayeredSnapshot;
+use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::ShardDirectory;
-use crate::stored::StoredShard;
 use crate::{Checkpoint, ExportChunk, KeyspaceId, ReadError, ShardExport, Snapshot, WriteBatch};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -17,7 +19,7 @@ pub(super) struct ReplicaExport {
     directory: Arc<ShardDirectory>,
     /// Newest first.
     frozen: Vec<Arc<FrozenChanges>>,
-    stored: Arc<dyn StoredShard>,
+    stored: Arc<ImageShard>,
     checkpoint: Checkpoint,
     changed_keyspaces: OnceLock<BTreeSet<KeyspaceId>>,
 }
@@ -26,7 +28,7 @@ impl ReplicaExport {
     pub fn new(
         directory: Arc<ShardDirectory>,
         frozen: Vec<Arc<FrozenChanges>>,
-        stored: Arc<dyn StoredShard>,
+        stored: Arc<ImageShard>,
         checkpoint: Checkpoint,
     ) -> Self {
         Self { directory, frozen, stored, checkpoint, changed_keyspaces: OnceLock::new() }
@@ -45,7 +47,7 @@ impl ReplicaExport {
         for changes in self.frozen.iter().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
             snapshot.add_changes(changes.collect_rows(), changes);
         }
-        snapshot.add_stored(self.stored.clone().get_keyspace(keyspace))
+        snapshot.add_stored(Arc::new(CachedKeyspace::new(LazyImage::new(self.stored.clone(), keyspace))))
     }
 }
 

@@ -3,14 +3,12 @@
 use super::Host;
 use super::cleanup::Cleanup;
 use super::health::Health;
-use super::replica::Replica;
+use super::replica::{Replica, Role};
+use crate::EngineOptions;
 use crate::error::{Result, StorageError};
 use crate::image::ImageShard;
-use crate::lsm::LsmShard;
 use crate::resources::Resources;
 use crate::shard_directory::{Manifest, ManifestState, ShardDirectory};
-use crate::stored::DamagedShard;
-use crate::{Checkpoint, EngineKind, EngineOptions};
 use hearthdb_base::Instant;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -31,9 +29,6 @@ fn check_settings(options: &EngineOptions) -> io::Result<()> {
                 format!("storage.{name}={value} is below {min_value}, the minimum for {worker_count} workers");
             return Err(io::Error::new(ErrorKind::InvalidInput, message));
         }
-    }
-    if settings.engine == EngineKind::Lsm && options.root_path.is_none() {
-        return Err(io::Error::new(ErrorKind::InvalidInput, "the lsm engine requires root_path"));
     }
     Ok(())
 }
@@ -79,15 +74,11 @@ impl Host {
     fn open_generation(&mut self, directory: &Arc<ShardDirectory>) -> io::Result<Option<Replica>> {
         // The previous process may have ended between replacing the manifest and making that durable.
         directory.get_file_system().sync_directory(&directory.path)?;
-        let configured = self.resources.options.settings.engine;
-        let refuse = |reason| Err(io::Error::new(ErrorKind::Unsupported, format!("{}: {reason}", directory.path)));
         let replica = match directory.read_manifest() {
             Ok(ManifestState::Missing) => return Ok(None),
-            Ok(ManifestState::UnknownVersion(version)) => return refuse(format!("unknown format version {version}")),
-            Ok(ManifestState::Valid(Manifest { engine, .. })) if engine != configured => {
-                return refuse(
-                    format!("written by engine {engine:?}, but storage.engine is {configured:?}").to_lowercase(),
-                );
+            Ok(ManifestState::UnknownVersion(version)) => {
+                let message = format!("{}: unknown format version {version}", directory.path);
+                return Err(io::Error::new(ErrorKind::Unsupported, message));
             }
             Ok(ManifestState::Valid(manifest)) => self.open_replica(directory.clone(), manifest),
             Err(error) => Err(error),
@@ -96,25 +87,16 @@ impl Host {
             Ok(replica) => Ok(Some(replica)),
             Err(StorageError::Exhausted(reason)) => Err(io::Error::other(reason)),
             Err(error) => {
-                let stored = Arc::new(DamagedShard(error.to_string()));
                 directory.report_error(error);
-                Ok(Some(Replica::open(directory.clone(), stored, Checkpoint::default())))
+                Ok(Some(Replica::create(directory.clone(), Role::Serving)))
             }
         }
     }
 
     fn open_replica(&mut self, directory: Arc<ShardDirectory>, manifest: Manifest) -> Result<Replica> {
-        match manifest.engine {
-            EngineKind::Image => {
-                let mut obsolete_paths = Vec::new();
-                let stored = ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?;
-                self.cleanup.delete_later(obsolete_paths);
-                Ok(Replica::open(directory, Arc::new(stored), manifest.checkpoint))
-            }
-            EngineKind::Lsm => {
-                let (stored, checkpoint) = LsmShard::open(directory.clone())?;
-                Ok(Replica::open(directory, Arc::new(stored), checkpoint))
-            }
-        }
+        let mut obsolete_paths = Vec::new();
+        let stored = ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?;
+        self.cleanup.delete_later(obsolete_paths);
+        Ok(Replica::open(directory, Arc::new(stored), manifest.checkpoint))
     }
 }

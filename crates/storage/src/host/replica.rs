@@ -7,11 +7,12 @@ use super::export::ReplicaExport;
 use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
 use crate::image::ImageShard;
+use crate::image::checkpoint::{WriteOutput, write_checkpoint};
+use crate::image::lazy_image::LazyImage;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::lsm::LsmShard;
+use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::{Manifest, ShardDirectory};
-use crate::stored::{DamagedShard, StoredKeyspace, StoredShard, WriteOutput};
-use crate::{Checkpoint, EngineKind, FormatError, KeyspaceId};
+use crate::{Checkpoint, FormatError, KeyspaceId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -39,11 +40,11 @@ pub(super) struct FrozenChanges {
 pub(super) struct Replica {
     pub directory: Arc<ShardDirectory>,
     pub role: Role,
-    pub stored: Arc<dyn StoredShard>,
+    pub stored: Arc<ImageShard>,
     /// The position of `stored`.
     pub written: Checkpoint,
     /// The keyspaces of `stored` that snapshots have used.
-    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<dyn StoredKeyspace>>,
+    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<CachedKeyspace>>,
     /// Oldest first. Only an export adds a second element.
     frozen: VecDeque<Arc<FrozenChanges>>,
     active: ChangeSet,
@@ -62,15 +63,12 @@ pub(super) struct Replica {
 
 impl Replica {
     pub fn create(directory: Arc<ShardDirectory>, role: Role) -> Self {
-        let stored: Arc<dyn StoredShard> = match directory.resources.options.settings.engine {
-            EngineKind::Image => Arc::new(ImageShard::new(directory.clone())),
-            EngineKind::Lsm => Arc::new(LsmShard::new(directory.clone())),
-        };
+        let stored = Arc::new(ImageShard::new(directory.clone()));
         let replica = Self::open(directory, stored, Checkpoint::default());
         Self { role, unwritten_tick_count: Some(0), has_directory: false, ..replica }
     }
 
-    pub fn open(directory: Arc<ShardDirectory>, stored: Arc<dyn StoredShard>, checkpoint: Checkpoint) -> Self {
+    pub fn open(directory: Arc<ShardDirectory>, stored: Arc<ImageShard>, checkpoint: Checkpoint) -> Self {
         Self {
             directory,
             role: Role::Serving,
@@ -91,8 +89,10 @@ impl Replica {
     }
 
     /// Returns the previous contents. They are discarded so that they cannot block the import that repairs the shard.
-    pub fn mark_damaged(&mut self, reason: String) -> Self {
-        let replica = Self::open(self.directory.clone(), Arc::new(DamagedShard(reason)), self.written.clone());
+    /// Reads of the empty shard that replaces them fail, because `directory` has recorded the damage.
+    pub fn mark_damaged(&mut self) -> Self {
+        let replica =
+            Self::open(self.directory.clone(), Arc::new(ImageShard::new(self.directory.clone())), self.written.clone());
         mem::replace(self, Self { role: Role::Damaged, ..replica })
     }
 
@@ -129,8 +129,10 @@ impl Replica {
         for changes in self.frozen.iter().rev().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
             snapshot.add_changes(changes.get_frozen_rows().clone(), changes);
         }
-        let stored =
-            self.resident_keyspaces.entry(keyspace).or_insert_with(|| self.stored.clone().get_keyspace(keyspace));
+        let stored = self
+            .resident_keyspaces
+            .entry(keyspace)
+            .or_insert_with(|| Arc::new(CachedKeyspace::new(LazyImage::new(self.stored.clone(), keyspace))));
         snapshot.add_stored(stored.clone())
     }
 
@@ -196,11 +198,10 @@ impl Replica {
             if !has_directory {
                 directory.create_durably()?;
             }
-            let output = stored.write_changes(&frozen.changes, &frozen.checkpoint)?;
+            let output = write_checkpoint(&stored, &frozen.changes)?;
             if frozen.needs_manifest {
-                let (engine, root) = (directory.resources.options.settings.engine, output.stored.encode_root());
-                let result =
-                    directory.write_manifest(&Manifest { engine, checkpoint: frozen.checkpoint.clone(), root });
+                let root = output.stored.encode_root();
+                let result = directory.write_manifest(&Manifest { checkpoint: frozen.checkpoint.clone(), root });
                 if let Err(StorageError::Exhausted(_)) = result {
                     directory.remove_unused_files(&output.created_paths);
                 }
@@ -211,7 +212,7 @@ impl Replica {
     }
 
     /// Adopts the result of `start_write`. Returns whether it has a manifest, and the memory that it makes obsolete.
-    pub fn finish_write(&mut self, stored: Arc<dyn StoredShard>) -> (bool, impl Send + use<>) {
+    pub fn finish_write(&mut self, stored: Arc<ImageShard>) -> (bool, impl Send + use<>) {
         let frozen = self.frozen.pop_front().expect("a write has frozen changes");
         self.written = frozen.checkpoint.clone();
         self.needs_maintenance = stored.needs_maintenance();

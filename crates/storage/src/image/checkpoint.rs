@@ -7,11 +7,12 @@ use super::ImageShard;
 use super::keyspace::{Image, Run};
 use super::policy;
 use super::segment_writer::{Lifetime, SegmentWriter};
+use super::size_estimate::estimate_new_size_bytes;
 use crate::changes::{ChangeSet, KeyspaceChanges};
 use crate::error::{Result, StorageError};
 use crate::resources::Sizes;
 use crate::row_map::{Row, RowMap};
-use crate::stored::{WriteOutput, estimate_new_size_bytes};
+use crate::shard_directory::ObsoletePath;
 use crate::table::builder::{RunBuilder, TableBuffers, TableOutput, is_reusable};
 use crate::table::merge::{MergeInput, merge_inputs};
 use crate::table::{Table, TableSummary};
@@ -22,7 +23,16 @@ use std::sync::Arc;
 /// The job reads this far ahead, so that it does not wait for the disk once per cold keyspace.
 const PREFETCHED_KEYSPACE_COUNT: usize = 32;
 
-pub(super) fn write_checkpoint(shard: &ImageShard, changes: &ChangeSet) -> Result<WriteOutput> {
+pub(crate) struct WriteOutput {
+    pub stored: Arc<ImageShard>,
+    /// What becomes obsolete if the manifest of `stored` is written.
+    pub replaced_paths: Vec<ObsoletePath>,
+    /// What becomes obsolete if it is not.
+    pub created_paths: Vec<String>,
+}
+
+/// Writes and syncs the successor of `shard`, except its manifest, with a bounded amount of maintenance. Blocks.
+pub(crate) fn write_checkpoint(shard: &ImageShard, changes: &ChangeSet) -> Result<WriteOutput> {
     let sizes = shard.directory.resources.sizes;
     let mut writer = CheckpointWriter {
         shard,
@@ -188,7 +198,7 @@ impl CheckpointWriter<'_> {
         let get_value = |key: &[u8]| reader.get(image.get_runs(), key);
         image.live_bytes = estimate_new_size_bytes(image.live_bytes, rows, self.sizes.merge_step_bytes, get_value)?;
         let run_count = policy::count_runs_to_merge(image, rows.get_size_bytes(), &self.sizes);
-        let (mut inputs, mut raw_bytes) = (vec![MergeInput::from_row_map(rows, &[])?], rows.get_size_bytes());
+        let (mut inputs, mut raw_bytes) = (vec![MergeInput::from_row_map(rows, &[])], rows.get_size_bytes());
         for run in &image.runs[..run_count] {
             inputs.push(MergeInput::from_tables(&run.tables, &[])?);
             raw_bytes += run.get_raw_bytes();

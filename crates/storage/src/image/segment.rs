@@ -6,8 +6,7 @@
 
 use crate::codec::{compute_checksum, decode_record, verify_checksum};
 use crate::error::{Result, StorageError};
-use crate::shard_directory::ShardDirectory;
-use crate::stored::ObsoletePath;
+use crate::shard_directory::{ObsoletePath, ShardDirectory};
 use crate::table::{Table, TableSource, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;

@@ -8,9 +8,8 @@ use super::{IndexEntry, Table, find_table, slice_checked};
 use crate::FormatError;
 use crate::codec::verify_checksum;
 use crate::error::Result;
-use crate::row_map::{Row, RowMap};
+use crate::row_map::{Row, RowCursor, RowMap};
 use bytes::Bytes;
-use std::borrow::Cow;
 
 /// Receives ascending, distinct keys.
 pub(crate) trait MergeOutput {
@@ -18,9 +17,7 @@ pub(crate) trait MergeOutput {
     fn add_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()>;
 
     /// Returns `false` to receive the rows of the block instead.
-    fn offer_block(&mut self, _entry: &IndexEntry<'_>, _stored_block: &[u8]) -> Result<bool> {
-        Ok(false)
-    }
+    fn offer_block(&mut self, entry: &IndexEntry<'_>, stored_block: &[u8]) -> Result<bool>;
 
     /// Returns `false` to be offered the blocks of the table instead.
     fn offer_table(&mut self, _table: &Table) -> Result<bool> {
@@ -71,20 +68,15 @@ impl MergeOutput for Discard {
     }
 }
 
-type RowIterator<'a> = Box<dyn Iterator<Item = Result<Cow<'a, Row>>> + 'a>;
-
 pub(crate) enum MergeInput<'a> {
-    Rows { next_row: Option<Cow<'a, Row>>, remaining_rows: RowIterator<'a> },
+    Rows { next_row: Option<&'a Row>, remaining_rows: Box<RowCursor<'a>> },
     Tables(TableInput<'a>),
 }
 
 impl<'a> MergeInput<'a> {
-    pub fn from_rows(mut remaining_rows: RowIterator<'a>) -> Result<Self> {
-        Ok(Self::Rows { next_row: remaining_rows.next().transpose()?, remaining_rows })
-    }
-
-    pub fn from_row_map(rows: &'a RowMap, start: &[u8]) -> Result<Self> {
-        Self::from_rows(Box::new(rows.iterate_from(start).map(|row| Ok(Cow::Borrowed(row)))))
+    pub fn from_row_map(rows: &'a RowMap, start: &[u8]) -> Self {
+        let mut remaining_rows = Box::new(rows.iterate_from(start));
+        Self::Rows { next_row: remaining_rows.next(), remaining_rows }
     }
 
     pub fn from_tables(run: &'a [Table], start: &[u8]) -> Result<Self> {
@@ -95,7 +87,7 @@ impl<'a> MergeInput<'a> {
 
     fn get_key(&self) -> Option<&[u8]> {
         match self {
-            Self::Rows { next_row, .. } => next_row.as_deref().map(Row::get_key),
+            Self::Rows { next_row, .. } => next_row.map(Row::get_key),
             Self::Tables(input) => input.get_key(),
         }
     }
@@ -117,7 +109,7 @@ impl<'a> MergeInput<'a> {
     fn write_next(&mut self, is_before_end: impl Fn(&[u8]) -> bool, output: &mut impl MergeOutput) -> Result<()> {
         match self {
             Self::Rows { next_row, remaining_rows } => {
-                let row = std::mem::replace(next_row, remaining_rows.next().transpose()?);
+                let row = std::mem::replace(next_row, remaining_rows.next());
                 row.map_or(Ok(()), |row| output.add_row(row.get_key(), row.get_value()))
             }
             Self::Tables(input) => input.write_next(is_before_end, output),

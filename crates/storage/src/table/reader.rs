@@ -4,13 +4,15 @@ use super::block::Block;
 use super::cache::{BlockCache, BlockReference};
 use super::{IndexEntry, Table, filter, find_table};
 use crate::error::{Result, StorageError};
-use crate::stored::RowVisitor;
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+
+/// Receives a key and its value, and decides whether the scan continues.
+pub(crate) type RowVisitor<'a> = &'a mut dyn FnMut(Bytes, Bytes) -> ControlFlow<()>;
 
 /// Returns how many deleted rows a scan may skip before it fails with `WouldBlock`.
 pub(crate) fn get_max_skipped_rows(mode: ReadMode) -> usize {

@@ -42,33 +42,22 @@ fn flipped_bit_in_any_byte_is_reported_and_never_read() {
 }
 
 #[test]
-fn import_from_either_engine_repairs_one_damaged_shard() {
-    for source_engine in [EngineKind::Image, EngineKind::Lsm] {
-        let root_directory = tempfile::tempdir().unwrap();
-        let mut source_options = get_options(&MemoryFileSystem::new(0), BUDGET_BYTES);
-        (source_options.settings.engine, source_options.root_path) =
-            (source_engine, Some(root_directory.path().into()));
-        let mut source = populate_shard(source_options);
-        let disk = MemoryFileSystem::new(1);
-        let mut driver = populate_shard(get_options(&disk, BUDGET_BYTES));
-        disk.flip_random_bit("").unwrap();
-        driver.engine.create_shard(OTHER_SHARD);
-        driver.advance_time(65);
-        assert!(matches!(driver.read_keyspace(0), Err(ReadError::Damaged(_))));
-        assert!(
-            driver.events.iter().any(|event| matches!(event, EngineEvent::Checkpointed { shard: OTHER_SHARD, .. }))
-        );
-        driver.apply_batch(|batch| batch.put(KeyspaceId(0), b"discarded", &[0; BUDGET_BYTES]));
-        assert_eq!(driver.engine.get_pressure(), Pressure::None);
+fn import_repairs_one_damaged_shard() {
+    let mut source = populate_shard(get_options(&MemoryFileSystem::new(0), BUDGET_BYTES));
+    let disk = MemoryFileSystem::new(1);
+    let mut driver = populate_shard(get_options(&disk, BUDGET_BYTES));
+    disk.flip_random_bit("").unwrap();
+    driver.engine.create_shard(OTHER_SHARD);
+    driver.advance_time(65);
+    assert!(matches!(driver.read_keyspace(0), Err(ReadError::Damaged(_))));
+    assert!(driver.events.iter().any(|event| matches!(event, EngineEvent::Checkpointed { shard: OTHER_SHARD, .. })));
+    driver.apply_batch(|batch| batch.put(KeyspaceId(0), b"discarded", &[0; BUDGET_BYTES]));
+    assert_eq!(driver.engine.get_pressure(), Pressure::None);
 
-        driver.import_shard(&*source.engine.export_shard(SHARD));
-        assert_eq!(driver.count_damage_events(), 1);
-        disk.crash();
-        assert_eq!(
-            Driver::open(get_options(&disk, BUDGET_BYTES)).read_keyspace(1),
-            Ok(source.read_keyspace(1).unwrap())
-        );
-    }
+    driver.import_shard(&*source.engine.export_shard(SHARD));
+    assert_eq!(driver.count_damage_events(), 1);
+    disk.crash();
+    assert_eq!(Driver::open(get_options(&disk, BUDGET_BYTES)).read_keyspace(1), Ok(source.read_keyspace(1).unwrap()));
 }
 
 #[test]
@@ -132,10 +121,15 @@ fn malformed_batch_changes_nothing() {
 }
 
 #[test]
-fn directory_of_the_other_engine_is_refused() {
-    let mut options = get_options(&MemoryFileSystem::new(0), BUDGET_BYTES);
-    populate_shard(options.clone());
-    (options.settings.engine, options.root_path) = (EngineKind::Lsm, Some("unused".into()));
-    let error = open_engine(options).err().unwrap().to_string();
-    assert!(error.ends_with("written by engine image, but storage.engine is lsm"), "{error}");
+fn manifest_of_an_unknown_version_is_refused_and_kept() {
+    let disk = MemoryFileSystem::new(0);
+    populate_shard(get_options(&disk, BUDGET_BYTES));
+    let (path, _) = disk.list_files().into_iter().find(|(path, _)| path.ends_with("manifest")).unwrap();
+    let file = disk.open_file(&path, Default::default()).unwrap();
+    file.set_length(0).unwrap();
+    file.write_all_at(&[&[200], &crc32c::crc32c(&[200]).to_le_bytes()[..]].concat(), 0).unwrap();
+    let files = disk.list_files();
+    let error = open_engine(get_options(&disk, BUDGET_BYTES)).err().unwrap().to_string();
+    assert!(error.ends_with("unknown format version 200"), "{error}");
+    assert_eq!(disk.list_files(), files);
 }

@@ -17,19 +17,8 @@ pub const fn get_shard(number: u32) -> ShardId {
 }
 
 pub fn get_options(disk: &MemoryFileSystem, memory_budget_bytes: usize) -> EngineOptions {
-    let settings = StorageSettings {
-        engine: EngineKind::Image,
-        memory_budget_bytes,
-        min_free_disk_bytes: 0,
-        ..Default::default()
-    };
-    EngineOptions {
-        settings,
-        worker_count: 1,
-        file_system: Arc::new(disk.clone()),
-        directory: "engine".into(),
-        root_path: None,
-    }
+    let settings = StorageSettings { memory_budget_bytes, min_free_disk_bytes: 0, ..Default::default() };
+    EngineOptions { settings, worker_count: 1, file_system: Arc::new(disk.clone()), directory: "engine".into() }
 }
 
 pub fn read_rows(

@@ -1,4 +1,4 @@
-//! Tests of both engines through the public interface.
+//! Tests of the engine through the public interface.
 
 mod damage;
 mod driver;

@@ -1,10 +1,9 @@
-//! Compares an engine with an in-memory model under random operations, job orders, full disks and crashes.
+//! Compares the engine with an in-memory model under random operations, job orders, full disks and crashes.
 //!
 //! `HEARTHDB_SEED_COUNT` sets the number of seeds.
 
 use crate::driver::{ALL_ROWS, collect_chunks, generate_bytes, get_options, get_shard, read_rows};
 use bytes::Bytes;
-use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Instant, Job, JobOutput, MemoryFileSystem, ShardId};
 use hearthdb_storage::*;
 use imbl::OrdMap;
@@ -188,21 +187,9 @@ impl Simulation {
         }
     }
 
-    /// The LSM engine's files are real ones, which removing their directory from `disk` leaves behind.
-    fn remove_orphaned_trees(&self) {
-        let names = self.disk.list_directory(&self.options.directory).unwrap();
-        let real_path = self.options.root_path.as_ref().unwrap().join(&self.options.directory);
-        for entry in real_path.read_dir().into_iter().flatten().map(Result::unwrap) {
-            if !names.contains(&entry.file_name().into_string().unwrap()) {
-                std::fs::remove_dir_all(entry.path()).unwrap();
-            }
-        }
-    }
-
     fn crash_and_check(&mut self) {
         (self.started_jobs, self.finished_jobs, self.snapshots, self.exports) = Default::default();
         self.disk.crash();
-        self.remove_orphaned_trees();
         self.engine = open_engine(self.options.clone()).unwrap();
         let recovered: BTreeMap<_, _> = self.engine.list_shards().into_iter().collect();
         for (id, shard) in std::mem::take(&mut self.shards) {
@@ -274,14 +261,13 @@ impl Simulation {
     }
 }
 
-fn run_seeds(engine: EngineKind, default_seed_count: u64) {
-    for seed in 0..std::env::var("HEARTHDB_SEED_COUNT").map_or(default_seed_count, |count| count.parse().unwrap()) {
+#[test]
+fn engine_matches_the_model() {
+    for seed in 0..std::env::var("HEARTHDB_SEED_COUNT").map_or(30, |count| count.parse().unwrap()) {
         println!("seed={seed}");
         let (mut random, disk) = (SmallRng::seed_from_u64(seed), MemoryFileSystem::new(seed));
-        let root_directory = tempfile::tempdir().unwrap();
         let mut options = get_options(&disk, *[128 << 10, 1 << 20, 1 << 30].choose(&mut random).unwrap());
-        (options.settings.engine, options.settings.max_open_files) = (engine, 8);
-        options.root_path = Some(root_directory.path().into());
+        options.settings.max_open_files = 8;
         disk.set_cache_miss_probability(0.1);
         let mut simulation = Simulation {
             key_count: *[20, 500, 5000].choose(&mut random).unwrap(),
@@ -301,14 +287,4 @@ fn run_seeds(engine: EngineKind, default_seed_count: u64) {
         (0..OPERATION_COUNT).for_each(|_| simulation.run_operation());
         simulation.crash_and_check();
     }
-}
-
-#[test]
-fn image_engine_matches_the_model() {
-    run_seeds(EngineKind::Image, 20);
-}
-
-#[test]
-fn lsm_engine_matches_the_model() {
-    run_seeds(EngineKind::Lsm, 2);
 }

@@ -1,4 +1,4 @@
-//! Bounds on the memory, disk space and files of the image engine.
+//! Bounds on the memory, disk space and files of the engine.
 
 use crate::driver::{ALL_ROWS, Driver, SHARD, generate_bytes, get_options, read_rows};
 use hearthdb_base::MemoryFileSystem;

@@ -9,7 +9,7 @@ use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, ShardService, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Environment;
-use hearthdb_storage::{Engine, EngineKind, EngineOptions, KeyspaceId, Snapshot, StorageSettings, WriteBatch};
+use hearthdb_storage::{Engine, EngineOptions, KeyspaceId, Snapshot, StorageSettings, WriteBatch};
 use hearthdb_transaction::{DataService, WorkerResources};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
@@ -129,11 +129,10 @@ impl TestShard {
     pub fn new(region: u16, limits: Limits) -> Self {
         let shard = ShardId { region: RegionId(region), index: ShardId::FIRST_DATA_INDEX, worker: 0 };
         let mut engine = hearthdb_storage::open_engine(EngineOptions {
-            settings: StorageSettings { engine: EngineKind::Image, ..StorageSettings::default() },
+            settings: StorageSettings::default(),
             worker_count: 1,
             file_system: Arc::new(MemoryFileSystem::new(1)),
             directory: "engine".into(),
-            root_path: None,
         })
         .unwrap();
         engine.create_shard(shard);
