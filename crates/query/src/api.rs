@@ -37,6 +37,8 @@ pub struct QueryLimits {
     pub max_document_depth: usize,
     /// Bounds the intermediate results (sorts, groups, materialized cursors) of one statement.
     pub max_memory_bytes: usize,
+    /// Roughly bounds the writes, and with them the duration, of one step of an index build or of maintenance.
+    pub max_step_bytes: usize,
 }
 
 impl Default for QueryLimits {
@@ -45,6 +47,7 @@ impl Default for QueryLimits {
             max_document_bytes: 16 << 20,
             max_document_depth: hearthdb_document::MAX_DOCUMENT_DEPTH,
             max_memory_bytes: 100 << 20,
+            max_step_bytes: 2 << 20,
         }
     }
 }
@@ -66,16 +69,28 @@ pub struct StatementContext<'a> {
     pub limits: QueryLimits,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct StatementOutput {
     /// The complete reply document, including `ok`.
     pub reply: Vec<u8>,
-    /// The reply has `ok: 1`. Otherwise the caller must discard the statement's writes.
-    pub is_ok: bool,
+    /// If it is false, the reply has `ok: 0` and the caller must discard the statement's writes.
+    pub keeps_writes: bool,
     /// The reply has `ok: 0` or `writeErrors`, either of which aborts a transaction.
     pub failed: bool,
     /// The state for the next `getMore`, unless the results are exhausted.
     pub cursor: Option<Cursor>,
+    /// The caller must commit the writes and run the command again, instead of replying. Never set in a transaction.
+    pub is_unfinished: bool,
+    /// The caller should pass this to `run_maintenance`, in a transaction of its own.
+    pub maintenance: Option<Maintenance>,
+}
+
+/// A request for work that no client waits for. Of several requests, only the greatest needs to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Maintenance {
+    Continue,
+    CompactStatistics,
+    StartStatistics,
 }
 
 /// The least role that may run a command.
@@ -95,7 +110,7 @@ impl StatementOutput {
     #[inline]
     pub(crate) fn from_reply(mut reply: Writer) -> Self {
         reply.append("ok", 1.0);
-        Self { reply: reply.into_bytes(), is_ok: true, failed: false, cursor: None }
+        Self { reply: reply.into_bytes(), keeps_writes: true, ..Self::default() }
     }
 
     pub(crate) fn from_fields(fields: &OwnedValue) -> Self {
@@ -104,7 +119,7 @@ impl StatementOutput {
         Self::from_reply(reply)
     }
 
-    pub(crate) fn from_error(error: CommandError) -> Self {
-        Self { reply: error.build_reply(&[]), is_ok: false, failed: true, cursor: None }
+    pub fn from_error(error: &CommandError) -> Self {
+        Self { reply: error.build_reply(&[]), failed: true, ..Self::default() }
     }
 }

@@ -1,11 +1,9 @@
-//! Changes a collection's definition, and brings its rows in line, within the statement.
-
-use std::collections::BTreeSet;
+//! Changes a collection's definition, and brings its rows in line.
 
 use hearthdb_document::Result;
 
-use crate::keyspace::ID_RANGE;
-use crate::metadata::{CollectionRecord, UNASSIGNED_ID};
+use crate::keyspace::StepBudget;
+use crate::metadata::{CollectionRecord, IndexRecord};
 use crate::statement::Statement;
 use crate::writer::CollectionWriter;
 
@@ -47,44 +45,40 @@ impl Statement<'_> {
                 CollectionWriter::new(self, current).delete_expired_documents(usize::MAX)?;
                 for index in current.get_secondary_indexes() {
                     if record.indexes.iter().all(|kept| kept.id != index.id) {
-                        self.keyspace.delete_all_rows(index.id)?;
+                        self.release_id(index.id)?;
                     }
                 }
             }
         }
-        let used_ids: BTreeSet<_> =
-            metadata.get_collections().iter().flat_map(|other| &other.indexes).map(|index| index.id).collect();
-        let mut free_ids = ID_RANGE.filter(|id| !used_ids.contains(id));
-        for id in std::iter::once(&mut record.id).chain(record.indexes.iter_mut().map(|index| &mut index.id)) {
-            if *id == UNASSIGNED_ID {
-                let Some(free_id) = free_ids.next() else {
-                    fail!(InvalidOptions, "a database can have at most {} collections and indexes", ID_RANGE.len());
-                };
-                *id = free_id;
-            }
-        }
+        let built_ids: Vec<_> = record.indexes.iter().map(|index| index.id).collect();
+        let ids = std::iter::once(&mut record.id).chain(record.indexes.iter_mut().map(|index| &mut index.id));
+        metadata.assign_ids(&mut ids.collect::<Vec<_>>())?;
         let name = record.name.clone();
-        self.change_metadata(|records| {
-            records.retain(|other| other.name != name);
-            records.push(record);
+        self.change_definitions(|definitions| {
+            definitions.collections.retain(|other| other.name != name);
+            definitions.collections.push(record);
         })?;
         let metadata = self.get_metadata();
         let collection = metadata.require_collection(&name)?;
-        let mut new_indexes = collection.get_secondary_indexes().iter().filter(|index| !used_ids.contains(&index.id));
-        new_indexes.try_for_each(|index| CollectionWriter::new(self, collection).build_index(index))
+        for index in collection.get_secondary_indexes().iter().filter(|index| !built_ids.contains(&index.id)) {
+            CollectionWriter::new(self, collection).build_index(index, &StepBudget::new(usize::MAX))?;
+        }
+        Ok(())
     }
 
     /// Deletes a collection's rows, and all of its definition that the schema does not declare.
     pub fn drop_collection(&self, record: &CollectionRecord) -> Result<()> {
-        self.keyspace.delete_all_rows(record.id)?;
-        record.indexes.iter().try_for_each(|index| self.keyspace.delete_all_rows(index.id))?;
-        self.change_metadata(|records| {
-            records.retain(|other| other.id != record.id || other.schema_options.is_some());
-            if let Some(kept) = records.iter_mut().find(|other| other.id == record.id) {
-                kept.options = CollectionRecord::new(&record.name).options;
-                kept.indexes.retain(|index| index.is_from_schema);
-                kept.indexes.iter_mut().for_each(|index| (index.multikey_fields, index.is_from_command) = (0, false));
-            }
+        self.drop_index_builds(|build| build.collection_id == record.id)?;
+        record.indexes.iter().map(|index| index.id).chain([record.id]).try_for_each(|id| self.release_id(id))?;
+        self.change_definitions(|definitions| definitions.collections.retain(|other| other.id != record.id))?;
+        if record.schema_options.is_none() {
+            return Ok(());
+        }
+        let declared_indexes = record.indexes.iter().filter(|index| index.is_from_schema);
+        self.define_collection(CollectionRecord {
+            schema_options: record.schema_options.clone(),
+            indexes: declared_indexes.map(|index| IndexRecord::new(index.specification.clone(), true)).collect(),
+            ..CollectionRecord::new(&record.name)
         })
     }
 

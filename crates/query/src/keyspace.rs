@@ -3,6 +3,7 @@
 //! | Key | Value |
 //! | --- | --- |
 //! | `01` | the definitions of all collections and indexes |
+//! | `01`, a random number | a change to the statistics, in the format version of the definitions |
 //! | collection prefix, encoded `_id` | the document |
 //! | unique index prefix, encoded fields | the document's key |
 //! | other index prefix, encoded fields, encoded `_id` | the document's key |
@@ -17,9 +18,10 @@ use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
 use hearthdb_document::{CommandError, ErrorCode, Result};
 
+use crate::metadata::{END_POSITION, Position};
 use crate::{Interrupt, KeyValueAccess};
 
-pub const METADATA_KEY: &[u8] = &[0x01];
+pub(crate) const METADATA_KEY: &[u8] = &[0x01];
 pub(crate) const MAX_KEY_BYTES: usize = 16 << 10;
 pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;
 
@@ -30,6 +32,37 @@ const TARGET_BATCH_BYTES: usize = 1 << 20;
 
 pub(crate) fn encode_prefix(id: u16) -> KeyBuffer {
     if id < 0xC0 { KeyBuffer::from_slice(&[id as u8]) } else { KeyBuffer::from_slice(&(0xC000 | id).to_be_bytes()) }
+}
+
+pub(crate) fn decode_prefix(key: &[u8]) -> u16 {
+    if key[0] < 0xC0 { key[0].into() } else { u16::from_be_bytes([key[0], key[1]]) & !0xC000 }
+}
+
+/// Returns whether `key` is that of a document or an index entry.
+#[inline]
+pub fn is_data_key(key: &[u8]) -> bool {
+    key.first() > METADATA_KEY.first()
+}
+
+/// The remaining work of one step, in written bytes or their equivalent in time.
+pub(crate) struct StepBudget(Cell<usize>);
+
+impl StepBudget {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self(Cell::new(budget_bytes.max(1)))
+    }
+
+    pub fn charge_write(&self, row_bytes: usize) {
+        self.0.update(|remaining_bytes| remaining_bytes.saturating_sub(192 + row_bytes));
+    }
+
+    fn charge_read(&self, row_bytes: usize) {
+        self.0.update(|remaining_bytes| remaining_bytes.saturating_sub(16 + row_bytes / 16));
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.0.get() == 0
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -141,14 +174,30 @@ impl<'a> Keyspace<'a> {
         Ok(false)
     }
 
-    /// Passes every row of a collection or an index to `visit`.
-    pub fn visit_all_rows(&self, id: u16, mut visit: impl FnMut(&[u8], Bytes) -> Result<()>) -> Result<()> {
+    /// Passes the rows of a collection or an index to `visit`, from the key `start` until `budget` is exhausted.
+    pub fn visit_rows_from(
+        &self,
+        id: u16,
+        start: &[u8],
+        budget: &StepBudget,
+        mut visit: impl FnMut(&[u8], Bytes) -> Result<()>,
+    ) -> Result<Position> {
         let mut range = KeyRange::from_prefix(encode_prefix(id));
-        self.visit_rows(&mut range, false, usize::MAX, |key, value| visit(key, value).map(|()| true)).map(|_| ())
+        range.start = KeyBuffer::from_slice(start.max(&range.start));
+        let mut position = Position::from_static(END_POSITION);
+        self.visit_rows(&mut range, false, usize::MAX, |key, value| {
+            if budget.is_exhausted() {
+                position = Position::copy_from_slice(key);
+                return Ok(false);
+            }
+            budget.charge_read(key.len() + value.len());
+            visit(key, value).map(|()| true)
+        })?;
+        Ok(position)
     }
 
-    pub fn delete_all_rows(&self, id: u16) -> Result<()> {
-        self.visit_all_rows(id, |key, _| self.delete(Bytes::copy_from_slice(key)))
+    pub fn has_rows(&self, id: u16) -> Result<bool> {
+        self.visit_rows(&mut KeyRange::from_prefix(encode_prefix(id)), false, 1, |_, _| Ok(false))
     }
 }
 

@@ -7,7 +7,7 @@ use hearthdb_document::{CommandError, Document, Environment, MAX_COMMAND_DEPTH, 
 
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    Collection, CollectionRecord, IndexRecord, VALIDATION_OPTIONS, encode_records, merge_options,
+    Collection, CollectionRecord, Definitions, IndexRecord, VALIDATION_OPTIONS, merge_options,
     normalize_index_specification,
 };
 use crate::statement::Statement;
@@ -36,12 +36,12 @@ pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
         }
         environment.charge_work(20_000 + 20 * declaration.get_payload_bytes())?;
         let record = apply_declaration(CollectionRecord::new(name), Some(declaration.require_document(name)?))
-            .and_then(|record| Collection::parse(&record, &environment).map(drop).map(|()| record));
+            .and_then(|record| Collection::parse(&record, &[], &environment).map(drop).map(|()| record));
         records.push(
             record.map_err(|error| CommandError::new(error.code, format!("collection {name:?}: {}", error.message)))?,
         );
     }
-    encode_records(&records).map(drop)
+    Definitions { collections: records, ..Definitions::default() }.encode().map(drop)
 }
 
 pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>) -> Result<()> {

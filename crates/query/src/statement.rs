@@ -1,14 +1,15 @@
 //! The state that all parts of one statement share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, Ref, RefCell};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hearthdb_document::{Collation, Document, Environment, RegexCache, Result, Scope};
 
 use crate::keyspace::{Keyspace, METADATA_KEY};
-use crate::metadata::{CollectionRecord, Metadata, MetadataCache, encode_records};
-use crate::{Interrupt, KeyValueAccess, StatementContext};
+use crate::metadata::{Definitions, Metadata, MetadataCache};
+use crate::statistics::Statistics;
+use crate::{Interrupt, KeyValueAccess, Maintenance, StatementContext, StatementOutput};
 
 /// Parsed metadata and compiled regular expressions, in bounded memory. Keep one per thread.
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub(crate) struct Statement<'a> {
     pub keyspace: &'a Keyspace<'a>,
     pub context: &'a StatementContext<'a>,
     pub environment: &'a Environment<'a>,
+    pub statistics_changes: RefCell<Statistics>,
+    pub maintenance: Cell<Option<Maintenance>>,
     cache: &'a QueryCache,
     metadata: RefCell<Arc<Metadata>>,
 }
@@ -40,9 +43,41 @@ impl Statement<'_> {
             &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, &work_meter);
         let result = keyspace.get(METADATA_KEY).and_then(|encoded| {
             let metadata = cache.metadata.borrow_mut().load_metadata(&encoded.unwrap_or_default(), environment)?;
-            function(&Statement { keyspace, context, environment, cache, metadata: RefCell::new(metadata) })
+            function(&Statement {
+                keyspace,
+                context,
+                environment,
+                statistics_changes: RefCell::default(),
+                maintenance: Cell::new(None),
+                cache,
+                metadata: RefCell::new(metadata),
+            })
         });
         if keyspace.is_interrupted() { Err(Interrupt) } else { Ok(result) }
+    }
+
+    /// Runs a statement that has a reply and may write.
+    #[inline]
+    pub fn run_with_output(
+        access: &mut dyn KeyValueAccess,
+        cache: &QueryCache,
+        context: &StatementContext<'_>,
+        function: impl FnOnce(&Statement<'_>) -> Result<StatementOutput>,
+    ) -> Result<StatementOutput, Interrupt> {
+        let result = Self::run(access, cache, context, |statement| {
+            let mut output = function(statement)?;
+            statement.store_statistics_changes()?;
+            let should_continue = statement.has_unfinished_maintenance(statement.borrow_metadata().get_progress());
+            output.maintenance = statement.maintenance.get().or(should_continue.then_some(Maintenance::Continue));
+            Ok(output)
+        });
+        Ok(result?.unwrap_or_else(|error| StatementOutput::from_error(&error)))
+    }
+
+    /// Like `get_metadata`, but cheaper. The definitions cannot change while the result exists.
+    #[inline]
+    pub fn borrow_metadata(&self) -> Ref<'_, Arc<Metadata>> {
+        self.metadata.borrow()
     }
 
     /// Returns the definitions, including this statement's changes so far.
@@ -52,13 +87,13 @@ impl Statement<'_> {
     }
 
     /// Applies `change` to the definitions, and stores them if they differ.
-    pub fn change_metadata(&self, change: impl FnOnce(&mut Vec<CollectionRecord>)) -> Result<()> {
+    pub fn change_definitions(&self, change: impl FnOnce(&mut Definitions)) -> Result<()> {
         let current = self.get_metadata();
-        let mut records = current.get_records().to_vec();
-        change(&mut records);
-        records.sort_by(|left, right| left.name.cmp(&right.name));
-        if records != current.get_records() {
-            let encoded = encode_records(&records)?;
+        let mut definitions = current.borrow_owner().clone();
+        change(&mut definitions);
+        definitions.collections.sort_by(|left, right| left.name.cmp(&right.name));
+        if definitions != *current.borrow_owner() {
+            let encoded = definitions.encode()?;
             self.metadata.replace(self.cache.metadata.borrow_mut().load_metadata(&encoded, self.environment)?);
             self.keyspace.put(Bytes::from_static(METADATA_KEY), encoded.into())?;
         }

@@ -9,8 +9,8 @@ use hearthdb_document::path::split_path;
 use hearthdb_document::{Comparison, Document, Filter, Predicate, Result, Value, to_text};
 use smallvec::SmallVec;
 
-use crate::keyspace::MAX_KEY_BYTES;
-use crate::metadata::{Collection, Index};
+use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
+use crate::metadata::{Collection, Index, Position};
 use crate::planner::build_comparison_range;
 use crate::statement::Statement;
 
@@ -100,10 +100,11 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         }
         let (mut removed_keys, mut added_keys) = (SmallVec::<[Bytes; 4]>::new(), SmallVec::<[Bytes; 4]>::new());
         let mut memory = self.statement.environment.create_reservation();
-        for index in self.collection.get_secondary_indexes() {
-            if previous
-                .zip(document)
-                .is_some_and(|(previous, document)| has_same_indexed_fields(index, previous, document))
+        for index in self.collection.iter_written_indexes().skip(1) {
+            if index.build_position.is_some_and(|position| *position <= *document_key)
+                || previous
+                    .zip(document)
+                    .is_some_and(|(previous, document)| has_same_indexed_fields(index, previous, document))
             {
                 continue;
             }
@@ -122,12 +123,23 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             );
         }
         let document_key = Bytes::copy_from_slice(&document_key);
-        removed_keys.into_iter().try_for_each(|key| keyspace.delete(key))?;
-        added_keys.into_iter().try_for_each(|key| keyspace.put(key, document_key.clone()))?;
+        for key in removed_keys {
+            self.statement.record_row_change(&key, &document_key, -1);
+            keyspace.delete(key)?;
+        }
+        added_keys.into_iter().try_for_each(|key| self.add_index_entry(key, &document_key))?;
+        for (version, sign) in [(previous, -1), (document, 1)] {
+            version.inspect(|version| self.statement.record_row_change(&document_key, version.as_bytes(), sign));
+        }
         match stored {
             Some(stored) => keyspace.put(document_key, stored.clone()),
             None => keyspace.delete(document_key),
         }
+    }
+
+    fn add_index_entry(&self, key: Bytes, document_key: &Bytes) -> Result<()> {
+        self.statement.record_row_change(&key, document_key, 1);
+        self.statement.keyspace.put(key, document_key.clone())
     }
 
     fn check_document(&self, document: Document<'_>, previous: Option<Document<'_>>) -> Result<()> {
@@ -185,8 +197,9 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         if current.is_some_and(|current| multikey_fields & !current.multikey_fields == 0) {
             return Ok(());
         }
-        self.statement.change_metadata(|records| {
-            let records = records.iter_mut().flat_map(|record| &mut record.indexes);
+        self.statement.change_definitions(|definitions| {
+            let unfinished = definitions.progress.index_builds.iter_mut().map(|build| &mut build.index);
+            let records = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes).chain(unfinished);
             records.filter(|record| record.id == index.id).for_each(|record| record.multikey_fields |= multikey_fields);
         })
     }
@@ -220,14 +233,15 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         ))
     }
 
-    /// Adds the entries of all documents to an empty index.
-    pub fn build_index(&self, index: &Index<'_>) -> Result<()> {
-        let keyspace = self.statement.keyspace;
-        keyspace.visit_all_rows(self.collection.record.id, |document_key, document| {
-            let document = Document::new(&document);
-            self.generate_keys(index, Some(document), document_key)?.iter().try_for_each(|key| {
+    /// Adds the entries that a new or unfinished index lacks, until `budget` is exhausted.
+    pub fn build_index(&self, index: &Index<'_>, budget: &StepBudget) -> Result<Position> {
+        let start = index.build_position.unwrap_or_default();
+        self.statement.keyspace.visit_rows_from(self.collection.record.id, start, budget, |document_key, document| {
+            let (document_key, document) = (Bytes::copy_from_slice(document_key), Document::new(&document));
+            self.generate_keys(index, Some(document), &document_key)?.iter().try_for_each(|key| {
                 self.check_new_key(index, key, document)?;
-                keyspace.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(document_key))
+                budget.charge_write(key.len() + document_key.len());
+                self.add_index_entry(Bytes::copy_from_slice(key), &document_key)
             })
         })
     }

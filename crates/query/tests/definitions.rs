@@ -2,20 +2,25 @@
 
 mod support;
 
-use hearthdb_document::{CommandError, ErrorCode};
+use bson::Document;
 use support::{Database, parse_document};
 
 const SCHEMA: &str = "{entries: {
     validator: {$jsonSchema: {properties: {moods: {items: {required: ['score'], properties: {score: {maximum: 5}}}}}}},
     indexes: [{key: {day: 1}, name: 'by_day', unique: true}]}}";
 
-fn apply_schema(database: &mut Database, collections: &str) -> Result<(), CommandError> {
+fn apply_schema(database: &mut Database, collections: &str) -> Result<(), Document> {
     let collections = parse_document(collections).to_vec().unwrap();
-    hearthdb_query::validate_schema(&collections)?;
+    hearthdb_query::validate_schema(&collections).unwrap();
     database.keyspace.begin_statement();
     let result =
         hearthdb_query::apply_schema(&mut database.keyspace, &mut database.cache, &database.context, &collections);
-    result.unwrap().inspect_err(|_| database.keyspace.roll_back_statement())
+    let output = result.unwrap();
+    if output.keeps_writes {
+        return Ok(());
+    }
+    database.keyspace.roll_back_statement();
+    Err(Document::from_reader(&output.reply[..]).unwrap())
 }
 
 fn list_index_names(database: &mut Database) -> Vec<String> {
@@ -66,7 +71,7 @@ fn replace_previous_schema_version_and_keep_own_indexes() {
     database
         .run_command("{insert: 'entries', documents: [{_id: 1, day: 1, title: 'a'}, {_id: 2, day: 2, title: 'a'}]}");
     let error = apply_schema(database, "{entries: {indexes: [{key: {title: 1}, unique: true}]}}").unwrap_err();
-    assert_eq!(error.code, ErrorCode::DuplicateKey);
+    assert_eq!(error.get_i32("code").unwrap(), 11000);
     assert_eq!(list_index_names(database), ["_id_", "by_day", "tag_1"]);
 
     apply_schema(database, "{entries: {indexes: [{key: {title: 1}, name: 'by_day'}, {key: {tag: 1}}]}}").unwrap();

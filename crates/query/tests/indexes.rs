@@ -94,6 +94,25 @@ fn read_only_the_necessary_rows() {
 }
 
 #[test]
+fn skip_repeated_values_in_distinct() {
+    let mut database = create_checkins();
+    assert_eq!(database.run_command("{distinct: 'checkins', key: 'habit'}").get_array("values").unwrap().len(), 10);
+    assert_eq!(database.keyspace.read_count - 1, 20);
+    for seed in 0..500 {
+        let (mut generator, mut database) = (Generator::new(seed), Database::default());
+        generator.generate_documents("<insert_item 6>").iter().for_each(|command| drop(database.send_command(command)));
+        for path in ["a", "b.a", "c.0"] {
+            let distinct = doc! { "distinct": "items", "key": path };
+            let expected = database.send_command(&distinct).to_string();
+            let index =
+                format!("{{createIndexes: 'items', indexes: [{{key: {{'{path}': <direction>}}, <index_options>}}]}}");
+            database.send_command(&generator.generate_documents(&index)[0]);
+            assert_eq!(database.send_command(&distinct).to_string(), expected, "seed {seed}: {path}");
+        }
+    }
+}
+
+#[test]
 fn write_only_the_changed_rows() {
     let mut database = create_checkins();
     for (command, write_count) in [

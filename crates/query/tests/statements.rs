@@ -146,7 +146,7 @@ fn run_the_deepest_commands_on_a_small_stack() {
         let run_command = move || hearthdb_query::execute_statement(&mut keyspace, &mut cache, &context, &command);
         let output =
             std::thread::Builder::new().stack_size(1 << 20).spawn(run_command).unwrap().join().unwrap().unwrap();
-        assert!(output.is_ok, "{:?}", hearthdb_document::Document::new(&output.reply));
+        assert!(output.keeps_writes, "{:?}", hearthdb_document::Document::new(&output.reply));
     }
 }
 

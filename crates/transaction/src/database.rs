@@ -247,6 +247,10 @@ impl Database {
             TaskKind::Data(caller, request) => self.handle_data(shard, *caller, request, &mut task.progress),
             TaskKind::Lifecycle(caller, operation) => self.handle_lifecycle(shard, *caller, operation),
             TaskKind::Transfer(caller, request) => self.handle_transfer(shard, *caller, request),
+            TaskKind::Maintain(maintenance) => match &mut self.copy {
+                Some(copy) => copy.run_maintenance(shard, **maintenance, &mut task.progress),
+                None => Ok(()),
+            },
             TaskKind::AdoptSchema { version, collections } => match &mut self.copy {
                 Some(copy) => copy.adopt_schema(shard, *version, collections, &mut task.progress),
                 None => Ok(()),
@@ -290,6 +294,9 @@ impl Database {
             Err(Interruption::WouldBlock) => self.spawn_execution(shard, task, execution, reservation, false),
             Err(Interruption::BudgetExceeded) => self.queued_expensive.push_back((task, execution, reservation)),
             Ok(_) | Err(Interruption::Damaged) => {
+                if let (Some(copy), Ok(output)) = (&mut self.copy, &execution.result) {
+                    copy.request_maintenance(output);
+                }
                 task.progress.finished = Some((execution, reservation));
                 self.run_task(shard, task);
             }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
+use hearthdb_query::{
+    Cursor, Interrupt, KeyValueAccess, Maintenance, QueryCache, QueryLimits, StatementContext, StatementOutput,
+};
 use hearthdb_storage::{ReadError, ReadMode, ScanRange};
 use std::sync::Arc;
 
@@ -26,6 +28,7 @@ pub(crate) enum ProgramKind {
     GetMore(Box<Cursor>),
     /// `Program::command` is a schema's `collections` document.
     ApplySchema,
+    Maintain(Maintenance),
 }
 
 /// A statement with everything that makes its execution repeatable.
@@ -82,7 +85,7 @@ impl Execution {
 }
 
 pub(crate) fn build_error_output(error: &CommandError) -> StatementOutput {
-    StatementOutput { reply: error.build_reply(&[]), is_ok: false, failed: true, cursor: None }
+    StatementOutput::from_error(error)
 }
 
 pub(crate) fn build_too_large_error(limits: &Limits) -> CommandError {
@@ -111,7 +114,7 @@ impl<'a> Access<'a> {
         self.remaining_work_bytes / BYTES_PER_WORK_UNIT
     }
 
-    /// Keeps the statement's writes only if its reply has `ok: 1`.
+    /// Keeps the statement's writes only if its output has `keeps_writes`.
     pub fn run_program(&mut self, program: &Program, cache: &mut QueryCache) -> Result<StatementOutput, Interruption> {
         let DatabaseSettings { name, limits } = self.settings;
         let context = StatementContext {
@@ -125,6 +128,7 @@ impl<'a> Access<'a> {
             limits: QueryLimits {
                 max_document_bytes: limits.max_document_bytes,
                 max_document_depth: limits.max_document_depth,
+                max_step_bytes: QueryLimits::default().max_step_bytes.min(limits.max_transaction_write_bytes / 2),
                 ..QueryLimits::default()
             },
         };
@@ -133,14 +137,10 @@ impl<'a> Access<'a> {
         let result = match &program.kind {
             ProgramKind::Command => hearthdb_query::execute_statement(self, cache, &context, command),
             ProgramKind::GetMore(cursor) => hearthdb_query::continue_cursor(self, cache, &context, cursor, command),
-            ProgramKind::ApplySchema => {
-                hearthdb_query::apply_schema(self, cache, &context, command).map(|result| match result {
-                    Ok(()) => StatementOutput { reply: Vec::new(), is_ok: true, failed: false, cursor: None },
-                    Err(error) => build_error_output(&error),
-                })
-            }
+            ProgramKind::ApplySchema => hearthdb_query::apply_schema(self, cache, &context, command),
+            ProgramKind::Maintain(maintenance) => hearthdb_query::run_maintenance(self, cache, &context, *maintenance),
         };
-        if !result.as_ref().is_ok_and(|output| output.is_ok) {
+        if !result.as_ref().is_ok_and(|output| output.keeps_writes) {
             let Footprint { writes, undo_log, .. } = self.footprint;
             undo_log.roll_back_writes(writes);
             *undo_log = UndoLog::new(writes);

@@ -11,6 +11,7 @@ use hearthdb_protocol::data::{DataRequest, SessionKey};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::service::Caller;
 use hearthdb_protocol::transfer::TransferRequest;
+use hearthdb_query::Maintenance;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode};
 use std::rc::Rc;
 
@@ -18,7 +19,12 @@ pub(crate) enum TaskKind {
     Data(Caller, DataRequest),
     Lifecycle(Caller, LifecycleOperation),
     Transfer(Caller, TransferRequest),
-    AdoptSchema { version: u64, collections: Bytes },
+    AdoptSchema {
+        version: u64,
+        collections: Bytes,
+    },
+    /// While this reference is alive, the copy starts no other maintenance.
+    Maintain(Rc<Maintenance>),
 }
 
 pub(crate) struct Task {
@@ -34,7 +40,7 @@ impl Task {
     pub fn get_caller(&self) -> Option<Caller> {
         match self.kind {
             TaskKind::Data(caller, _) | TaskKind::Lifecycle(caller, _) | TaskKind::Transfer(caller, _) => Some(caller),
-            TaskKind::AdoptSchema { .. } => None,
+            TaskKind::AdoptSchema { .. } | TaskKind::Maintain(_) => None,
         }
     }
 }

@@ -142,8 +142,9 @@ pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>
         Some(_) => fail!(NamespaceExists, "target namespace exists: {target_name:?}"),
         None => {}
     }
-    statement.change_metadata(|records| {
-        records
+    statement.change_definitions(|definitions| {
+        definitions
+            .collections
             .iter_mut()
             .filter(|record| record.name == source_name)
             .for_each(|record| record.name = target_name.to_owned());

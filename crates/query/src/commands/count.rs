@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix, append_key};
 use hearthdb_document::path::visit_values;
-use hearthdb_document::{CowValue, Document, Result, Writer};
+use hearthdb_document::{CowValue, Document, Result, Value, Writer};
 
 use super::iter_options;
 use crate::StatementOutput;
-use crate::query::Query;
+use crate::keyspace::KeyRange;
+use crate::metadata::Index;
+use crate::query::{Query, Source};
 use crate::statement::Statement;
 
 /// Parses the options of either command.
@@ -32,6 +35,13 @@ pub(super) fn count_documents(statement: &Statement<'_>, command: Document<'_>) 
     let query = parse_query(command)?;
     let count = query.with_source(statement, |source| {
         let selection = query.parse_selection(&source.scope)?;
+        if let Some(collection) = source.collection.filter(|collection| !collection.has_ttl_index)
+            && query.filter.is_empty()
+            && (query.skip, query.limit, query.hint) == (0, 0, Value::Missing)
+        {
+            let id = collection.record.id;
+            return Ok(statement.measure_rows([id])?.get_totals(id).row_count as usize);
+        }
         let mut scan = source.start_scan(&selection)?;
         scan.needs_documents = false;
         scan.count_documents(source, &selection)
@@ -44,20 +54,69 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
     let mut values = BTreeMap::new();
     let mut size_bytes = 0;
     query.with_source(statement, |source| {
+        let mut add_value = |value: Value<'_>| {
+            statement.environment.charge_work(100)?;
+            if let Entry::Vacant(entry) = values.entry(source.scope.encode_key(value)?) {
+                entry.insert(value.to_owned_value());
+                // An element's header and fixed-size part take at most this many bytes.
+                size_bytes += 25 + value.get_payload_bytes();
+            }
+            statement.check_result_size(size_bytes)
+        };
+        if query.filter.is_empty()
+            && query.hint.is_missing()
+            && let Some(index) = find_distinct_index(source, path)
+        {
+            return visit_distinct_keys(source, index, add_value);
+        }
         source.read_documents(&query.parse_selection(&source.scope)?, &mut |document| {
-            visit_values(Document::new(&document).into(), Some(path.as_bytes()), &mut |value| {
-                statement.environment.charge_work(100)?;
-                if let Entry::Vacant(entry) = values.entry(source.scope.encode_key(value)?) {
-                    entry.insert(value.to_owned_value());
-                    // An element's header and fixed-size part take at most this many bytes.
-                    size_bytes += 25 + value.get_payload_bytes();
-                }
-                statement.check_result_size(size_bytes)
-            })?;
-            Ok(true)
+            visit_values(Document::new(&document).into(), Some(path.as_bytes()), &mut add_value).map(|()| true)
         })
     })?;
     let mut reply = Writer::with_capacity(size_bytes + 64);
     reply.append_array("values", values.values().map(CowValue::as_value));
     Ok(StatementOutput::from_reply(reply))
+}
+
+/// Returns an index that has one entry for each document with `path`, ordered by that field, which may repeat.
+fn find_distinct_index<'s>(source: &Source<'s, '_>, path: &str) -> Option<&'s Index<'s>> {
+    source.collection.filter(|collection| !collection.has_ttl_index)?.indexes.iter().find(|index| {
+        index.pattern.fields[0].path == path.as_bytes()
+            && !index.is_multikey_field(0)
+            && (!index.is_unique || index.pattern.fields.len() > 1)
+            && index.partial_filter.is_none()
+            && index.collation.as_deref() == source.scope.collation
+    })
+}
+
+/// Visits the values of the first field of `index`. It fetches one document per value, and skips the other entries.
+fn visit_distinct_keys(
+    source: &Source<'_, '_>,
+    index: &Index<'_>,
+    mut visit: impl FnMut(Value<'_>) -> Result<()>,
+) -> Result<()> {
+    let (keyspace, field) = (source.statement.keyspace, &index.pattern.fields[0]);
+    let mut range = KeyRange::from_prefix(index.prefix.clone());
+    loop {
+        // A missing field has the key of null but no value, so it causes no skip.
+        let mut next_start = KeyBuffer::new();
+        let has_more_rows = keyspace.visit_rows(&mut range, false, 1, |key, document_key| {
+            let Some(document) = keyspace.get(&document_key)? else { return Ok(true) };
+            visit_values(Document::new(&document).into(), Some(field.path), &mut |value| {
+                let mut prefix = index.prefix.clone();
+                source.scope.charge_encoding(value)?;
+                append_key(&mut prefix, value, field.is_descending, source.scope.collation);
+                if key.starts_with(&prefix) {
+                    advance_past_prefix(&mut prefix);
+                    next_start = prefix;
+                }
+                visit(value)
+            })?;
+            Ok(next_start.is_empty())
+        })?;
+        if !has_more_rows {
+            return Ok(());
+        }
+        range.start = next_start;
+    }
 }

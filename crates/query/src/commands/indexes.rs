@@ -6,7 +6,8 @@ use super::read::open_list_cursor;
 use super::{check_option_names, parse_collection_name};
 use crate::StatementOutput;
 use crate::definition::check_index_count;
-use crate::metadata::{Collection, Index, IndexRecord, normalize_index_specification};
+use crate::index_build::BuildStatus;
+use crate::metadata::{Collection, Index, IndexRecord, UNASSIGNED_ID, normalize_index_specification};
 use crate::statement::Statement;
 
 /// Writes nothing if all the indexes exist.
@@ -32,6 +33,18 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
             check_conflicts(&index, &record.indexes)?;
             record.indexes.push(index);
             check_index_count(&record)?;
+        }
+    }
+    let can_use_steps = !statement.context.in_transaction && record.id != UNASSIGNED_ID;
+    if can_use_steps && record.indexes.len() > previous_count && statement.keyspace.has_rows(record.id)? {
+        match statement.advance_index_builds(&mut record)? {
+            BuildStatus::Finished => {}
+            BuildStatus::Unfinished => {
+                return Ok(StatementOutput { is_unfinished: true, ..StatementOutput::from_reply(Writer::default()) });
+            }
+            BuildStatus::Failed(error) => {
+                return Ok(StatementOutput { keeps_writes: true, ..StatementOutput::from_error(&error) });
+            }
         }
     }
     let mut reply = Writer::default();

@@ -1,6 +1,6 @@
 //! `dbStats`, `collStats` and the `$collStats` stage.
 //!
-//! The figures are exact, uncompressed sizes from a scan. Stored counters would make all inserts conflict.
+//! The figures are exact, uncompressed sizes.
 
 use bytes::Bytes;
 use hearthdb_document::{Document, OwnedValue, Result, Value, Writer};
@@ -19,18 +19,22 @@ struct Totals {
 }
 
 impl Totals {
-    fn add_collection(&mut self, statement: &Statement<'_>, collection: &Collection<'_>) -> Result<()> {
-        for index in &collection.indexes {
-            let mut index_bytes = 0;
-            statement.keyspace.visit_all_rows(index.id, |key, value| {
-                index_bytes += key.len();
-                *if index.is_primary { &mut self.document_bytes } else { &mut index_bytes } += value.len();
-                self.document_count += usize::from(index.is_primary);
-                Ok(())
-            })?;
-            self.indexes.push((index.name.to_owned(), index_bytes));
+    fn measure_collections(statement: &Statement<'_>, collections: &[Collection<'_>]) -> Result<Self> {
+        let indexes = collections.iter().flat_map(|collection| &collection.indexes);
+        let statistics = statement.measure_rows(indexes.clone().map(|index| index.id))?;
+        let mut totals = Self::default();
+        for index in indexes {
+            let rows = statistics.get_totals(index.id);
+            let mut index_bytes = rows.key_bytes as usize;
+            if index.is_primary {
+                totals.document_count += rows.row_count as usize;
+                totals.document_bytes += rows.value_bytes as usize;
+            } else {
+                index_bytes += rows.value_bytes as usize;
+            }
+            totals.indexes.push((index.name.to_owned(), index_bytes));
         }
-        Ok(())
+        Ok(totals)
     }
 
     fn get_index_bytes(&self) -> usize {
@@ -48,8 +52,7 @@ fn parse_scale(options: Document<'_>) -> Result<usize> {
 pub(super) fn report_database_statistics(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     check_option_names(command, &["scale", "freeStorage"])?;
     let (scale, metadata) = (parse_scale(command)?, statement.get_metadata());
-    let mut totals = Totals::default();
-    metadata.get_collections().iter().try_for_each(|collection| totals.add_collection(statement, collection))?;
+    let totals = Totals::measure_collections(statement, metadata.get_collections())?;
     let scale_size = |size_bytes: usize| size_bytes as f64 / scale as f64;
     Ok(StatementOutput::from_fields(&build_document! {
         "db" => statement.context.database_name,
@@ -67,12 +70,9 @@ pub(super) fn report_database_statistics(statement: &Statement<'_>, command: Doc
 }
 
 fn measure_collection(statement: &Statement<'_>, name: &str, scale: usize) -> Result<OwnedValue> {
-    let mut totals = Totals::default();
-    statement
-        .get_metadata()
-        .find_collection(name)
-        .map(|collection| totals.add_collection(statement, collection))
-        .transpose()?;
+    let metadata = statement.get_metadata();
+    let totals =
+        Totals::measure_collections(statement, metadata.find_collection(name).map_or(&[], std::slice::from_ref))?;
     let mut index_sizes = Writer::default();
     totals.indexes.iter().for_each(|(name, size_bytes)| index_sizes.append(name, size_bytes / scale));
     let (namespace, index_sizes) = (statement.format_namespace(name), index_sizes.into_value());

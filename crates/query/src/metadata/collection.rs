@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hearthdb_document::{Collation, Document, Environment, Filter, Result, Scope, Value, Writer, to_text};
 
-use super::{CollectionRecord, Index};
+use super::{CollectionRecord, Index, IndexBuild};
 
 pub(crate) const VALIDATION_OPTIONS: [&str; 3] = ["validator", "validationLevel", "validationAction"];
 
@@ -14,6 +14,8 @@ pub(crate) struct Collection<'a> {
     pub collation: Option<Arc<Collation>>,
     /// The primary index, whose rows are the documents, and then those of `record.indexes`.
     pub indexes: Vec<Index<'a>>,
+    /// The indexes that are being built.
+    pub unfinished_indexes: Vec<Index<'a>>,
     pub has_ttl_index: bool,
     validator: Filter<'a>,
     /// An update of a document that is already invalid is not validated.
@@ -40,7 +42,11 @@ fn get_validation_options(record: &CollectionRecord) -> Document<'_> {
 }
 
 impl<'a> Collection<'a> {
-    pub fn parse(record: &'a CollectionRecord, environment: &Environment<'_>) -> Result<Self> {
+    pub fn parse(
+        record: &'a CollectionRecord,
+        builds: &'a [IndexBuild],
+        environment: &Environment<'_>,
+    ) -> Result<Self> {
         let collation =
             Document::new(&record.options).get("collation").as_document().map_or(Ok(None), Collation::parse)?;
         let [validator, level, action] = VALIDATION_OPTIONS.map(|name| get_validation_options(record).get(name));
@@ -55,11 +61,18 @@ impl<'a> Collection<'a> {
         for index in &record.indexes {
             indexes.push(Index::parse(index, collation.as_deref(), environment)?);
         }
+        let mut unfinished_indexes = Vec::new();
+        for build in builds.iter().filter(|build| build.collection_id == record.id) {
+            let mut index = Index::parse(&build.index, collation.as_deref(), environment)?;
+            index.build_position = Some(&build.position);
+            unfinished_indexes.push(index);
+        }
         Ok(Self {
             record,
             collation,
             has_ttl_index: indexes.iter().any(|index| index.expire_after_ms.is_some()),
             indexes,
+            unfinished_indexes,
             validator: if level == "off" || action == "warn" { Filter::default() } else { validator },
             is_validation_moderate: level == "moderate",
         })
@@ -75,8 +88,14 @@ impl<'a> Collection<'a> {
         &self.indexes[1..]
     }
 
+    /// Returns the primary index, the secondary indexes and the unfinished ones.
+    #[inline]
+    pub fn iter_written_indexes(&self) -> impl Iterator<Item = &Index<'a>> {
+        self.indexes.iter().chain(&self.unfinished_indexes)
+    }
+
     pub fn find_index_of_key(&self, key: &[u8]) -> Option<&Index<'a>> {
-        self.indexes.iter().find(|index| key.starts_with(&index.prefix))
+        self.iter_written_indexes().find(|index| key.starts_with(&index.prefix))
     }
 
     /// Returns the indexes that a name or a key pattern refers to.

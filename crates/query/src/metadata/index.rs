@@ -34,6 +34,8 @@ pub(crate) struct Index<'a> {
     pub multikey_fields: u32,
     /// The multikey fields whose paths have a numeric component. A filter can reach values on them that have no key.
     pub ambiguous_fields: u32,
+    /// An unfinished index has the entries of only the documents whose keys precede this one.
+    pub build_position: Option<&'a [u8]>,
     /// Empty for the primary index.
     specification: Document<'a>,
 }
@@ -54,6 +56,7 @@ impl<'a> Index<'a> {
             has_collection_collation: true,
             multikey_fields: 0,
             ambiguous_fields: 0,
+            build_position: None,
             specification: Document::EMPTY,
         }
     }
@@ -95,6 +98,7 @@ impl<'a> Index<'a> {
             collation,
             multikey_fields: record.multikey_fields,
             ambiguous_fields: record.multikey_fields & positional_fields,
+            build_position: None,
             specification,
         })
     }

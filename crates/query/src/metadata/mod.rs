@@ -1,19 +1,24 @@
 //! The definitions of a database's collections and indexes: their stored form, their parsed form and its cache.
 //!
-//! The stored form is a format version followed by the postcard encoding of the records, sorted by name. It holds
-//! nothing that is specific to one database, so databases with the same definitions share one cache entry.
+//! The stored form is a format version, the postcard encoding of the records, sorted by name, and that of the `Progress`
+//! unless it is empty. Nothing else is specific to one database, so those with equal definitions share one cache entry.
 
 mod collection;
 mod index;
+mod progress;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 pub(crate) use collection::{Collection, VALIDATION_OPTIONS, merge_options};
 use hearthdb_document::{Document, Environment, Result};
 pub(crate) use index::{Index, normalize_index_specification};
+pub(crate) use progress::{END_POSITION, IndexBuild, Position, Progress, StatisticsState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+
+use crate::keyspace::ID_RANGE;
 
 const FORMAT_VERSION: u8 = 1;
 /// Every statement reads the definitions.
@@ -63,26 +68,45 @@ impl IndexRecord {
     }
 }
 
-pub(crate) fn encode_records(records: &[CollectionRecord]) -> Result<Vec<u8>> {
-    let encoded = postcard::to_stdvec(&(FORMAT_VERSION, records))
-        .map_err(|error| build_error!(InternalError, "cannot encode the collection definitions: {error}"))?;
-    if encoded.len() > MAX_METADATA_BYTES {
-        fail!(
-            InvalidOptions,
-            "the database's definitions would have {} bytes; the limit is {MAX_METADATA_BYTES}",
-            encoded.len()
-        );
-    }
-    Ok(encoded)
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Definitions {
+    pub collections: Vec<CollectionRecord>,
+    pub progress: Progress,
 }
 
-fn decode_records(encoded: &[u8]) -> Result<Vec<CollectionRecord>> {
-    match encoded {
-        [] => Ok(Vec::new()),
-        [FORMAT_VERSION, records @ ..] => postcard::from_bytes(records)
-            .map_err(|error| build_error!(InternalError, "cannot decode the collection definitions: {error}")),
-        [version, ..] => {
-            fail!(InternalError, "the collection definitions have format version {version}, not {FORMAT_VERSION}")
+impl Definitions {
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        let encoded = match self.progress == Progress::default() {
+            true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
+            false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, &self.progress)),
+        };
+        let encoded = encoded
+            .map_err(|error| build_error!(InternalError, "cannot encode the collection definitions: {error}"))?;
+        if encoded.len() > MAX_METADATA_BYTES {
+            fail!(
+                InvalidOptions,
+                "the database's definitions would have {} bytes; the limit is {MAX_METADATA_BYTES}",
+                encoded.len()
+            );
+        }
+        Ok(encoded)
+    }
+
+    fn decode(encoded: &[u8]) -> Result<Self> {
+        let decode_fields = |fields| -> postcard::Result<Self> {
+            let (collections, rest) = postcard::take_from_bytes(fields)?;
+            Ok(Self {
+                collections,
+                progress: if rest.is_empty() { Progress::default() } else { postcard::from_bytes(rest)? },
+            })
+        };
+        match encoded {
+            [] => Ok(Self::default()),
+            [FORMAT_VERSION, fields @ ..] => decode_fields(fields)
+                .map_err(|error| build_error!(InternalError, "cannot decode the collection definitions: {error}")),
+            [version, ..] => {
+                fail!(InternalError, "the collection definitions have format version {version}, not {FORMAT_VERSION}")
+            }
         }
     }
 }
@@ -92,7 +116,7 @@ type Collections<'a> = Vec<Collection<'a>>;
 self_cell::self_cell! {
     /// The records together with the parsed collections that borrow from them.
     pub(crate) struct Metadata {
-        owner: Vec<CollectionRecord>,
+        owner: Definitions,
         #[covariant]
         dependent: Collections,
     }
@@ -100,7 +124,32 @@ self_cell::self_cell! {
 
 impl Metadata {
     pub fn get_records(&self) -> &[CollectionRecord] {
-        self.borrow_owner()
+        &self.borrow_owner().collections
+    }
+
+    #[inline]
+    pub fn get_progress(&self) -> &Progress {
+        &self.borrow_owner().progress
+    }
+
+    /// Returns the ids of the collections and of the indexes, including unfinished ones.
+    pub fn list_live_ids(&self) -> BTreeSet<u16> {
+        self.get_collections().iter().flat_map(Collection::iter_written_indexes).map(|index| index.id).collect()
+    }
+
+    /// Replaces each `UNASSIGNED_ID` in `ids` with the lowest id that is not in use.
+    pub fn assign_ids(&self, ids: &mut [&mut u16]) -> Result<()> {
+        let mut used_ids = self.list_live_ids();
+        used_ids.extend(self.get_progress().dropped_ids.iter().map(|dropped| dropped.0));
+        used_ids.extend(ids.iter().map(|id| **id));
+        let mut free_ids = ID_RANGE.filter(|id| !used_ids.contains(id));
+        for id in ids.iter_mut().filter(|id| ***id == UNASSIGNED_ID) {
+            let Some(free_id) = free_ids.next() else {
+                fail!(InvalidOptions, "a database can have at most {} collections and indexes", ID_RANGE.len());
+            };
+            **id = free_id;
+        }
+        Ok(())
     }
 
     pub fn get_collections(&self) -> &[Collection<'_>] {
@@ -147,9 +196,13 @@ impl MetadataCache {
 
     fn insert_entry(&mut self, encoded: &[u8], environment: &Environment<'_>) -> Result<(Arc<[u8]>, Arc<Metadata>)> {
         environment.charge_work(5 * encoded.len())?;
-        let metadata = Arc::new(Metadata::try_new(decode_records(encoded)?, |records| {
-            records.iter().map(|record| Collection::parse(record, environment)).collect()
-        })?);
+        let metadata =
+            Arc::new(Metadata::try_new(Definitions::decode(encoded)?, |Definitions { collections, progress }| {
+                collections
+                    .iter()
+                    .map(|record| Collection::parse(record, &progress.index_builds, environment))
+                    .collect()
+            })?);
         let size_bytes = 1024 + 16 * encoded.len() + environment.get_used_memory_bytes();
         if self.size_bytes + size_bytes > MAX_CACHE_BYTES {
             *self = Self::default();

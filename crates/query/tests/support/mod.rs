@@ -10,7 +10,7 @@ use std::ops::Bound;
 
 use bson::{Bson, Document, doc};
 use bytes::Bytes;
-use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, StatementContext, StatementOutput};
+use hearthdb_query::{Interrupt, KeyValueAccess, Maintenance, QueryCache, StatementContext, StatementOutput};
 
 /// Parses JSON5 with MongoDB's extended JSON types.
 pub fn parse_json(text: &str) -> Bson {
@@ -114,19 +114,26 @@ pub struct Database {
     pub cache: QueryCache,
     pub context: StatementContext<'static>,
     pub cursor: Option<hearthdb_query::Cursor>,
+    pub maintenance: Option<Maintenance>,
 }
 
 impl Default for Database {
     fn default() -> Self {
         let context = StatementContext { database_name: "test", cursor_id: 7, ..StatementContext::default() };
-        Self { keyspace: MemoryKeyspace::default(), cache: QueryCache::default(), context, cursor: None }
+        Self {
+            keyspace: MemoryKeyspace::default(),
+            cache: QueryCache::default(),
+            context,
+            cursor: None,
+            maintenance: None,
+        }
     }
 }
 
 impl Database {
-    /// Runs a command as the transaction layer does: its writes remain only if the reply has `ok: 1`.
+    /// Runs a command as the transaction layer does, but only one step of it.
     pub fn execute_command(&mut self, command: &Document) -> Result<StatementOutput, Interrupt> {
-        let Self { keyspace, cache, context, cursor } = self;
+        let Self { keyspace, cache, context, cursor, maintenance } = self;
         context.random_seed += 1;
         keyspace.begin_statement();
         let encoded = command.to_vec().unwrap();
@@ -135,10 +142,28 @@ impl Database {
             None => hearthdb_query::execute_statement(keyspace, cache, context, &encoded),
         };
         match &output {
-            Ok(output) if output.is_ok => *cursor = output.cursor.clone(),
+            Ok(output) if output.keeps_writes => {
+                (*cursor, *maintenance) = (output.cursor.clone(), output.maintenance.max(*maintenance))
+            }
             _ => keyspace.roll_back_statement(),
         }
         output
+    }
+
+    /// Runs one step of the requested maintenance, and returns whether there was a request.
+    pub fn run_maintenance_step(&mut self) -> bool {
+        let Some(maintenance) = self.maintenance.take() else { return false };
+        self.context.random_seed += 1;
+        self.keyspace.begin_statement();
+        let output =
+            hearthdb_query::run_maintenance(&mut self.keyspace, &mut self.cache, &self.context, maintenance).unwrap();
+        assert!(!output.failed);
+        self.maintenance = output.maintenance;
+        true
+    }
+
+    pub fn finish_maintenance(&mut self) {
+        while self.run_maintenance_step() {}
     }
 
     /// Runs a command that must succeed.
@@ -166,10 +191,12 @@ impl Database {
 
 impl Server for Database {
     fn send_command(&mut self, command: &Document) -> Document {
-        let output = self.execute_command(command).expect("the work limit was exceeded");
+        let mut steps = std::iter::repeat_with(|| self.execute_command(command).expect("the work limit was exceeded"));
+        let output = steps.find(|output| !output.is_unfinished).unwrap();
         let reply = Document::from_reader(&output.reply[..]).unwrap();
-        assert_eq!(output.is_ok, reply.get_f64("ok").unwrap() == 1.0);
-        assert_eq!(output.failed, !output.is_ok || reply.contains_key("writeErrors"));
+        let is_ok = reply.get_f64("ok").unwrap() == 1.0;
+        assert!(output.keeps_writes == is_ok || (output.keeps_writes && command.contains_key("createIndexes")));
+        assert_eq!(output.failed, !is_ok || reply.contains_key("writeErrors"));
         reply
     }
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, TransactionHandle, TransactionId};
 use hearthdb_protocol::service::{ProposalId, WritePressure};
-use hearthdb_query::METADATA_KEY;
+use hearthdb_query::is_data_key;
 
 impl ServingCopy {
     pub(super) fn commit_transaction(
@@ -112,7 +112,7 @@ impl ServingCopy {
     /// Refuses writes that add data to a full database or disk. Deletions always pass, so that space can be freed.
     pub(super) fn check_capacity(&self, shard: &Shard<'_>, writes: &WriteSet) -> Result<(), CommandError> {
         let is_disk_full = shard.context.get_write_pressure() == WritePressure::DiskFull;
-        let adds_data = || writes.iter().any(|(key, value)| value.is_some() && key[..] > METADATA_KEY[..]);
+        let adds_data = || writes.iter().any(|(key, value)| value.is_some() && is_data_key(key));
         if (!is_disk_full && writes.get_size_bytes() as u64 <= self.size_headroom_bytes) || !adds_data() {
             return Ok(());
         }

@@ -2,6 +2,7 @@
 
 mod commit;
 mod expiry;
+mod maintenance;
 mod read;
 mod repair;
 mod schema;
@@ -21,7 +22,8 @@ use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataOperation, DataResponse, DatabaseContention, SchemaHint, SessionKey};
 use hearthdb_protocol::message::Response;
-use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::service::{Caller, ProposalId};
+use hearthdb_query::Maintenance;
 use hearthdb_storage::{KeyspaceId, Snapshot};
 use rustc_hash::FxHashMap;
 use std::rc::Weak;
@@ -37,6 +39,9 @@ pub(crate) struct ServingCopy {
     cursors: FxHashMap<i64, read::OpenCursor>,
     pub retry_queues: RetryQueues,
     schema: schema::SchemaAdoption,
+    maintenance_task: Weak<Maintenance>,
+    /// The latest step of an index build or of maintenance. The next one waits until it is applied.
+    unapplied_step: Option<ProposalId>,
     /// The writes that a running move has not sent yet.
     captured_changes: Option<WriteSet>,
     is_frozen: bool,
@@ -92,6 +97,8 @@ impl ServingCopy {
             cursors: FxHashMap::default(),
             retry_queues: RetryQueues::default(),
             schema: schema::SchemaAdoption::default(),
+            maintenance_task: Weak::new(),
+            unapplied_step: None,
             captured_changes: None,
             is_frozen: false,
             write_priority: Weak::new(),
@@ -194,6 +201,7 @@ impl ServingCopy {
     pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {
         self.versions.handle_applied(shard.state.applied_proposal);
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
+        self.should_resume |= self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some();
         self.enforce_version_limit(shard);
     }
 
@@ -202,9 +210,12 @@ impl ServingCopy {
         std::mem::take(&mut self.should_resume) | self.retry_queues.take_turn_end_signal(now)
     }
 
-    /// Returns a task that this copy has made ready: a schema adoption, or a retry whose turn has come.
+    /// Returns a task that this copy has made ready: a schema adoption, maintenance, or a retry whose turn has come.
     pub fn take_ready_task(&mut self, shard: &Shard<'_>) -> Option<Task> {
-        self.schema.take_task().or_else(|| self.retry_queues.start_turn(shard.state.applied_proposal, shard.now))
+        self.schema
+            .take_task()
+            .or_else(|| self.take_maintenance_task())
+            .or_else(|| self.retry_queues.start_turn(shard.state.applied_proposal, shard.now))
     }
 
     /// Returns the applied state, and collects every write that it lacks until `stop_change_capture`.

@@ -114,7 +114,7 @@ impl ServingCopy {
         let view = self.get_newest_view(shard);
         let program = build_program(shard, ProgramKind::ApplySchema, collections, 1);
         let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
-        let state = if output.is_ok {
+        let state = if output.keeps_writes {
             SchemaState { version, failure: None }
         } else {
             shard.resources.schema_failures.increment(1);

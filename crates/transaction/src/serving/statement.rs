@@ -6,7 +6,7 @@ use crate::task::{Blocked, Progress, Reservation};
 use crate::view::View;
 use bytes::Bytes;
 use hearthdb_base::Instant;
-use hearthdb_query::StatementOutput;
+use hearthdb_query::{Maintenance, StatementOutput};
 use hearthdb_storage::ReadMode;
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ const PARSED_BYTES_PER_WORK_UNIT: u64 = 256;
 
 pub(super) struct Executor {
     pub settings: Arc<DatabaseSettings>,
+    pub requested_maintenance: Option<Maintenance>,
     /// A token bucket.
     available_work_units: u64,
     refilled_at: Instant,
@@ -63,7 +64,16 @@ pub(super) fn take_finished_statement(progress: &mut Progress) -> Result<Option<
 
 impl Executor {
     pub fn new(settings: DatabaseSettings, now: Instant) -> Self {
-        Self { settings: Arc::new(settings), available_work_units: MAX_INLINE_WORK_UNITS, refilled_at: now }
+        Self {
+            settings: Arc::new(settings),
+            requested_maintenance: None,
+            available_work_units: MAX_INLINE_WORK_UNITS,
+            refilled_at: now,
+        }
+    }
+
+    pub fn request_maintenance(&mut self, output: &StatementOutput) {
+        self.requested_maintenance = self.requested_maintenance.max(output.maintenance);
     }
 
     /// If a job must run the statement, it takes `footprint` along.
@@ -88,7 +98,7 @@ impl Executor {
             self.available_work_units = access.get_remaining_work_units();
             result
         };
-        result.map_err(|interruption| {
+        result.inspect(|output| self.request_maintenance(output)).map_err(|interruption| {
             let execution = Execution {
                 settings: self.settings.clone(),
                 view: view.clone(),

@@ -27,6 +27,10 @@ impl ServingCopy {
         progress: &mut Progress,
     ) -> Result<Answer, Blocked> {
         self.wait_until_writable(shard, progress)?;
+        let command_name = get_command_name(&statement.command);
+        if self.unapplied_step.is_some() && command_name == b"createIndexes" && progress.finished.is_none() {
+            return Err(Blocked::Wait);
+        }
         let view = self.get_newest_view(shard);
         let (outcome, recorded_reply) = read_or_prefetch(&view, move |view, mode| {
             let outcome = SessionOutcome::load(view, id.session, mode)?;
@@ -48,7 +52,7 @@ impl ServingCopy {
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         // Applications repeat these at every start, and they are idempotent. Any other command gets a record even if
         // it wrote nothing, so that a delayed duplicate cannot write later.
-        if writes.is_empty() && matches!(get_command_name(&statement.command), b"create" | b"createIndexes") {
+        if writes.is_empty() && matches!(command_name, b"create" | b"createIndexes") {
             return Ok(Answer::WhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
         }
         let limits = &shard.resources.limits;
@@ -61,6 +65,10 @@ impl ServingCopy {
                 return Ok(Answer::WhenApplied(build_refusal(error), Validity::CurrentTerm));
             }
             (output, writes) = (build_error_output(&error), WriteSet::default());
+        }
+        if output.is_unfinished {
+            self.unapplied_step = Some(self.propose_writes(shard, writes));
+            return Err(Blocked::Wait);
         }
         let reply = Bytes::from(output.reply);
         self.propose_outcome(shard, id, outcome, Some(&reply), writes);

@@ -58,3 +58,22 @@ fn refuse_oversized_writes_and_accept_deletes() {
         assert_eq!(decode_reply(&response).get_i32("n").unwrap(), 1);
     }
 }
+
+#[test]
+fn build_and_drop_more_rows_than_one_transaction_may_write() {
+    let limits = Limits { max_transaction_write_bytes: 10_000, max_database_bytes: 200_000, ..Limits::default() };
+    let shard = &mut create_habits(limits, 1);
+    let mut session = Session::new(1);
+    let create_index = doc! {"createIndexes": "habits", "indexes": [{"key": {"rank": 1}, "unique": true}]};
+    // The rows of all rounds together exceed `max_database_bytes`.
+    for _ in 0..4 {
+        for first_id in (1..2000).step_by(100) {
+            let insert = build_insert((first_id..first_id + 100).map(|id| doc! {"_id": id, "rank": -id}));
+            assert_eq!(get_error_code(&session.run_write(shard, &insert)), None);
+        }
+        assert_eq!(get_error_code(&session.run_write(shard, &create_index)), None);
+        let count = doc! {"count": "habits", "query": {"rank": {"$lt": 0}}, "hint": "rank_1"};
+        assert_eq!(decode_reply(&shard.run_operation(build_read(&count))).get_i32("n").unwrap(), 2000);
+        assert_eq!(get_error_code(&session.run_write(shard, &doc! {"drop": "habits"})), None);
+    }
+}

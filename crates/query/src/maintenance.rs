@@ -1,0 +1,64 @@
+//! Work that statements request and no client waits for: deleting the rows of dropped collections and indexes,
+//! dropping abandoned index builds, and updating statistics.
+//!
+//! Every statement sees in the definitions whether work remains, so work that a failover or a move has interrupted
+//! continues with the database's next statement.
+
+use bytes::Bytes;
+use hearthdb_document::Result;
+
+use crate::Maintenance;
+use crate::keyspace::StepBudget;
+use crate::metadata::{END_POSITION, IndexBuild, Progress};
+use crate::statement::Statement;
+
+/// A build whose command has not run for this long has lost its client.
+const BUILD_TIMEOUT_MS: u64 = 60_000;
+/// A drop spends one part in this many of a step on each id, so a small collection needs no later step.
+const IMMEDIATE_DELETION_DIVISOR: usize = 64;
+
+impl Statement<'_> {
+    /// Deletes the rows of a collection or an index, now or in later steps. The caller removes its definition.
+    pub fn release_id(&self, id: u16) -> Result<()> {
+        self.reset_statistics(id)?;
+        self.delete_dropped_rows(id, &[], self.context.limits.max_step_bytes / IMMEDIATE_DELETION_DIVISOR)
+    }
+
+    #[inline]
+    pub fn has_unfinished_maintenance(&self, progress: &Progress) -> bool {
+        !progress.dropped_ids.is_empty()
+            || progress.index_builds.iter().any(|build| self.is_abandoned(build))
+            || progress.statistics.as_ref().is_some_and(|state| state.position != END_POSITION)
+    }
+
+    pub fn run_maintenance_step(&self, maintenance: Maintenance) -> Result<()> {
+        self.drop_index_builds(|build| self.is_abandoned(build))?;
+        match maintenance {
+            Maintenance::Continue => {}
+            Maintenance::CompactStatistics => self.compact_statistics()?,
+            Maintenance::StartStatistics => self.start_statistics()?,
+        }
+        self.advance_statistics()?;
+        match self.get_metadata().get_progress().dropped_ids.last() {
+            Some((id, position)) => self.delete_dropped_rows(*id, position, self.context.limits.max_step_bytes),
+            None => Ok(()),
+        }
+    }
+
+    fn is_abandoned(&self, build: &IndexBuild) -> bool {
+        self.context.now_ms.abs_diff(build.updated_at_ms) > BUILD_TIMEOUT_MS
+    }
+
+    fn delete_dropped_rows(&self, id: u16, start: &[u8], budget_bytes: usize) -> Result<()> {
+        let budget = StepBudget::new(budget_bytes);
+        let position = self.keyspace.visit_rows_from(id, start, &budget, |key, _| {
+            budget.charge_write(key.len());
+            self.keyspace.delete(Bytes::copy_from_slice(key))
+        })?;
+        self.change_definitions(|definitions| {
+            let dropped_ids = &mut definitions.progress.dropped_ids;
+            dropped_ids.retain(|dropped| dropped.0 != id);
+            dropped_ids.extend((position != END_POSITION).then_some((id, position)));
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Exact row counts and sizes of collections and indexes.
+//!
+//! They come from a scan, until one such scan is long. From then on, for at least `RETENTION_MS`, the database stores
+//! them. One counter would make all writers conflict, so each statement writes its changes, without reading, to a row
+//! under its random seed. The statistics are the sum of those rows, which an occasional step replaces with one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hearthdb_document::Result;
+use hearthdb_document::key_encoding::KeyBuffer;
+use serde::{Deserialize, Serialize};
+
+use crate::Maintenance;
+use crate::keyspace::{KeyRange, METADATA_KEY, StepBudget, decode_prefix};
+use crate::metadata::{END_POSITION, Position, StatisticsState};
+use crate::statement::Statement;
+
+/// A statement that scans more rows than this for their totals starts the stored statistics.
+const MAX_SCANNED_ROW_COUNT: i64 = 1000;
+/// On average, one in this many rows of changes requests a compaction.
+const COMPACTION_INTERVAL: u64 = 128;
+/// The first compaction after this time deletes the statistics, so that one call does not slow writes forever.
+const RETENTION_MS: u64 = 24 * 3600 * 1000;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RowTotals {
+    pub row_count: i64,
+    pub key_bytes: i64,
+    pub value_bytes: i64,
+}
+
+/// Totals, or changes to them, by the id of a collection or an index.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Statistics(BTreeMap<u16, RowTotals>);
+
+impl Statistics {
+    pub fn get_totals(&self, id: u16) -> RowTotals {
+        self.0.get(&id).copied().unwrap_or_default()
+    }
+
+    fn add_totals(&mut self, id: u16, added: RowTotals, sign: i64) {
+        let totals = self.0.entry(id).or_default();
+        totals.row_count += sign * added.row_count;
+        totals.key_bytes += sign * added.key_bytes;
+        totals.value_bytes += sign * added.value_bytes;
+        if *totals == RowTotals::default() {
+            self.0.remove(&id);
+        }
+    }
+
+    fn add_row(&mut self, key: &[u8], value: &[u8], sign: i64) {
+        let totals = RowTotals { row_count: 1, key_bytes: key.len() as i64, value_bytes: value.len() as i64 };
+        self.add_totals(decode_prefix(key), totals, sign);
+    }
+}
+
+impl Statement<'_> {
+    /// Returns statistics that cover at least `ids`.
+    pub fn measure_rows(&self, ids: impl IntoIterator<Item = u16>) -> Result<Statistics> {
+        if self.get_metadata().get_progress().statistics.as_ref().is_some_and(|state| state.position == END_POSITION) {
+            return self.sum_stored_changes(|_| Ok(()));
+        }
+        let mut statistics = Statistics::default();
+        self.scan_totals(ids, &[], usize::MAX, &mut statistics)?;
+        if statistics.0.values().map(|totals| totals.row_count).sum::<i64>() > MAX_SCANNED_ROW_COUNT {
+            self.maintenance.set(Some(Maintenance::StartStatistics));
+        }
+        Ok(statistics)
+    }
+
+    /// Accounts for a row that was added, with `sign` 1, or removed, with `sign` -1.
+    #[inline]
+    pub fn record_row_change(&self, key: &[u8], value: &[u8], sign: i64) {
+        if self.borrow_metadata().get_progress().statistics.as_ref().is_some_and(|state| *key < *state.position) {
+            self.statistics_changes.borrow_mut().add_row(key, value, sign);
+        }
+    }
+
+    /// Writes the changes that the statement has recorded. It must be the statement's last action.
+    #[inline]
+    pub fn store_statistics_changes(&self) -> Result<()> {
+        let (changes, seed) = (self.statistics_changes.borrow(), self.context.random_seed);
+        if changes.0.is_empty() {
+            return Ok(());
+        }
+        if seed.is_multiple_of(COMPACTION_INTERVAL) {
+            self.maintenance.set(Some(Maintenance::CompactStatistics));
+        }
+        let encoded = postcard::to_stdvec(&*changes)
+            .map_err(|error| build_error!(InternalError, "cannot encode the statistics: {error}"))?;
+        self.keyspace.put([METADATA_KEY, &seed.to_be_bytes()].concat().into(), encoded.into())
+    }
+
+    /// Sets the totals of a dropped `id` to zero.
+    pub fn reset_statistics(&self, id: u16) -> Result<()> {
+        if self.get_metadata().get_progress().statistics.is_some() {
+            let mut changes = self.statistics_changes.borrow_mut();
+            changes.0.remove(&id);
+            changes.add_totals(id, self.sum_stored_changes(|_| Ok(()))?.get_totals(id), -1);
+        }
+        Ok(())
+    }
+
+    pub fn start_statistics(&self) -> Result<()> {
+        let state = StatisticsState { position: Position::new(), started_at_ms: self.context.now_ms };
+        self.change_definitions(|definitions| _ = definitions.progress.statistics.get_or_insert(state))
+    }
+
+    /// Adds the next rows to statistics that do not cover the whole database yet.
+    pub fn advance_statistics(&self) -> Result<()> {
+        let metadata = self.get_metadata();
+        let Some(state) = &metadata.get_progress().statistics else { return Ok(()) };
+        let (budget_bytes, changes) = (self.context.limits.max_step_bytes, &mut self.statistics_changes.borrow_mut());
+        let position = self.scan_totals(metadata.list_live_ids(), &state.position, budget_bytes, changes)?;
+        self.change_definitions(|definitions| {
+            definitions.progress.statistics = Some(StatisticsState { position, ..*state })
+        })
+    }
+
+    pub fn compact_statistics(&self) -> Result<()> {
+        let metadata = self.get_metadata();
+        let Some(state) = &metadata.get_progress().statistics else { return Ok(()) };
+        let stored = self.sum_stored_changes(|key| self.keyspace.delete(Bytes::copy_from_slice(key)))?;
+        if self.context.now_ms.abs_diff(state.started_at_ms) > RETENTION_MS {
+            self.statistics_changes.take();
+            return self.change_definitions(|definitions| definitions.progress.statistics = None);
+        }
+        stored.0.into_iter().for_each(|(id, totals)| self.statistics_changes.borrow_mut().add_totals(id, totals, 1));
+        Ok(())
+    }
+
+    /// Adds the rows of `ids` from `start` on to `statistics`. The result resumes the scan if `ids` ascend.
+    fn scan_totals(
+        &self,
+        ids: impl IntoIterator<Item = u16>,
+        start: &[u8],
+        budget_bytes: usize,
+        statistics: &mut Statistics,
+    ) -> Result<Position> {
+        let budget = StepBudget::new(budget_bytes);
+        let mut positions = ids.into_iter().map(|id| {
+            self.keyspace.visit_rows_from(id, start, &budget, |key, value| {
+                statistics.add_row(key, &value, 1);
+                Ok(())
+            })
+        });
+        let is_unfinished = |result: &Result<Position>| !result.as_ref().is_ok_and(|position| position == END_POSITION);
+        positions.find(is_unfinished).unwrap_or(Ok(END_POSITION.into()))
+    }
+
+    fn sum_stored_changes(&self, visit_key: impl Fn(&[u8]) -> Result<()>) -> Result<Statistics> {
+        let mut range = KeyRange::from_prefix(KeyBuffer::from_slice(METADATA_KEY));
+        range.start.push(0);
+        let mut sum = Statistics::default();
+        self.keyspace.visit_rows(&mut range, false, usize::MAX, |key, value| {
+            let changes: Statistics = postcard::from_bytes(&value)
+                .map_err(|error| build_error!(InternalError, "cannot decode the statistics: {error}"))?;
+            changes.0.into_iter().for_each(|(id, totals)| sum.add_totals(id, totals, 1));
+            visit_key(key).map(|()| true)
+        })?;
+        Ok(sum)
+    }
+}

@@ -1,0 +1,44 @@
+//! Runs the maintenance that statements request, one commit at a time.
+//!
+//! A request may be lost, at a move or a leader transfer: the database's next statement repeats it.
+
+use super::ServingCopy;
+use super::statement::build_program;
+use crate::execution::ProgramKind;
+use crate::shard::Shard;
+use crate::task::{Blocked, Progress, Task, TaskKind};
+use bytes::Bytes;
+use hearthdb_query::{Maintenance, StatementOutput};
+use std::rc::Rc;
+
+impl ServingCopy {
+    pub fn request_maintenance(&mut self, output: &StatementOutput) {
+        self.executor.request_maintenance(output);
+    }
+
+    pub(super) fn take_maintenance_task(&mut self) -> Option<Task> {
+        let is_ready = self.unapplied_step.is_none() && self.maintenance_task.strong_count() == 0;
+        let maintenance = Rc::new(self.executor.requested_maintenance.take_if(|_| is_ready)?);
+        self.maintenance_task = Rc::downgrade(&maintenance);
+        Some(Task::new(TaskKind::Maintain(maintenance)))
+    }
+
+    pub fn run_maintenance(
+        &mut self,
+        shard: &mut Shard<'_>,
+        maintenance: Maintenance,
+        progress: &mut Progress,
+    ) -> Result<(), Blocked> {
+        if shard.state.is_draining {
+            return Ok(());
+        }
+        self.wait_until_writable(shard, progress)?;
+        let view = self.get_newest_view(shard);
+        let program = build_program(shard, ProgramKind::Maintain(maintenance), &Bytes::new(), 1);
+        let (_, writes) = self.run_on_newest_state(shard, view, &program, progress)?;
+        if !writes.is_empty() {
+            self.unapplied_step = Some(self.propose_writes(shard, writes));
+        }
+        Ok(())
+    }
+}
