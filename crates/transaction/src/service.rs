@@ -1,6 +1,7 @@
 //! Dispatches a data shard's events to its active databases, and evicts the idle ones.
 
 use crate::database::Database;
+use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
 use crate::shard::{AppliedAction, JobContinuation, Shard, ShardState, send_response};
 use crate::task::{Task, TaskKind};
@@ -8,6 +9,7 @@ use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
 use hearthdb_protocol::data::DatabaseContention;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
+use hearthdb_protocol::transfer::TransferResponse;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -27,6 +29,7 @@ pub struct DataService {
     databases: FxHashMap<DatabaseId, Box<Database>>,
     /// An entry is stale unless it equals its database's `scheduled_at`.
     timers: BinaryHeap<Reverse<(Instant, DatabaseId)>>,
+    intake: TransferIntake,
     next_maintenance_at: Instant,
     has_recent_transactions: bool,
 }
@@ -38,6 +41,7 @@ impl DataService {
             state: ShardState::default(),
             databases: FxHashMap::default(),
             timers: BinaryHeap::new(),
+            intake: TransferIntake::default(),
             next_maintenance_at: Instant::default(),
             has_recent_transactions: false,
         }
@@ -72,6 +76,14 @@ impl DataService {
         let ids: Vec<_> = self.databases.iter().filter(|(_, database)| is_match(database)).map(|(id, _)| *id).collect();
         for id in ids {
             self.dispatch_event(context, id, &handle);
+        }
+    }
+
+    fn store_queued_parts(&mut self, context: &mut dyn LeaderContext) {
+        while let Some((caller, request)) = self.intake.take_part(self.state.applied_proposal) {
+            let (id, task) = (request.database, Task::new(TaskKind::Transfer(caller, request)));
+            self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
+            self.intake.record_proposal(self.state.last_proposal);
         }
     }
 
@@ -124,6 +136,12 @@ impl ShardService for DataService {
         let (id, kind) = match request {
             Request::Data(request) => (request.database, TaskKind::Data(caller, request)),
             Request::Lifecycle(request) => (request.database, TaskKind::Lifecycle(caller, request.operation)),
+            Request::Transfer(request) if request.is_bulk() => {
+                if !self.intake.add_part(caller, request) {
+                    context.send_response(caller, Response::Transfer(TransferResponse::Busy));
+                }
+                return self.store_queued_parts(context);
+            }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
             Request::ListContention => {
                 return context.send_response(caller, Response::Contention(self.list_contention()));
@@ -143,6 +161,7 @@ impl ShardService for DataService {
                 AppliedAction::Notify(id) => self.dispatch_event(context, id, Database::handle_applied),
             }
         }
+        self.store_queued_parts(context);
     }
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
@@ -183,7 +202,7 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, .. } = *self;
+        let Self { resources, state, databases, intake, .. } = *self;
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
             AppliedAction::Respond(caller, ..) => Some(caller),
@@ -193,6 +212,7 @@ impl ShardService for DataService {
             JobContinuation::Prefetch(task) | JobContinuation::Execute { task, .. } => task.get_caller(),
             JobContinuation::Export(_) => None,
         }));
+        callers.extend(intake.into_callers());
         resources.0.publish_gauges();
         callers
     }

@@ -23,7 +23,7 @@ const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PART_BYTES: usize = 256 << 10;
 const MAX_PARTS_IN_FLIGHT: usize = 16;
 /// Limits the rate of all moves from one worker to this much per round trip.
-const MAX_WORKER_BYTES_IN_FLIGHT: usize = 32 << 20;
+const MAX_WORKER_BYTES_IN_FLIGHT: usize = 16 << 20;
 /// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_BYTES: usize = 16 << 20;

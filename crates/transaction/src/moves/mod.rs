@@ -13,16 +13,23 @@
 //! - Each attempt writes to a keyspace of its own at the target, and a higher attempt deletes the lower one's.
 
 mod attempt;
+mod intake;
 mod source;
 mod target;
 
+use bytes::Bytes;
 use hearthdb_protocol::transfer::TransferPart;
+pub(crate) use intake::TransferIntake;
 pub(crate) use source::OutgoingMove;
 pub(crate) use target::IncomingMove;
 
-fn extend_checksum(checksum: u32, part: &TransferPart) -> u32 {
+fn list_fields(part: &TransferPart) -> impl Iterator<Item = Option<&Bytes>> {
     let changes = part.changes.iter().flat_map(|(key, value)| [Some(key), value.as_ref()]);
-    std::iter::once(part.chunk.as_ref()).chain(changes).fold(checksum, |checksum, field| {
+    std::iter::once(part.chunk.as_ref()).chain(changes)
+}
+
+fn extend_checksum(checksum: u32, part: &TransferPart) -> u32 {
+    list_fields(part).fold(checksum, |checksum, field| {
         let length = field.map_or(u64::MAX, |bytes| bytes.len() as u64);
         crc32c::crc32c_append(crc32c::crc32c_append(checksum, &length.to_le_bytes()), field.map_or(&[], |bytes| bytes))
     })

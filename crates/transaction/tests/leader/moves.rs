@@ -8,6 +8,7 @@ use hearthdb_protocol::lifecycle::{LifecycleOperation, MoveId};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::ShardService;
+use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::SmallRng};
 use std::time::Duration;
 
 fn start_move(source: &mut TestShard, target: &TestShard, move_id: u64) {
@@ -131,4 +132,20 @@ fn never_recreate_a_dropped_database() {
     shard.send_lifecycle(LifecycleOperation::Drop);
     shard.send_lifecycle(LifecycleOperation::Create { name: "user_42".into() });
     assert!(matches!(read_any(shard), DataResponse::NotHere));
+}
+
+#[test]
+fn keep_little_bulk_data_unapplied_at_the_target() {
+    let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
+    let text: String = SmallRng::seed_from_u64(1).sample_iter(Alphanumeric).take(100_000).map(char::from).collect();
+    Session::new(1).run_write(source, &build_insert((1..30).map(|id| doc! {"_id": id, "text": &text})));
+    start_move(source, target, 1);
+    let callers: Vec<_> = source.context.calls.drain(..).map(|(_, request)| target.send_request(request)).collect();
+    while !target.context.unapplied.is_empty() {
+        let unapplied_bytes: usize = target.context.unapplied.iter().map(|batch| batch.get_size_bytes()).sum();
+        assert!(unapplied_bytes < 1 << 20, "unapplied_bytes={unapplied_bytes}");
+        target.apply_proposals();
+    }
+    assert!(target.context.applied_bytes > 2_500_000);
+    assert!(callers.iter().all(|caller| target.context.responses.contains_key(caller)));
 }
