@@ -15,17 +15,19 @@ use tokio::process::{Child, Command};
 const REGIONS: [&str; 3] = ["us-east", "eu-west", "ap-south"];
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The load of each region grows with the number of cores, which all nodes and the generator share, up to this count.
+/// The data of each region grows with the number of cores, which all nodes and the generator share, up to this count.
 const MAX_SCALED_CORE_COUNT: usize = 10;
 const DATABASES_PER_CORE: usize = 10;
-const RATE_PER_CORE: u32 = 150;
+const CALIBRATION_SECONDS: u32 = 2;
+/// The default arrival rate as a fraction of the closed-loop rate. The rest absorbs bursts and other processes.
+const LOAD_FRACTION: f64 = 0.25;
 
 #[derive(Clone, clap::Args)]
 pub struct DemoArgs {
     /// The first of the 1,000 ports that the cluster may use
     #[arg(long, default_value_t = 17_000)]
     base_port: u16,
-    /// Transactions per second in each region [default: derived from the number of CPUs]
+    /// Transactions per second in each region [default: a quarter of the rate that a short closed-loop run reaches]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
     /// Duration of the measurement
@@ -79,12 +81,12 @@ async fn measure_cluster(launcher: &mut Child, directory: &Path, args: &DemoArgs
     })
     .await?;
 
-    let (rate, seconds) = (args.rate.unwrap_or(core_count as u32 * RATE_PER_CORE), args.seconds);
-    println!("Running {rate} transactions/s in each region for {seconds} s.");
-    let reports = run_in_each_region(directory, move |_, common| {
-        Ok(Report::new(&run_workload(common, &RunArguments { rate: Some(rate), seconds, ..get_default_arguments() })?))
-    })
-    .await?;
+    let rate = match args.rate {
+        Some(rate) => rate,
+        None => calibrate_rate(directory).await?,
+    };
+    println!("Running {rate} transactions/s in each region for {} s.", args.seconds);
+    let reports = measure_regions(directory, Some(rate), args.seconds).await?;
 
     let rows = REGIONS.iter().zip(&reports).filter_map(|(region, report)| Some((region, report.get_steady_summary()?)));
     println!("\n{}\n", format_series_table("region", rows));
@@ -93,6 +95,23 @@ async fn measure_cluster(launcher: &mut Child, directory: &Path, args: &DemoArgs
     );
     println!("`hearthdb cluster start` starts a cluster to keep, and `hearthdb bench search` finds its peak rate.");
     Ok(())
+}
+
+/// Returns an arrival rate that every region sustains with the CPU time and the disk that are available now.
+async fn calibrate_rate(directory: &Path) -> Result<u32> {
+    println!("Calibrating the load for this machine, which runs all nodes and the clients.");
+    let reports = measure_regions(directory, None, CALIBRATION_SECONDS).await?;
+    let commit_rates = reports.iter().filter_map(Report::get_steady_summary).map(|summary| summary.commits_per_second);
+    let lowest_rate = commit_rates.reduce(f64::min).unwrap_or_default();
+    Ok(((lowest_rate * LOAD_FRACTION) as u32).max(1).next_multiple_of(10))
+}
+
+/// Runs the workload in all regions at once. Without a `rate`, the clients run in a closed loop.
+async fn measure_regions(directory: &Path, rate: Option<u32>, seconds: u32) -> Result<Vec<Report>> {
+    run_in_each_region(directory, move |_, common| {
+        Ok(Report::new(&run_workload(common, &RunArguments { rate, seconds, ..get_default_arguments() })?))
+    })
+    .await
 }
 
 /// Runs the blocking `task` for all regions concurrently.
