@@ -23,7 +23,7 @@ use std::time::Duration;
 use tokio::net::UnixListener;
 use tokio::time::timeout;
 
-/// When all nodes stop there is nobody to hand leadership to, and killing them loses nothing.
+/// When all nodes stop no replica can take over leadership, and killing them loses nothing.
 const CLUSTER_STOP_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds both the shutdown and the later wait for readiness when a running node is restarted.
 const ROLLING_RESTART_TIMEOUT: Duration = Duration::from_secs(30);

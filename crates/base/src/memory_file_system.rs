@@ -104,11 +104,6 @@ impl MemoryFileSystem {
         disk.operation_count > disk.operation_limit
     }
 
-    /// Returns the number of modifying operations so far.
-    pub fn get_operation_count(&self) -> u64 {
-        self.lock_disk().operation_count
-    }
-
     /// Fails the next `sync_count` calls of `sync_data`. As on Linux, their data stays readable but is never written.
     pub fn fail_next_syncs(&self, sync_count: u32) {
         self.lock_disk().sync_failure_count = sync_count;

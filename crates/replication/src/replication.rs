@@ -134,10 +134,6 @@ impl Replication {
         self.groups.get(&shard).filter(|group| group.has_data())
     }
 
-    pub fn has_replica(&self, shard: ShardId) -> bool {
-        self.find_replica(shard).is_some()
-    }
-
     /// Returns the shards whose replica has data, in ascending order.
     pub fn list_shards(&self) -> Vec<ShardId> {
         let mut shards: Vec<_> =

@@ -105,7 +105,7 @@ impl Route {
                 self.observations.push(Observation { node, probe_id, answer });
             }
         }
-        // Within a known term only the leader's own word counts, because followers keep naming a leader that has died.
+        // Within a known term only the leader's own answer counts, because followers keep naming a failed leader.
         if answer.leader == Some(node) {
             if self.leader.is_none() || answer.term > self.leader_term {
                 (self.leader, self.leader_term) = (Some(node), answer.term);

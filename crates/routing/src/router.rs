@@ -5,7 +5,7 @@
 //! - A response with a `TermClaim` is delivered only after probes that were sent after the call began confirm it.
 //!
 //! A call costs one hash table insertion and removal. It has no timer: a periodic tick visits the calls in flight,
-//! which most calls do not live to see.
+//! and most calls complete before the first tick.
 
 use crate::call::{Call, CallOptions, Completion, UnconfirmedResponse};
 use crate::region::Region;
@@ -109,12 +109,6 @@ impl<T> Router<T> {
         if let Some(leader) = route.leader {
             context.send_message(route.get_address(leader), &Message::Request { call, shard, request });
         }
-    }
-
-    /// Forgets a call, whose request may still take effect. Returns `None` if the call has already ended, in which case
-    /// its completion is still delivered.
-    pub fn cancel_call(&mut self, call: CallId) -> Option<T> {
-        self.calls.remove(&call).map(|call| call.token)
     }
 
     /// Forgets every call in flight whose token satisfies `is_cancelled`.
