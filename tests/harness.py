@@ -55,6 +55,10 @@ def generate_name(prefix: str = "user") -> str:
     return f"{prefix}_{uuid.uuid4().hex[:12]}"
 
 
+def replace_credentials(uri: str, user: str, password: str) -> str:
+    return f"mongodb://{user}:{password}@{uri.rpartition('@')[2]}"
+
+
 def is_port_free(port: int) -> bool:
     try:
         socket.create_server(("127.0.0.1", port)).close()
@@ -94,6 +98,12 @@ class Node:
     data_dir: str
     log_file: str
     metrics_url: str
+
+    def fetch_endpoint(self, path: str) -> str:
+        """Returns the body of one of the node's HTTP endpoints. Raises `OSError` unless the status is 200."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(self.metrics_url.replace("/metrics", path), timeout=30) as response:
+            return str(response.read().decode())
 
 
 class Cluster:
@@ -210,10 +220,8 @@ class Cluster:
     def sum_metric(self, metric: str, role: str | None = None, region: str | None = None) -> float:
         """Returns the sum of a Prometheus metric over all its labels and the matching nodes, which must be running."""
         total = 0.0
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for node in self.list_nodes(role, region):
-            with opener.open(node.metrics_url, timeout=30) as response:
-                lines = response.read().decode().splitlines()
+            lines = node.fetch_endpoint("/metrics").splitlines()
             total += sum(float(line.split()[-1]) for line in lines if line.startswith((f"{metric} ", f"{metric}{{")))
         return total
 
@@ -224,17 +232,30 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_cluster(
-    regions: Sequence[str] = REGIONS, arguments: Sequence[object] = (), environment: Mapping[str, str] | None = None
+def open_cluster(
+    directory: Path,
+    regions: Sequence[str],
+    arguments: Sequence[object] = (),
+    environment: Mapping[str, str] | None = None,
 ) -> Iterator[Cluster]:
-    """Runs a cluster in a temporary directory, with `arguments` appended to `hearthdb cluster start`."""
-    with contextlib.ExitStack() as cleanup:
-        base_port = cleanup.enter_context(reserve_ports())
-        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="hearthdb-test-")), "cluster")
+    """Runs a cluster in `directory` on free ports, with `arguments` appended to `hearthdb cluster start`."""
+    with reserve_ports() as base_port, contextlib.ExitStack() as cleanup:
         cluster = Cluster(directory, regions, ["--base-port", base_port, *arguments], environment or {})
         cleanup.callback(cluster.stop_nodes)
         cleanup.callback(cluster.close_clients)
         # pytest shows this output only for a failed test.
         cleanup.callback(lambda: print(cluster.format_log_tails()))
         cluster.start_nodes()
+        yield cluster
+
+
+@contextlib.contextmanager
+def run_cluster(
+    regions: Sequence[str] = REGIONS, arguments: Sequence[object] = (), environment: Mapping[str, str] | None = None
+) -> Iterator[Cluster]:
+    """Runs a new cluster in a temporary directory."""
+    with (
+        tempfile.TemporaryDirectory(prefix="hearthdb-test-") as directory,
+        open_cluster(Path(directory, "cluster"), regions, arguments, environment) as cluster,
+    ):
         yield cluster

@@ -1,7 +1,6 @@
 """Helpers for tests that change or damage the stores of one region."""
 
 import collections
-import urllib.request
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 
@@ -57,11 +56,10 @@ def wait_for_members(cluster: Cluster, stores: Sequence[str]) -> Document:
 
 def wait_until_ready(cluster: Cluster, node_name: str) -> None:
     """Waits until each replica of the node has a leader and counts towards a majority."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def is_ready() -> bool:
         try:
-            opener.open(cluster.get_node(node_name).metrics_url.replace("/metrics", "/ready"), timeout=30).close()
+            cluster.get_node(node_name).fetch_endpoint("/ready")
         except OSError:
             return False
         return True

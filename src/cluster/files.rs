@@ -123,7 +123,7 @@ impl ClusterFiles {
             Override::new("name", &node.name),
             Override::new("region", &node.region),
             Override::new("zone", (node.role == NodeRole::Store).then_some(&node.zone)),
-            Override::new("address", peer_addresses.get(&node.name)),
+            Override::new("address", peer_addresses.get(&node.name).filter(|_| !node.is_initial_member)),
             Override::new("listen", self.get_address(node)),
             Override::new("metrics_listen", self.get_metrics_address(node)),
             Override::new("data_dir", dir.join(&node.name)),
