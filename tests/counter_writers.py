@@ -1,57 +1,17 @@
 """Clients in several regions that share one counter per database, and check every value that they see."""
 
 import contextlib
-import threading
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 
 from pymongo.client_session import ClientSession
 
-from harness import Database, wait_until
+from harness import Database
+from loops import Loops, run_loops
 
 MAX_WRITE_PAUSE_S = 3
-
-
-class Loops:
-    """One thread per function, which calls it until `stop_event` is set."""
-
-    def __init__(self, executor: ThreadPoolExecutor, functions: Sequence[Callable[[], object]]) -> None:
-        self.stop_event = threading.Event()
-        self.call_counts = [0] * len(functions)
-        self.futures = [executor.submit(self._repeat_function, *item) for item in enumerate(functions)]
-
-    def _repeat_function(self, index: int, function: Callable[[], object]) -> None:
-        while not self.stop_event.wait(0.02):
-            function()
-            self.call_counts[index] += 1
-
-    def wait_for_calls(self, call_count: int = 2) -> None:
-        """Waits until each function has returned `call_count` more times. Raises the error of any thread."""
-        expected_counts = [count + call_count for count in self.call_counts]
-
-        def has_progressed() -> bool:
-            for future in filter(Future.done, self.futures):
-                future.result()
-            return all(count >= expected for count, expected in zip(self.call_counts, expected_counts, strict=True))
-
-        wait_until(has_progressed, f"each thread has made {call_count} more calls")
-
-
-@contextlib.contextmanager
-def run_loops(functions: Sequence[Callable[[], object]]) -> Iterator[Loops]:
-    """Repeats each function in a thread during the block, and asserts that none fails."""
-    with ThreadPoolExecutor(len(functions)) as executor:
-        loops = Loops(executor, functions)
-        try:
-            loops.wait_for_calls(1)
-            yield loops
-        finally:
-            loops.stop_event.set()
-    for future in loops.futures:
-        future.result()
 
 
 def read_counter(database: Database, key: str = "shared", session: ClientSession | None = None) -> int:

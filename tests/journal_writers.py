@@ -1,14 +1,15 @@
 """A read-modify-write transaction whose history can be checked exactly, and background threads that repeat it."""
 
 import contextlib
-import threading
 import uuid
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
 
 from pymongo.client_session import ClientSession
 
-from harness import Database, wait_until
+from harness import Database
+from loops import Loops, run_loops
 
 Entry = tuple[int, str]
 
@@ -36,40 +37,29 @@ def check_entries(database: Database, acknowledged: Sequence[Entry]) -> None:
     assert database.profile.find_one() == {"_id": 0, "entry_count": len(stored)}
 
 
+@dataclass
 class Writers:
-    """One thread per database that calls `write_entry` until `stop_event` is set."""
+    """One thread per database that repeats `write_entry`."""
 
-    def __init__(self, executor: ThreadPoolExecutor, databases: Sequence[Database]) -> None:
-        self.stop_event = threading.Event()
-        self.acknowledged: dict[str, list[Entry]] = {database.name: [] for database in databases}
-        self.futures: list[Future[None]] = [executor.submit(self._write_entries, database) for database in databases]
-
-    def _write_entries(self, database: Database) -> None:
-        while not self.stop_event.is_set():
-            self.acknowledged[database.name].append(write_entry(database))
+    loops: Loops
+    acknowledged: dict[str, list[Entry]]
 
     def wait_for_commits(self, commit_count: int = 10) -> None:
         """Waits until each database has acknowledged `commit_count` more commits. Raises the error of any writer."""
-        expected_counts = {name: len(entries) + commit_count for name, entries in self.acknowledged.items()}
-
-        def has_progressed() -> bool:
-            for future in filter(Future.done, self.futures):
-                future.result()
-            return all(len(self.acknowledged[name]) >= count for name, count in expected_counts.items())
-
-        wait_until(has_progressed, f"each database has {commit_count} more commits")
+        self.loops.wait_for_calls(commit_count)
 
 
 @contextlib.contextmanager
 def run_writers(databases: Sequence[Database]) -> Iterator[Writers]:
     """Writes to `databases` during the block. Afterwards, asserts that no call failed and checks every entry."""
-    with ThreadPoolExecutor(len(databases)) as executor:
-        writers = Writers(executor, databases)
-        try:
-            writers.wait_for_commits()
-            yield writers
-        finally:
-            writers.stop_event.set()
-    for database, future in zip(databases, writers.futures, strict=True):
-        future.result()
-        check_entries(database, writers.acknowledged[database.name])
+    acknowledged: dict[str, list[Entry]] = {database.name: [] for database in databases}
+
+    def append_entry(database: Database) -> None:
+        acknowledged[database.name].append(write_entry(database))
+
+    with run_loops([partial(append_entry, database) for database in databases], interval_s=0) as loops:
+        writers = Writers(loops, acknowledged)
+        writers.wait_for_commits()
+        yield writers
+    for database in databases:
+        check_entries(database, acknowledged[database.name])

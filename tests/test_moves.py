@@ -19,8 +19,9 @@ from control import (
     send_command,
     wait_for_moves,
 )
-from counter_writers import increment_counter, read_counter, run_counter_writers, run_loops
+from counter_writers import increment_counter, read_counter, run_counter_writers
 from harness import REGIONS, Client, Cluster, generate_name, wait_until
+from loops import run_loops
 
 FIRST_REGION, SECOND_REGION, THIRD_REGION = REGIONS
 PAYLOAD_BYTES = 300_000

@@ -8,8 +8,9 @@ import pytest
 from pymongo.errors import OperationFailure
 
 from control import PASSWORD, connect_regions, create_user
-from counter_writers import increment_counter, read_counter, run_counter_writers, run_loops
+from counter_writers import increment_counter, read_counter, run_counter_writers
 from harness import REGIONS, Client, Cluster, Database, Document, generate_name, wait_until
+from loops import run_loops
 
 MAX_DETECTION_DELAY_S = 10
 CATALOG_OUTAGE_S = 60
