@@ -37,7 +37,10 @@ fn classify_error(error: &Error) -> u8 {
             ErrorCode::Unauthorized | ErrorCode::AuthenticationFailed => UNAUTHORIZED,
             ErrorCode::NamespaceNotFound | ErrorCode::UserNotFound => NOT_FOUND,
             ErrorCode::NamespaceExists => ALREADY_EXISTS,
-            ErrorCode::HostUnreachable | ErrorCode::ExceededTimeLimit | ErrorCode::ShutdownInProgress => UNAVAILABLE,
+            ErrorCode::HostUnreachable
+            | ErrorCode::FailedToSatisfyReadPreference
+            | ErrorCode::ExceededTimeLimit
+            | ErrorCode::ShutdownInProgress => UNAVAILABLE,
             _ => FAILURE,
         },
     }

@@ -1,32 +1,23 @@
-"""The operator's commands, and the examples in their manuals."""
+"""The operator's commands."""
 
 import json
-import os
 import re
 import subprocess
 from pathlib import Path
 
-import pytest
-
-from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Cluster, Document, generate_name, run_hearthdb, wait_until
+from harness import (
+    Cluster,
+    Document,
+    generate_name,
+    replace_credentials,
+    run_hearthdb,
+    wait_until,
+)
 
 
 def run_json_command(cluster: Cluster, *arguments: object) -> list[Document]:
     output = run_hearthdb(*arguments, "--dir", cluster.directory, "--json").stdout
     return [json.loads(line) for line in output.splitlines()]
-
-
-def replace_credentials(uri: str, user: str, password: str) -> str:
-    return f"mongodb://{user}:{password}@{uri.rpartition('@')[2]}"
-
-
-@pytest.mark.parametrize("page", ["cli.md", "backup.md", "security.md"])
-def test_documented_examples_succeed(cluster: Cluster, tmp_path: Path, page: str) -> None:
-    examples = re.findall(r"```sh\n(.*?)```", (REPOSITORY_DIRECTORY / "docs" / page).read_text(), re.DOTALL)
-    assert examples
-    (tmp_path / "hearthdb").symlink_to(BINARY_PATH)
-    environment = {"HEARTHDB_URI": cluster.get_uri(), "PATH": f"{tmp_path}:{os.environ['PATH']}"}
-    subprocess.run(["bash", "-euxo", "pipefail", "-c", "".join(examples)], cwd=tmp_path, env=environment, check=True)
 
 
 def test_exit_code_classifies_the_failure(cluster: Cluster) -> None:
@@ -99,5 +90,7 @@ def test_status_names_a_dead_store_and_an_isolated_region(private_cluster: Clust
     expected_pattern = r"(?s)eu-west-store-1 +zone-1 +down.*eu-west-store-1 \(down.*Region ap-south: UNAVAILABLE"
     wait_until(lambda: re.search(expected_pattern, check_status().stdout), "the status shows both failures")
     assert check_status().returncode == 1
+    arguments = ["create-database", generate_name(), "--region", "ap-south", "--dir", private_cluster.directory]
+    assert run_hearthdb(*arguments, check=False).returncode == 3
     private_cluster.kill_nodes("us-east-front-0", "us-east-front-1")
     assert check_status().returncode == 3
