@@ -29,6 +29,8 @@ pub struct Host {
     pub unsynced_shards: VecDeque<(FrameNumber, ShardId)>,
     /// Whether a follower may be waiting for entries from the disk.
     pub is_catch_up_requested: bool,
+    /// Until then heartbeats may queue behind large appends, so the bulk channel carries a copy of each.
+    pub congested_until: Instant,
 }
 
 impl Host {
@@ -47,6 +49,7 @@ impl Host {
             sending_shards: Vec::new(),
             unsynced_shards: VecDeque::new(),
             is_catch_up_requested: false,
+            congested_until: now,
         }
     }
 

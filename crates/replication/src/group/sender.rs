@@ -50,7 +50,11 @@ impl Sender<'_> {
                 .contact_time
                 .is_none_or(|time| host.now - time > host.config.election_timeout / 2),
         });
-        host.outbox.push_message(progress.node, false, GroupMessage { shard: self.shard, term: self.term, body });
+        let message = GroupMessage { shard: self.shard, term: self.term, body };
+        if host.now < host.congested_until {
+            host.outbox.push_message(progress.node, true, message.clone());
+        }
+        host.outbox.push_message(progress.node, false, message);
     }
 
     fn restart_search_if_truncated(&self, progress: &mut Progress) {
@@ -79,10 +83,23 @@ impl Sender<'_> {
         }
     }
 
+    fn count_in_flight_bytes(&self, progress: &Progress) -> u64 {
+        self.entries.count_bytes(progress.window_index, progress.next_index - 1)
+    }
+
+    fn check_for_congestion(&self, host: &mut Host, progress: &Progress) {
+        if progress.mode == Mode::Pipeline
+            && progress.has_entries_in_flight()
+            && progress.is_reachable(host)
+            && self.count_in_flight_bytes(progress) > host.config.max_append_bytes as u64
+        {
+            host.congested_until = host.now + host.config.election_timeout;
+        }
+    }
+
     fn fill_window(&self, host: &mut Host, progress: &mut Progress) {
         while progress.next_index <= self.entries.get_last_index()
-            && self.entries.count_bytes(progress.window_index, progress.next_index - 1)
-                < host.config.max_in_flight_bytes
+            && self.count_in_flight_bytes(progress) < host.config.max_in_flight_bytes
         {
             let (mut batch, mut batch_bytes) = (SmallVec::new(), 0);
             while let Some(entry) = self.entries.get_cached_entry(progress.next_index + batch.len() as u64) {
@@ -150,6 +167,7 @@ impl Group {
         for progress in followers {
             sender.check_for_loss(host, progress);
             sender.send_pending(host, progress);
+            sender.check_for_congestion(host, progress);
             sender.send_heartbeat(host, progress);
         }
     }

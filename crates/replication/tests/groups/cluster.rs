@@ -5,7 +5,7 @@ use crate::history::History;
 use crate::node::{Disk, Process, Snapshot};
 use hearthdb_base::{Instant, Job, JobClass, JobId, NodeId, RegionId, ShardId};
 use hearthdb_protocol::probe::ClaimVerdict;
-use hearthdb_protocol::replication::ReplicationMessage;
+use hearthdb_protocol::replication::{MessageBody, ReplicationMessage};
 use hearthdb_replication::{GroupStatus, MembershipChange, Replication, ReplicationConfig};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -47,6 +47,17 @@ enum Input {
     Job(JobId, Job),
 }
 
+impl Input {
+    fn count_entry_bytes(&self) -> usize {
+        let Self::Message(_, batch) = self else { return 0 };
+        let entries = batch.messages.iter().flat_map(|message| match &message.body {
+            MessageBody::Append(append) => &append.entries[..],
+            _ => &[],
+        });
+        entries.map(|entry| entry.data.len()).sum()
+    }
+}
+
 pub struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
@@ -74,6 +85,8 @@ pub struct Cluster {
     pub counts: Counts,
     pub blocked_links: BTreeSet<(NodeId, NodeId)>,
     pub message_delay_us: Range<u64>,
+    /// How long each MiB of entries occupies its channel.
+    pub transmission_time_per_mib: Duration,
     pub job_delay_us: Range<u64>,
     /// The probability of a message's loss, and independently of a copy of it arriving up to 2 s late.
     pub fault_probability: f64,
@@ -103,6 +116,7 @@ impl Cluster {
             counts: Counts::default(),
             blocked_links: BTreeSet::new(),
             message_delay_us: 100..1000,
+            transmission_time_per_mib: Duration::ZERO,
             job_delay_us: 200..2000,
             fault_probability: 0.0,
             arrival_times: BTreeMap::new(),
@@ -251,7 +265,8 @@ impl Cluster {
         }
         let delay = Duration::from_micros(self.random.random_range(self.message_delay_us.clone()));
         let arrival_time = self.arrival_times.entry((from, to, is_bulk)).or_default();
-        *arrival_time = (self.now + delay).max(*arrival_time);
+        *arrival_time = (self.now + delay).max(*arrival_time)
+            + self.transmission_time_per_mib * (input.count_entry_bytes() >> 20) as u32;
         let delay_us = (*arrival_time - self.now).as_micros() as u64;
         self.schedule_input(to, delay_us..delay_us + 1, input);
     }

@@ -3,6 +3,7 @@
 use crate::cluster::{A, B, C, Cluster, Counts, SHARD, get_shard};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_replication::ReplicationConfig;
+use std::time::Duration;
 
 /// Returns three nodes with the default settings, where A leads every group.
 fn create_groups(group_count: u32) -> Cluster {
@@ -60,6 +61,16 @@ fn read_log_once_to_catch_up_all_groups() {
     // 16 MB in reads of at most 1 MiB, which end at segment boundaries.
     assert!((15..=25).contains(&cluster.counts.read_count), "read_count={}", cluster.counts.read_count);
     assert_eq!(cluster.counts.snapshot_count, 0);
+}
+
+#[test]
+fn keep_leadership_while_a_large_entry_blocks_the_channel() {
+    let mut cluster = create_groups(3);
+    cluster.transmission_time_per_mib = Duration::from_millis(200);
+    let index = cluster.propose_entry(A, get_shard(1), 16 << 20).unwrap();
+    cluster.advance_time(5000);
+    assert_eq!([0, 1, 2].map(|index| cluster.history.get_leader_term(get_shard(index))), [1; 3]);
+    assert_eq!(cluster.history.get_applied_index(get_shard(1)), index);
 }
 
 #[test]
