@@ -9,7 +9,7 @@
 use super::ServingCopy;
 use super::statement::MAX_INLINE_WORK_UNITS;
 use super::transaction::ExecutedStatement;
-use crate::execution::{Access, Budget, DatabaseSettings, Footprint, Interruption};
+use crate::execution::{Access, Budget, DatabaseSettings, Footprint, Interruption, Program};
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress};
 use crate::versions::Conflict;
@@ -34,6 +34,10 @@ enum ReplayError {
     ReplyChanged { first_read_index: usize },
 }
 
+fn may_read_clock(command: &[u8]) -> bool {
+    command.split(|byte| *byte == b'$').any(|name| name.starts_with(b"currentDate") || name.starts_with(b"NOW"))
+}
+
 /// `writes` are those of the whole transaction, and `transcript` is a suffix of its statements.
 fn replay_transcript(
     settings: &DatabaseSettings,
@@ -42,12 +46,17 @@ fn replay_transcript(
     mut writes: WriteSet,
     cache: &mut QueryCache,
     mode: ReadMode,
+    now_ms: i64,
 ) -> Result<WriteSet, ReplayError> {
     transcript.iter().rev().for_each(|statement| statement.undo_log.roll_back_writes(&mut writes));
     let mut footprint = Footprint { writes, ..Footprint::default() };
     let mut access = Access::new(settings, view, &mut footprint, Budget { mode, work_units: MAX_INLINE_WORK_UNITS });
     for statement in transcript {
-        if access.run_program(&statement.program, cache).map_err(ReplayError::Interrupted)?.reply != statement.reply {
+        // `$currentDate` must not replace a concurrent commit's date by an earlier one. Other statements keep their
+        // time, because the `_id` that an upsert generates depends on it.
+        let now_ms = if may_read_clock(&statement.program.command) { now_ms } else { statement.program.now_ms };
+        let program = Program { now_ms, ..statement.program.clone() };
+        if access.run_program(&program, cache).map_err(ReplayError::Interrupted)?.reply != statement.reply {
             return Err(ReplayError::ReplyChanged { first_read_index: statement.first_read_index });
         }
     }
@@ -74,7 +83,8 @@ impl ServingCopy {
         };
         let (transcript, writes) = (&transcript[first_statement_index..], &open.footprint.writes);
         let (settings, cache) = (&self.executor.settings, &mut shard.resources.query_cache.borrow_mut());
-        match replay_transcript(settings, view, transcript, writes.clone(), cache, ReadMode::NonBlocking) {
+        let now_ms = shard.context.get_unix_time_ms();
+        match replay_transcript(settings, view, transcript, writes.clone(), cache, ReadMode::NonBlocking, now_ms) {
             Ok(writes) => {
                 self.repair_count += 1;
                 shard.resources.repairs.increment(1);
@@ -92,6 +102,7 @@ impl ServingCopy {
                         writes,
                         &mut QueryCache::default(),
                         ReadMode::Blocking,
+                        now_ms,
                     )
                     .is_ok()
                 })))

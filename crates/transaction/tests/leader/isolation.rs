@@ -158,3 +158,22 @@ fn scan_own_writes_like_a_model() {
         }
     }
 }
+
+#[test]
+fn repair_current_date_with_the_time_of_the_commit() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let update = build_update(0, doc! {"$inc": {"count": 1}, "$currentDate": {"updated_at": true}});
+    let read_date = |shard: &mut crate::harness::TestShard| {
+        let response = shard.run_operation(build_read(&build_find(doc! {})));
+        *decode_documents(&response)[0].get_datetime("updated_at").unwrap()
+    };
+    let mut slow = Session::new(1);
+    slow.begin_transaction(shard, &update);
+    let upsert = doc! {"q": {"title": "swim"}, "u": {"$inc": {"count": 1}}, "upsert": true};
+    slow.run_statement(shard, &doc! {"update": "habits", "updates": [upsert]});
+    shard.advance_time(std::time::Duration::from_secs(1));
+    Session::new(2).run_write(shard, &update);
+    let concurrent_date = read_date(shard);
+    assert_eq!(slow.commit_transaction(shard), None);
+    assert!(read_date(shard) >= concurrent_date);
+}
