@@ -1,5 +1,6 @@
 //! Requests from a front to the leader of a database's shard. All may be resent, to any leader and after redirects.
 
+use crate::message::CallId;
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,8 @@ pub enum DataOperation {
     Release { id: TransactionId, handle: TransactionHandle },
     /// Has no response.
     KillCursor { cursor_id: i64 },
+    /// Interrupts the statement of the sender's `call`, if a job runs it. Has no response.
+    Cancel { call: CallId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The state of one call.
 
 use hearthdb_base::{Address, Instant, NodeId};
+use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Channel, Message, Request, Response};
 use hearthdb_protocol::placement::PlacementRequest;
 use hearthdb_protocol::probe::TermClaim;
@@ -8,7 +9,8 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
-/// A leader may hold a request for seconds, so a resend to the same leader only guards against a lost message.
+/// A leader may hold a request for seconds. A resend to the same leader guards against a lost message, and shows that
+/// the caller still waits.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(4);
 
@@ -79,6 +81,16 @@ impl<T> Call<T> {
         self.unconfirmed = None;
         self.send_count += 1;
         self.last_send_time = now;
+    }
+
+    /// Tells the node that holds a data request to stop working on it.
+    pub fn send_cancellation(&self, context: &mut dyn Context) {
+        if let (Some(node), &Message::Request { call, shard, request: Request::Data(ref request) }) =
+            (self.recipient, &self.message)
+        {
+            let request = Request::Data(DataRequest { operation: DataOperation::Cancel { call }, ..*request });
+            context.send_message(Address { node, worker: shard.worker }, &Message::Request { call, shard, request });
+        }
     }
 
     pub fn is_resend_due(&self, now: Instant) -> bool {

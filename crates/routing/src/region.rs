@@ -56,6 +56,13 @@ impl Region {
         self.unanswered_round_count = 0;
     }
 
+    /// Tests reachability without a call. Keeps asking the node that answers, so that it needs only one connection.
+    pub fn check_reachability(&mut self, context: &mut dyn Context, now: Instant) {
+        let answering_offset = (self.unanswered_round_count == 0).then_some(self.sample_offset);
+        self.query_map(context, now);
+        self.sample_offset = answering_offset.unwrap_or(self.sample_offset);
+    }
+
     /// Asks for changes to the map, at a bounded rate. The query doubles as the test of reachability.
     pub fn query_map(&mut self, context: &mut dyn Context, now: Instant) {
         let has_answered = self.unanswered_round_count == 0;

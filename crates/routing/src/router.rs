@@ -25,7 +25,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The tick interval while a call younger than `MAX_URGENT_CALL_AGE` waits for a leader.
 const URGENT_TICK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_URGENT_CALL_AGE: Duration = Duration::from_millis(500);
-const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(60);
+/// A router detects the outage of a region within about 5 s, even if it has no call to that region.
+const REGION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// From this age on, every tick probes the call's shard for a new leader.
 const SLOW_CALL_AGE: Duration = Duration::from_millis(200);
 /// Bounds a cycle of nodes that name each other as the leader.
@@ -48,6 +49,7 @@ pub struct Router<T> {
     disconnected_nodes: Vec<NodeId>,
     has_new_leader: bool,
     next_tick_time: Option<Instant>,
+    next_region_check_time: Instant,
 }
 
 impl<T> Router<T> {
@@ -66,6 +68,7 @@ impl<T> Router<T> {
             disconnected_nodes: Vec::new(),
             has_new_leader: false,
             next_tick_time: None,
+            next_region_check_time: Instant::default(),
         }
     }
 
@@ -116,6 +119,13 @@ impl<T> Router<T> {
         self.calls.retain(|_, call| !is_cancelled(&call.token));
     }
 
+    /// Makes every call whose token satisfies `is_expired` time out at the next tick.
+    pub fn expire_matching_calls(&mut self, is_expired: impl Fn(&T) -> bool) {
+        for call in self.calls.values_mut().filter(|call| is_expired(&call.token)) {
+            call.deadline = call.start_time;
+        }
+    }
+
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         self.completions.pop_front()
     }
@@ -161,7 +171,14 @@ impl<T> Router<T> {
             self.resend_calls(context, now);
         }
         self.send_probes(context, now);
-        if self.completions.is_empty() { self.next_tick_time.unwrap_or(now + IDLE_FLUSH_INTERVAL) } else { now }
+        if now >= self.next_region_check_time {
+            self.next_region_check_time = now + REGION_CHECK_INTERVAL;
+            for region in self.regions.iter_mut().filter(|region| region.id != ShardId::CATALOG.region) {
+                region.check_reachability(context, now);
+            }
+        }
+        let deadline = self.next_tick_time.into_iter().fold(self.next_region_check_time, Instant::min);
+        if self.completions.is_empty() { deadline } else { now }
     }
 
     pub fn get_topology(&self) -> &Topology {
@@ -363,6 +380,7 @@ impl<T> Router<T> {
         for (id, call) in &mut self.calls {
             let route = &mut self.routes[call.route_index];
             if call.deadline <= now || !self.regions[route.region_index].is_reachable() {
+                call.send_cancellation(context);
                 failed_calls.push((*id, call.get_error()));
                 continue;
             }

@@ -1,6 +1,7 @@
 //! Drives a router with scripted messages in virtual time.
 
-use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
 use hearthdb_protocol::service::CallError;
@@ -17,6 +18,7 @@ struct RecordingContext {
     now: Instant,
     requests: Vec<(NodeId, CallId)>,
     probes: Vec<(NodeId, u64)>,
+    cancellations: Vec<(NodeId, CallId)>,
 }
 
 impl Environment for RecordingContext {
@@ -42,6 +44,10 @@ impl Context for RecordingContext {
 
     fn send_message(&mut self, to: Address, message: &Message) {
         match message {
+            Message::Request {
+                request: Request::Data(DataRequest { operation: DataOperation::Cancel { call }, .. }),
+                ..
+            } => self.cancellations.push((to.node, *call)),
             Message::Request { call, .. } => self.requests.push((to.node, *call)),
             Message::Probe(probe) => self.probes.push((to.node, probe.id)),
             _ => {}
@@ -121,6 +127,23 @@ impl Fixture {
     fn assert_recipients(&self, call: CallId, expected_names: &[&str]) {
         let expected: Vec<_> = expected_names.iter().map(|name| (NodeId::from_name(name), call)).collect();
         assert_eq!(self.context.requests, expected);
+    }
+}
+
+#[test]
+fn cancel_a_data_request_that_times_out_or_expires() {
+    for is_expired in [false, true] {
+        let mut fixture = Fixture::new();
+        let operation = DataOperation::KillCursor { cursor_id: 1 };
+        let request = Request::Data(DataRequest { database: DatabaseId(1), epoch: 1, operation });
+        let options = CallOptions { timeout: Duration::from_millis(500), expects_claim: false };
+        let call = fixture.router.start_call(&mut fixture.context, SHARD, request, options, ());
+        fixture.router.expire_matching_calls(|()| is_expired);
+        fixture.advance_time(100);
+        assert_eq!(fixture.context.cancellations.len(), usize::from(is_expired));
+        fixture.advance_time(500);
+        assert_eq!(fixture.context.cancellations, [(NodeId::from_name("a"), call)]);
+        assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::OutcomeUnknown);
     }
 }
 
@@ -231,6 +254,14 @@ fn resend_rarely_to_a_live_leader_until_the_timeout() {
     }
     fixture.assert_recipients(call, &["a"; 4]);
     assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::OutcomeUnknown);
+}
+
+#[test]
+fn detect_an_outage_before_the_first_call() {
+    let mut fixture = Fixture::new();
+    fixture.advance_time(5000);
+    fixture.start_call(true);
+    assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::NotSent);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! - No task runs while a change to the record is being replicated, so handlers see only an applied record.
 //! - `copy` exists exactly while that record says that the shard serves the database.
 
+use crate::cancellation::RunningRequests;
 use crate::execution::{Budget, Execution, Interruption, build_error_output};
 use crate::moves::{IncomingMove, OutgoingMove};
 use crate::record::{DatabaseRecord, Residence};
@@ -49,6 +50,7 @@ pub(crate) struct Database {
     /// Set by a change of state that a waiting task may have waited for.
     pub should_resume: bool,
     pub scheduled_at: Option<Instant>,
+    pub running_requests: RunningRequests,
     queued_expensive: VecDeque<(Task, Box<Execution>, Reservation)>,
     time_slice: TimeSlice,
     running_expensive_count: usize,
@@ -75,6 +77,7 @@ impl Database {
             waiting: Vec::new(),
             should_resume: false,
             scheduled_at: None,
+            running_requests: RunningRequests::default(),
             queued_expensive: VecDeque::new(),
             time_slice: TimeSlice::default(),
             running_expensive_count: 0,
@@ -124,6 +127,14 @@ impl Database {
 
     pub fn handle_task(&mut self, shard: &mut Shard<'_>, task: Task) {
         self.last_used_at = shard.now;
+        if let TaskKind::Data(caller, request) = &task.kind {
+            if let DataOperation::Cancel { call } = request.operation {
+                return self.running_requests.cancel_request(Caller { call, ..*caller });
+            }
+            if self.running_requests.renew_request(*caller, shard.now) {
+                return;
+            }
+        }
         let waiting_count = self.waiting.len() + self.time_slice.deferred.len();
         if (waiting_count >= MAX_WAITING_TASK_COUNT || self.queued_expensive.len() >= MAX_QUEUED_EXPENSIVE_COUNT)
             && let TaskKind::Data(caller, request) = &task.kind
@@ -156,7 +167,10 @@ impl Database {
 
     pub fn handle_job(&mut self, shard: &mut Shard<'_>, continuation: JobContinuation, output: JobOutput) {
         match continuation {
-            JobContinuation::Prefetch(task) => self.run_task(shard, task),
+            JobContinuation::Prefetch(mut task) => {
+                task.progress.prefetch_output = Some(output);
+                self.run_task(shard, task);
+            }
             JobContinuation::Export(attempt) => self.handle_export(shard, attempt, output),
             JobContinuation::Execute { task, reservation, is_expensive } => {
                 let execution = output.downcast().expect("a statement job returns its execution");
@@ -171,6 +185,7 @@ impl Database {
         self.should_resume = true;
         if shard.now >= self.next_cleanup_at {
             self.next_cleanup_at = compute_cleanup_time(shard.now);
+            self.running_requests.cancel_abandoned_requests(shard.now);
             if let Some(copy) = &mut self.copy {
                 copy.remove_expired(shard);
             }
@@ -207,12 +222,19 @@ impl Database {
     }
 
     fn run_task(&mut self, shard: &mut Shard<'_>, mut task: Task) {
+        // Several deliveries of one request may have waited together.
+        if task.get_caller().is_some_and(|caller| self.running_requests.renew_request(caller, shard.now)) {
+            return;
+        }
         match self.dispatch_task(shard, &mut task) {
             Ok(()) => {}
             Err(Blocked::Wait) => self.add_waiting_task(task, shard.now),
             Err(Blocked::Prefetch(job)) => shard.spawn_job(job, JobContinuation::Prefetch(task)),
             Err(Blocked::Execute(execution, reservation)) => {
                 shard.resources.background_statements.increment(1);
+                if let Some(caller) = task.get_caller() {
+                    self.running_requests.insert_request(caller, execution.cancellation.clone(), shard.now);
+                }
                 self.continue_execution(shard, task, execution, reservation);
             }
             Err(Blocked::Turn { queue_id, session }) => {
@@ -286,26 +308,56 @@ impl Database {
     fn continue_execution(
         &mut self,
         shard: &mut Shard<'_>,
-        mut task: Task,
+        task: Task,
         execution: Box<Execution>,
         reservation: Reservation,
     ) {
         match execution.result {
             Err(Interruption::WouldBlock) => self.spawn_execution(shard, task, execution, reservation, false),
             Err(Interruption::BudgetExceeded) => self.queued_expensive.push_back((task, execution, reservation)),
-            Ok(_) | Err(Interruption::Damaged) => {
+            Ok(_) | Err(Interruption::Damaged | Interruption::Cancelled) => {
+                self.finish_execution(shard, task, execution, reservation);
+            }
+        }
+        while self.running_expensive_count < MAX_RUNNING_EXPENSIVE_COUNT
+            && let Some((task, execution, reservation)) = self.queued_expensive.pop_front()
+        {
+            if execution.cancellation.is_cancelled() {
+                self.finish_execution(shard, task, execution, reservation);
+            } else {
+                self.running_expensive_count += 1;
+                self.spawn_execution(shard, task, execution, reservation, true);
+            }
+        }
+    }
+
+    fn finish_execution(
+        &mut self,
+        shard: &mut Shard<'_>,
+        mut task: Task,
+        execution: Box<Execution>,
+        reservation: Reservation,
+    ) {
+        if let Some(caller) = task.get_caller() {
+            self.running_requests.remove_request(caller);
+        }
+        // After a move or a drop the task runs even if it is cancelled, because its caller needs the redirect.
+        match self.copy.as_mut().filter(|copy| copy.get_keyspace() == reservation.keyspace) {
+            Some(copy) if execution.cancellation.is_cancelled() => {
+                if let TaskKind::Data(_, request) = task.kind
+                    && let DataOperation::Begin { id, .. } | DataOperation::Continue { id, .. } = request.operation
+                {
+                    copy.close_interrupted_transaction(id, &reservation);
+                }
+                self.should_resume = true;
+            }
+            _ => {
                 if let (Some(copy), Ok(output)) = (&mut self.copy, &execution.result) {
                     copy.request_maintenance(output);
                 }
                 task.progress.finished = Some((execution, reservation));
                 self.run_task(shard, task);
             }
-        }
-        while self.running_expensive_count < MAX_RUNNING_EXPENSIVE_COUNT
-            && let Some((task, execution, reservation)) = self.queued_expensive.pop_front()
-        {
-            self.running_expensive_count += 1;
-            self.spawn_execution(shard, task, execution, reservation, true);
         }
     }
 

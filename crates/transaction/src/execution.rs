@@ -1,5 +1,6 @@
 //! Runs one statement on a view, on any thread, recording what it reads and buffering what it writes.
 
+use crate::cancellation::CancellationToken;
 use crate::read_set::ReadSet;
 use crate::view::{Rows, UndoLog, View, WriteSet};
 use bytes::Bytes;
@@ -66,6 +67,7 @@ pub(crate) enum Interruption {
     WouldBlock,
     BudgetExceeded,
     Damaged,
+    Cancelled,
 }
 
 /// A statement that a job runs.
@@ -75,11 +77,13 @@ pub(crate) struct Execution {
     pub program: Program,
     pub footprint: Footprint,
     pub result: Result<StatementOutput, Interruption>,
+    pub cancellation: CancellationToken,
 }
 
 impl Execution {
     pub fn run(&mut self, budget: Budget) {
         let mut access = Access::new(&self.settings, &self.view, &mut self.footprint, budget);
+        access.cancellation = Some(&self.cancellation);
         self.result = access.run_program(&self.program, &mut QueryCache::default());
     }
 }
@@ -102,12 +106,21 @@ pub(crate) struct Access<'a> {
     remaining_work_bytes: u64,
     /// `None` after an interrupt means that the writes became too large.
     interruption: Option<Interruption>,
+    cancellation: Option<&'a CancellationToken>,
 }
 
 impl<'a> Access<'a> {
     pub fn new(settings: &'a DatabaseSettings, view: &'a View, footprint: &'a mut Footprint, budget: Budget) -> Self {
         let remaining_work_bytes = budget.work_units.saturating_mul(BYTES_PER_WORK_UNIT);
-        Self { settings, view, footprint, mode: budget.mode, remaining_work_bytes, interruption: None }
+        Self {
+            settings,
+            view,
+            footprint,
+            mode: budget.mode,
+            remaining_work_bytes,
+            interruption: None,
+            cancellation: None,
+        }
     }
 
     pub fn get_remaining_work_units(&self) -> u64 {
@@ -163,6 +176,10 @@ impl<'a> Access<'a> {
         self.remaining_work_bytes = self.remaining_work_bytes.saturating_sub(work_bytes);
         if self.remaining_work_bytes == 0 {
             self.interruption = Some(Interruption::BudgetExceeded);
+            return Err(Interrupt);
+        }
+        if self.cancellation.is_some_and(CancellationToken::is_cancelled) {
+            self.interruption = Some(Interruption::Cancelled);
             return Err(Interrupt);
         }
         Ok(())

@@ -72,6 +72,11 @@ impl Resources {
         self.transaction_bytes.get_total() + self.version_bytes.get_total()
     }
 
+    /// Databases that use less than this are exempt from eviction. At least one database always uses as much.
+    pub fn compute_mean_memory_bytes(&self) -> usize {
+        self.get_memory_bytes() / self.active_databases.get_total().max(1)
+    }
+
     /// Returns whether eviction has fallen so far behind that no transaction may start or grow.
     pub fn is_memory_exhausted(&self) -> bool {
         self.get_memory_bytes() > self.limits.max_worker_transaction_bytes / 4 * 5

@@ -106,9 +106,10 @@ impl DataService {
         self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
         self.state.sample_applied_index(now, context.get_applied_index());
         if let Some(max_age) = self.resources.0.update_eviction_age(now) {
+            let mean_bytes = self.resources.0.compute_mean_memory_bytes();
             self.dispatch_to_matching(
                 context,
-                |database| database.get_copy().is_some_and(|copy| copy.has_snapshots()),
+                |database| database.get_copy().is_some_and(|copy| copy.compute_memory_bytes() >= mean_bytes),
                 |database, shard| database.evict_snapshots(shard, max_age),
             );
         }

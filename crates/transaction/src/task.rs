@@ -6,7 +6,7 @@
 use crate::execution::Execution;
 use crate::versions::Pin;
 use bytes::Bytes;
-use hearthdb_base::{Job, JobClass};
+use hearthdb_base::{Job, JobClass, JobOutput};
 use hearthdb_protocol::data::{DataRequest, SessionKey};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::service::Caller;
@@ -52,6 +52,14 @@ pub(crate) struct Progress {
     pub finished: Option<(Box<Execution>, Reservation)>,
     /// How often a job's result was lost to a concurrent commit or to the cache.
     pub retry_count: u8,
+    pub prefetch_output: Option<JobOutput>,
+}
+
+impl Progress {
+    /// Returns the value that the latest job of `read_or_prefetch` read, if its type is `T`.
+    pub fn get_prefetched_value<T: 'static>(&self) -> Option<&T> {
+        self.prefetch_output.as_ref()?.downcast_ref::<Option<T>>()?.as_ref()
+    }
 }
 
 /// What a statement holds while a job runs it.
@@ -74,14 +82,14 @@ pub(crate) enum Blocked {
 }
 
 /// Runs `read` without blocking. If it needs the disk, a job repeats it, which fills the cache for the task's next run.
-pub(crate) fn read_or_prefetch<S: Clone + Send + 'static, T>(
+pub(crate) fn read_or_prefetch<S: Clone + Send + 'static, T: Send + 'static>(
     source: &S,
     read: impl Fn(&S, ReadMode) -> Result<T, ReadError> + Send + 'static,
 ) -> Result<T, Blocked> {
     read(source, ReadMode::NonBlocking).map_err(|error| match error {
         ReadError::WouldBlock => {
             let source = source.clone();
-            Blocked::Prefetch(Job::new(JobClass::Read, move || drop(read(&source, ReadMode::Blocking))))
+            Blocked::Prefetch(Job::new(JobClass::Read, move || read(&source, ReadMode::Blocking).ok()))
         }
         // The store ends this term and rebuilds the replica; the caller then resends to the next leader.
         ReadError::Damaged(_) => Blocked::Wait,

@@ -10,6 +10,13 @@ impl ServingCopy {
         !self.transactions.is_empty() || !self.cursors.is_empty()
     }
 
+    /// Returns this database's part of the memory that `max_worker_transaction_bytes` limits.
+    pub fn compute_memory_bytes(&self) -> usize {
+        let transactions = self.transactions.values().map(|open| open.memory.get_amount());
+        let cursors = self.cursors.values().map(|open| open.memory.get_amount());
+        transactions.chain(cursors).sum::<usize>() + self.versions.get_version_bytes()
+    }
+
     pub fn has_transaction_within(&self, max_age: Duration, now: Instant) -> bool {
         self.transactions.values().any(|open| now - open.started_at < max_age)
     }

@@ -195,6 +195,7 @@ impl ServingCopy {
                 self.cursors.remove(&cursor_id);
                 Ok(Answer::None)
             }
+            DataOperation::Cancel { .. } => Ok(Answer::None),
         }
     }
 

@@ -24,7 +24,7 @@ pub(super) struct OpenCursor {
     last_reply: Bytes,
     pub opened_at: Instant,
     pub last_used_at: Instant,
-    memory: Charge,
+    pub memory: Charge,
     _count: Charge,
 }
 

@@ -1,5 +1,6 @@
 //! Runs a statement on the worker's thread if it is cheap and its data is cached, and otherwise hands it to a job.
 
+use crate::cancellation::CancellationToken;
 use crate::execution::{Access, Budget, DatabaseSettings, Execution, Footprint, Interruption, Program, ProgramKind};
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Reservation};
@@ -105,6 +106,7 @@ impl Executor {
                 program: program.clone(),
                 footprint: std::mem::take(footprint),
                 result: Err(interruption),
+                cancellation: CancellationToken::default(),
             };
             Blocked::Execute(Box::new(execution), reserve())
         })

@@ -55,7 +55,7 @@ pub(super) struct Transaction {
     pub is_running: bool,
     pub started_at: Instant,
     snapshot_time_ms: Option<i64>,
-    memory: Charge,
+    pub memory: Charge,
     _count: Charge,
 }
 
@@ -248,6 +248,13 @@ impl ServingCopy {
         if self.find_transaction(id, handle).is_some() {
             self.transactions.remove(&id.session);
             self.retry_queues.remove_session(id.session);
+        }
+    }
+
+    /// Ends the transaction whose statement held `reservation`, if it is open.
+    pub fn close_interrupted_transaction(&mut self, id: TransactionId, reservation: &Reservation) {
+        if let Some(open) = self.transactions.get(&id.session).filter(|open| reservation.pin.is_clone_of(&open.pin)) {
+            self.close_transaction(id, open.handle);
         }
     }
 

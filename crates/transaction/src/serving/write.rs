@@ -26,6 +26,10 @@ impl ServingCopy {
         statement: &Statement,
         progress: &mut Progress,
     ) -> Result<Answer, Blocked> {
+        // A recorded reply can be too large for the cache, and it never changes.
+        if let Some((_, Some(reply))) = progress.get_prefetched_value::<(SessionOutcome, Option<Bytes>)>() {
+            return Ok(Answer::WhenApplied(build_response(reply.clone()), Validity::Permanent));
+        }
         self.wait_until_writable(shard, progress)?;
         let command_name = get_command_name(&statement.command);
         if self.unapplied_step.is_some() && command_name == b"createIndexes" && progress.finished.is_none() {

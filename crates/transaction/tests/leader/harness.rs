@@ -9,14 +9,43 @@ use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, ShardService, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Environment;
-use hearthdb_storage::{Engine, EngineOptions, KeyspaceId, Snapshot, StorageSettings, WriteBatch};
+use hearthdb_storage::{
+    Engine, EngineOptions, ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, StorageSettings,
+    WriteBatch,
+};
 use hearthdb_transaction::{DataService, WorkerResources};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-const DATABASE: DatabaseId = DatabaseId(42);
+struct SmallCacheSnapshot {
+    snapshot: Arc<dyn Snapshot>,
+    max_value_bytes: usize,
+}
+
+impl Snapshot for SmallCacheSnapshot {
+    fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.snapshot.get(key, mode)? {
+            Some(value) if mode == ReadMode::NonBlocking && value.len() > self.max_value_bytes => {
+                Err(ReadError::WouldBlock)
+            }
+            value => Ok(value),
+        }
+    }
+
+    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+        self.snapshot.scan(range, mode, rows)
+    }
+
+    fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
+        self.snapshot.estimate_size_bytes(mode)
+    }
+
+    fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
+        self.snapshot.export_chunk(position, target_bytes)
+    }
+}
 
 pub struct TestContext {
     pub shard: ShardId,
@@ -25,6 +54,8 @@ pub struct TestContext {
     pub calls: VecDeque<(CallId, Request)>,
     pub unapplied: Vec<WriteBatch>,
     pub applied_bytes: usize,
+    /// If set, a non-blocking read of a larger value always fails.
+    pub max_cached_value_bytes: Option<usize>,
     pub jobs: VecDeque<(JobId, Job)>,
     /// Each response, and whether it needs a term probe.
     pub responses: BTreeMap<Caller, (Response, bool)>,
@@ -76,7 +107,11 @@ impl LeaderContext for TestContext {
     }
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
-        self.engine.get_snapshot(self.shard, keyspace)
+        let snapshot = self.engine.get_snapshot(self.shard, keyspace);
+        match self.max_cached_value_bytes {
+            Some(max_value_bytes) => Arc::new(SmallCacheSnapshot { snapshot, max_value_bytes }),
+            None => snapshot,
+        }
     }
 
     fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {
@@ -120,6 +155,8 @@ impl LeaderContext for TestContext {
 pub struct TestShard {
     pub context: TestContext,
     pub service: Box<DataService>,
+    /// The database that requests name.
+    pub database: DatabaseId,
     /// The epoch that data requests name.
     pub route_epoch: u64,
     resources: WorkerResources,
@@ -143,6 +180,7 @@ impl TestShard {
             calls: VecDeque::new(),
             unapplied: Vec::new(),
             applied_bytes: 0,
+            max_cached_value_bytes: None,
             jobs: VecDeque::new(),
             responses: BTreeMap::new(),
             engine,
@@ -154,7 +192,13 @@ impl TestShard {
             topology: Topology::default(),
         };
         let resources = WorkerResources::new(limits);
-        Self { context, service: Box::new(DataService::new(resources.clone())), route_epoch: 1, resources }
+        Self {
+            context,
+            service: Box::new(DataService::new(resources.clone())),
+            database: DatabaseId(42),
+            route_epoch: 1,
+            resources,
+        }
     }
 
     pub fn with_database(limits: Limits) -> Self {
@@ -172,11 +216,20 @@ impl TestShard {
     }
 
     pub fn send_lifecycle(&mut self, operation: LifecycleOperation) -> Caller {
-        self.send_request(Request::Lifecycle(LifecycleRequest { database: DATABASE, operation }))
+        self.send_request(Request::Lifecycle(LifecycleRequest { database: self.database, operation }))
     }
 
     pub fn send_operation(&mut self, operation: DataOperation) -> Caller {
-        self.send_request(Request::Data(DataRequest { database: DATABASE, epoch: self.route_epoch, operation }))
+        self.send_request(self.build_request(operation))
+    }
+
+    pub fn resend_operation(&mut self, caller: Caller, operation: DataOperation) {
+        let request = self.build_request(operation);
+        self.service.handle_request(&mut self.context, caller, request);
+    }
+
+    fn build_request(&self, operation: DataOperation) -> Request {
+        Request::Data(DataRequest { database: self.database, epoch: self.route_epoch, operation })
     }
 
     pub fn get_response(&self, caller: Caller) -> Option<DataResponse> {

@@ -2,6 +2,8 @@
 
 use crate::session::*;
 use bson::doc;
+use hearthdb_base::DatabaseId;
+use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::service::WritePressure;
 use std::time::Duration;
@@ -39,6 +41,22 @@ fn abort_the_oldest_transaction_at_the_memory_limit() {
         shard.advance_time(Duration::from_secs(5));
     }
     assert_eq!(sessions.map(|session| session.commit_transaction(shard)), [Some(251), None]);
+}
+
+#[test]
+fn keep_the_transactions_of_a_small_database_at_the_memory_limit() {
+    let shard = &mut create_habits(Limits { max_worker_transaction_bytes: 1_000_000, ..Limits::default() }, 1);
+    let (mut small, mut large) = (Session::new(1), Session::new(2));
+    small.begin_transaction(shard, &build_increment(0));
+    shard.advance_time(Duration::from_secs(5));
+    let small_database = std::mem::replace(&mut shard.database, DatabaseId(43));
+    shard.send_lifecycle(LifecycleOperation::Create { name: "user_43".into() });
+    let response = large.begin_transaction(shard, &build_insert([doc! {"text": "x".repeat(1_100_000)}]));
+    assert_eq!(get_error_code(&response), None);
+    shard.advance_time(Duration::from_secs(5));
+    assert_eq!(large.commit_transaction(shard), Some(251));
+    shard.database = small_database;
+    assert_eq!(small.commit_transaction(shard), None);
 }
 
 #[test]

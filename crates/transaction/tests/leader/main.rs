@@ -1,5 +1,6 @@
 //! Drives the leaders of data shards step by step, in virtual time.
 
+mod cancellation;
 mod cursors;
 mod harness;
 mod isolation;

@@ -96,3 +96,16 @@ fn report_an_expired_outcome_as_unknown() {
         shard.advance_time(Duration::from_secs(60));
     }
 }
+
+#[test]
+fn repeat_a_reply_that_is_too_large_for_the_cache() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let update = doc! {"$inc": {"count": 1}, "$set": {"text": "x".repeat(10_000)}};
+    let command = doc! {"findAndModify": "habits", "query": {"_id": 0}, "update": update, "new": true};
+    let write = Session::new(1).build_write(&command, Default::default());
+    let expected = decode_reply(&shard.run_operation(write.clone()));
+    shard.context.max_cached_value_bytes = Some(5000);
+    let caller = shard.send_operation(write);
+    shard.run_next_job();
+    assert_eq!(shard.get_response(caller).as_ref().map(decode_reply), Some(expected));
+}
