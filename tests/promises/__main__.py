@@ -6,6 +6,7 @@ import math
 import shutil
 import signal
 import sys
+import time
 from pathlib import Path
 
 from harness import REGIONS, Cluster, reserve_ports
@@ -75,10 +76,10 @@ def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None
 
 
 def record_external_cluster(directory: Path, arguments: argparse.Namespace) -> None:
-    with record_clients(directory, dict(arguments.uri), arguments.seed) as recording:
+    with record_clients(directory, dict(arguments.uri), arguments.seed):
         append_record(directory, Fault("external", "external", None, 0, 0, math.inf, math.inf))
         print(f"recording for {arguments.duration_s:.0f} s: faults may start", flush=True)
-        recording.stop_event.wait(arguments.duration_s)
+        time.sleep(arguments.duration_s)
 
 
 def check_record(directory: Path) -> bool:

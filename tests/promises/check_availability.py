@@ -21,11 +21,13 @@ class AvailabilityChecker:
         self._history = history
         self._verdicts = verdicts
         self._compute_running_time = StallIndex(history.stalls).compute_running_time
+        self._outages = [fault for fault in history.faults if fault.scope not in ("minority", "catalog")]
         plan = history.plan
         self._fixed_homes = {name: home for name, home in plan.homes.items() if name not in plan.moving_databases}
 
     def check_history(self) -> None:
         self._check_write_pauses()
+        self._check_errors()
         for fault in self._history.faults:
             self._verdicts.add_case(Promise.RECOVERY, not fault.error, fault.end_s, fault)
             operations = [
@@ -46,7 +48,6 @@ class AvailabilityChecker:
         """Measures, for each front's writer, the time from its first unacknowledged write to the next answer."""
         moves = self._history.group_steps("moves")
         probes = (each for each in self._history.operations if each.kind == "write_probe" and each.database in moves)
-        outages = [fault for fault in self._history.faults if fault.scope not in ("minority", "catalog")]
         for operations in group_by(probes, lambda probe: probe.id % MAX_CLIENT_COUNT).values():
             database, region = operations[0].database, operations[0].region
             move_requests = [step.request for step in moves[database] if step.action == "move"]
@@ -54,13 +55,34 @@ class AvailabilityChecker:
             for request in (request for operation in operations for request in operation.requests):
                 start_s, end_s = request.start_s if start_s is None else start_s, request.end_s
                 is_moving = any(move.start_s < end_s and start_s < move.end_s for move in move_requests)
-                if is_moving and not any(fault.start_s < end_s and start_s < fault.end_s for fault in outages):
+                if is_moving and not any(fault.start_s < end_s and start_s < fault.end_s for fault in self._outages):
                     pause_s = self._compute_running_time(start_s, end_s)
                     evidence = (database, "from", region, "paused for", pause_s, "s until", request)
                     self._verdicts.add_case(Promise.WRITE_PAUSE, pause_s <= WRITE_PAUSE_LIMIT_S, end_s, *evidence)
                     self._verdicts.add_duration(Promise.WRITE_PAUSE, pause_s)
                 if request.code in (OK, OVERLOADED):
                     start_s = None
+
+    def _check_errors(self) -> None:
+        """Outside outages, and the time to reconnect after one, each error must be one that the driver retries."""
+        for operation in self._history.operations:
+            start_s, end_s = operation.requests[0].start_s, operation.requests[-1].end_s
+            outage_end_s = max((fault.end_s for fault in self._outages if fault.start_s < end_s), default=None)
+            if operation.kind == "read_probe" or not self._has_reconnected(outage_end_s, start_s):
+                continue
+            errors = [
+                request
+                for request in operation.requests
+                if request.code not in (OK, OVERLOADED, 43, operation.second_database_code)
+                and "TransientTransactionError" not in request.labels
+                and request.command != "abortTransaction"
+            ]
+            self._verdicts.add_case(Promise.TRANSPARENT, not errors, end_s, operation.database, operation.id, errors)
+
+    def _has_reconnected(self, outage_end_s: float | None, time_s: float) -> bool:
+        if outage_end_s is None:
+            return True
+        return outage_end_s < time_s and self._compute_running_time(outage_end_s, time_s) > FAILOVER_LIMIT_S
 
     def _check_bystanders(self, fault: Fault, probes: list[Operation]) -> None:
         promise = Promise.CATALOG_OUTAGE if fault.scope == "catalog" else Promise.OTHER_REGIONS

@@ -47,7 +47,9 @@ class ControlClient:
 
     def _count_rounds(self, max_interval_s: float) -> Iterator[int]:
         for round_index in itertools.count(1):
-            if self._recording.stop_event.wait(self._random.uniform(0.1, max_interval_s)):
+            if self._recording.stop_event.wait(
+                self._random.uniform(0.1, max_interval_s * self._recording.think_time_factor)
+            ):
                 return
             yield round_index
 

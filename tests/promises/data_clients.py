@@ -60,7 +60,8 @@ class DataClient:
                 self._run_command(operation, group)
             append_record(self._recording.directory, operation)
             backoff_s = 0 if operation.find_first_answer() else 0.1
-            time.sleep(backoff_s + self._random.uniform(0, 2 * MEAN_THINK_TIME_S[role]))
+            think_time_s = self._random.uniform(0, 2 * MEAN_THINK_TIME_S[role]) * self._recording.think_time_factor
+            time.sleep(backoff_s + think_time_s)
 
     def _choose_group(self) -> int:
         newest_group = int((time.monotonic() - self._recording.plan.start_s) / GROUP_DURATION_S)

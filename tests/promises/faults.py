@@ -256,7 +256,10 @@ class FaultInjector:
         self._admins[self._region].command("decommissionStore", name, region=self._region)
         if is_interrupted:
             self._disrupt_randomly(self._list_stores(), [], duration_s=10)
-        self._wait_for_region(lambda region: get_states(region)[name] == "decommissioned", f"{name} is decommissioned")
+        # `stores` is empty while the placement shard has no leader.
+        self._wait_for_region(
+            lambda region: get_states(region).get(name) == "decommissioned", f"{name} is decommissioned"
+        )
         self._cluster.kill_nodes(name)
         self._removed_stores.add(name)
 

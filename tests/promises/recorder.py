@@ -4,8 +4,7 @@ import contextlib
 import threading
 import time
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
-from multiprocessing.synchronize import Event
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -82,7 +81,8 @@ class Recording:
     directory: Path
     plan: Plan
     uris: dict[str, str]
-    stop_event: Event
+    stop_event: threading.Event = field(default_factory=threading.Event)
+    think_time_factor: float = 1
 
     def list_front_uris(self, region: str) -> list[str]:
         user_info, _, address = self.uris[region].rpartition("@")

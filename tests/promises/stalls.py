@@ -4,34 +4,41 @@ import bisect
 import os
 import tempfile
 import time
-from collections.abc import Callable, Iterable
-from pathlib import Path
+from collections.abc import Iterable, Iterator
 
 from promises.history import Stall, append_record
+from promises.recorder import Recording
 
 SAMPLE_INTERVAL_S = 0.02
 MIN_STALL_S = 0.03
+MAX_THINK_TIME_FACTOR = 8
 
 
-def record_scheduler_stalls(directory: Path, is_stopped: Callable[[], bool]) -> None:
+def sample_stalls(recording: Recording) -> Iterator[bool]:
+    """Wakes up periodically, records each late wake-up, and yields whether it was late."""
     due_s = time.monotonic()
-    while not is_stopped():
+    while not recording.stop_event.is_set():
         now_s = time.monotonic()
-        if now_s - due_s > MIN_STALL_S:
-            append_record(directory, Stall(due_s, now_s))
+        is_late = now_s - due_s > MIN_STALL_S
+        if is_late:
+            append_record(recording.directory, Stall(due_s, now_s))
+        yield is_late
         due_s = now_s + SAMPLE_INTERVAL_S
         time.sleep(SAMPLE_INTERVAL_S)
 
 
-def record_disk_stalls(directory: Path, is_stopped: Callable[[], bool]) -> None:
-    with tempfile.TemporaryFile(dir=directory) as file:
+def record_scheduler_stalls(recording: Recording) -> None:
+    """Also slows this process's clients during stalls, which would otherwise saturate a small machine throughout."""
+    for is_late in sample_stalls(recording):
+        factor = recording.think_time_factor * (1.3 if is_late else 0.996)
+        recording.think_time_factor = min(max(factor, 1), MAX_THINK_TIME_FACTOR)
 
-        def sync_and_poll() -> bool:
+
+def record_disk_stalls(recording: Recording) -> None:
+    with tempfile.TemporaryFile(dir=recording.directory) as file:
+        for _ in sample_stalls(recording):
             os.pwrite(file.fileno(), b"x", 0)
             os.fdatasync(file.fileno())
-            return is_stopped()
-
-        record_scheduler_stalls(directory, sync_and_poll)
 
 
 class StallIndex:

@@ -25,7 +25,7 @@ INSERT_ROW = Statement("insert_row")
 Record = Operation | FinalState | Step | Fault | Stall
 
 
-def find_violations(*records: Record, is_moving: bool = False) -> set[str]:
+def find_violations(*records: Record, is_moving: bool = False, allows_errors: bool = True) -> set[str]:
     """Checks a record of the database `db`, whose first home is `east`. The default final state is empty."""
     history = History(
         Plan(0, "check", 0, {"db": "east"}, ["db"] if is_moving else []),
@@ -35,7 +35,8 @@ def find_violations(*records: Record, is_moving: bool = False) -> set[str]:
         [record for record in records if isinstance(record, Fault)],
         [record for record in records if isinstance(record, Stall)],
     )
-    return {promise.name for promise in check_history(history).violations}
+    names = {promise.name for promise in check_history(history).violations}
+    return names - {"TRANSPARENT"} if allows_errors else names
 
 
 def build_state(**lists: list[int]) -> FinalState:
@@ -318,6 +319,20 @@ def test_find_unavailable_database(fault: Fault, promise: str) -> None:
     assert check_write(2.1, OK) == set()
     assert check_write(6, OK) == {promise}
     assert check_write(2.1, 133) == {promise}
+
+
+@pytest.mark.parametrize(
+    ("scope", "start_s", "code", "expected"),
+    [
+        ("minority", 2, 251, set()),
+        ("minority", 2, 6, {"TRANSPARENT"}),
+        ("quorum", 2, 6, set()),
+        ("quorum", 36, 6, {"TRANSPARENT"}),
+    ],
+)
+def test_check_error_during_fault(scope: FaultScope, start_s: float, code: int, expected: set[str]) -> None:
+    writer = build_transaction(1, build_append("x"), start_s=start_s, code=code)
+    assert find_violations(build_fault(scope, "west"), writer, allows_errors=False) == expected
 
 
 def test_find_failed_recovery() -> None:

@@ -20,6 +20,7 @@ class Promise(enum.Enum):
     DOCUMENTED_ERRORS = "Valid requests get only the documented errors"
     SINGLE_HOME = "Only the current home serves a database"
     WRITE_PAUSE = "A move pauses writes for at most 3 s"
+    TRANSPARENT = "Moves and elections cause only retryable errors"
     QUEUED_MOVES = "An acknowledged queued move completes with its data"
     NEW_NAMES = "New databases and users are known within 5 s"
     ONE_CREATE = "Concurrent creates leave one home"
@@ -36,7 +37,8 @@ class Promise(enum.Enum):
 
 # These can be judged only if the record says which faults held when.
 SCHEDULE_PROMISES = frozenset(
-    Promise[name] for name in ("WRITE_PAUSE", "CUT_OFF", "FAST_REFUSAL", "OTHER_REGIONS", "CATALOG_OUTAGE", "MINORITY")
+    Promise[name]
+    for name in ("WRITE_PAUSE", "TRANSPARENT", "CUT_OFF", "FAST_REFUSAL", "OTHER_REGIONS", "CATALOG_OUTAGE", "MINORITY")
 )
 
 

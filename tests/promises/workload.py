@@ -7,8 +7,9 @@ import random
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from functools import partial
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 from harness import Client, Document, generate_name, wait_until
@@ -25,6 +26,7 @@ MOVE_INTERVALS_S = (5, 2, 1, 1, 1, 1, 1, 1)
 BUSY_MOVING_DATABASE_COUNT = 2
 LARGE_DATABASE_KILOBYTES = 4_000
 FINAL_READ_TIMEOUT_S = 120
+Task = Callable[[], object]
 
 
 def compute_checksum(entries: Iterable[Document]) -> int:
@@ -48,25 +50,33 @@ def create_databases(uris: dict[str, str], seed: int) -> Plan:
     )
 
 
-def run_threads(recording: Recording, tasks: list[Callable[[], None]]) -> None:
-    """Runs `tasks` beside a stall monitor. The failure of one, or the parent's exit, stops the recording."""
-    parent = multiprocessing.parent_process()
-    assert parent is not None, "clients run in child processes"
-    monitor: Callable[[], None] = partial(
-        record_scheduler_stalls, recording.directory, lambda: recording.stop_event.is_set() or not parent.is_alive()
-    )
-    with ThreadPoolExecutor(len(tasks) + 1) as pool:
-        for future in as_completed(pool.submit(task) for task in [*tasks, monitor]):
+def run_client_process(
+    directory: Path, plan: Plan, uris: dict[str, str], region: str | None, stop_pipe: Connection
+) -> None:
+    """Runs the clients of `region`, or else the control clients, until one fails or the parent closes `stop_pipe`.
+
+    A `multiprocessing.Event` would make all threads contend for one lock, which stalls them on a busy machine.
+    """
+    recording = Recording(directory, plan, uris)
+    tasks = list_data_tasks(recording, region) if region else list_control_tasks(recording)
+    tasks.append(partial(record_scheduler_stalls, recording))
+    tasks.append(partial(stop_pipe.poll, None))
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        futures = [pool.submit(task) for task in tasks]
+        try:
+            wait(futures, return_when=FIRST_COMPLETED)
+        finally:
             recording.stop_event.set()
-            future.result()
+    for future in futures:
+        future.result()
 
 
-def run_data_clients(recording: Recording, region: str) -> None:
+def list_data_tasks(recording: Recording, region: str) -> list[Task]:
     region_client = connect_client(recording.uris[region])
     fronts = [connect_client(uri) for uri in recording.list_front_uris(region)]
     indexes = itertools.count(list(recording.uris).index(region) + 1, len(recording.uris))
     local_counts = {f"{recording.plan.prefix}_{region}_{index}": n for index, n in enumerate(LOCAL_CLIENT_COUNTS)}
-    tasks: list[Callable[[], None]] = []
+    tasks: list[Task] = []
     for name in recording.plan.homes:
         roles: list[tuple[ClientRole, Client]] = [("mixed", region_client)] * local_counts.get(name, 1)
         if name in recording.plan.moving_databases[BUSY_MOVING_DATABASE_COUNT:]:
@@ -79,21 +89,21 @@ def run_data_clients(recording: Recording, region: str) -> None:
         for role, client in roles:
             data_client = DataClient(recording, next(indexes), region, name, client, fronts)
             tasks.append(partial(data_client.run_operations, role))
-    run_threads(recording, tasks)
+    return tasks
 
 
-def run_control_clients(recording: Recording) -> None:
+def list_control_tasks(recording: Recording) -> list[Task]:
     create_client = partial(ControlClient, recording, {key: connect_client(uri) for key, uri in recording.uris.items()})
-    tasks: list[Callable[[], None]] = [
+    tasks: list[Task] = [
         create_client("names").cycle_names,
         create_client("schemas").change_schema,
-        partial(record_disk_stalls, recording.directory, recording.stop_event.is_set),
+        partial(record_disk_stalls, recording),
     ]
     for index, name in enumerate(recording.plan.moving_databases):
         tasks.append(partial(create_client("moves", index).move_database, name, MOVE_INTERVALS_S[index]))
     for index, method in enumerate(("drop", "password", "role")):
         tasks.append(partial(create_client("credentials", index).revoke_users, method))
-    run_threads(recording, tasks)
+    return tasks
 
 
 def record_final_state(recording: Recording) -> None:
@@ -127,22 +137,25 @@ def record_final_state(recording: Recording) -> None:
 
 
 @contextlib.contextmanager
-def record_clients(directory: Path, uris: dict[str, str], seed: int) -> Iterator[Recording]:
+def record_clients(directory: Path, uris: dict[str, str], seed: int) -> Iterator[None]:
     """Runs all clients for the duration of the block, and then records the final state."""
     context = multiprocessing.get_context("spawn")
-    recording = Recording(directory, create_databases(uris, seed), uris, context.Event())
-    append_record(directory, recording.plan)
-    processes = [context.Process(target=run_data_clients, args=(recording, region)) for region in uris]
-    processes.append(context.Process(target=run_control_clients, args=(recording,)))
+    plan = create_databases(uris, seed)
+    append_record(directory, plan)
+    receiver, sender = context.Pipe(duplex=False)
+    processes = [
+        context.Process(target=run_client_process, args=(directory, plan, uris, region, receiver))
+        for region in (*uris, None)
+    ]
     for process in processes:
         process.start()
     try:
-        yield recording
+        yield
     finally:
-        recording.stop_event.set()
+        sender.close()
         for process in processes:
             process.join()
     exit_codes = [process.exitcode for process in processes]
     if any(exit_codes):
         raise RuntimeError(f"the record is incomplete: client processes exited with {exit_codes}")
-    record_final_state(recording)
+    record_final_state(Recording(directory, plan, uris))
