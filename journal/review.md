@@ -9,7 +9,7 @@ a load average above 200 on 32 cores, so no time here is a benchmark.
 | Bug | Evidence | Fix | Test |
 | --- | --- | --- | --- |
 | Each resend of a slow read or single write executed it again. | One aggregation occupied both query threads of its database. | A leader drops a delivery whose call already runs. | `execute_a_resent_write_once` |
-| Nothing stopped a statement. | After four aggregations with `maxTimeMS: 200` in two databases, a count of 20,000 documents in a third timed out at 5 s. | The router sends `Cancel` at a call's deadline. A statement also ends after 10 s without a resend, at a move or drop, and with the term. | `interrupt_running_and_queued_reads` |
+| Nothing stopped a statement. | After four aggregations with `maxTimeMS: 200` in two databases, a count of 20,000 documents in a third timed out at 5 s. | The router sends `Cancel` at a call's deadline, or when a reader disconnects. A statement also ends after 10 s without a resend, at a move or drop, and with the term. `query_threads` went from 4 to 16, so that two databases cannot occupy all. | `interrupt_running_and_queued_reads` |
 | Repair moved a `$currentDate` field backwards. | The later commit stored a date 1 s before that of the earlier one. | Statements that name the clock run at the time of the repair. | `repair_current_date_with_the_time_of_the_commit` |
 | Heartbeats queued behind a large append, so followers elected another leader for every shard of the thread. | Read in the code after 60 MB transactions needed 3 to 8 attempts. CPU starvation may explain those attempts too. | While a large append is in flight, the bulk channel carries a copy of each heartbeat. | `keep_leadership_while_a_large_entry_blocks_the_channel` |
 | Each front thread detected a region's outage only while it had a slow call there. | The promise check saw requests held 13 s into an outage, between immediate refusals. | Every router queries one store of each region twice a second. | `detect_an_outage_before_the_first_call` |

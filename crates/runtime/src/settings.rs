@@ -23,7 +23,7 @@ impl Default for RuntimeSettings {
                 max_batch_interval_us: 300,
                 max_client_output_bytes: 512 << 20,
                 read_threads: NonZeroU16::new(64).unwrap(),
-                query_threads: NonZeroU16::new(4).unwrap(),
+                query_threads: NonZeroU16::new(16).unwrap(),
                 background_threads: NonZeroU16::new(8).unwrap(),
             }
         }

@@ -167,9 +167,19 @@ impl FrontWorker {
         }
     }
 
+    /// A write or commit continues without its client, which may have sent it with `w: 0`.
+    fn cancel_abandoned_operations(&mut self) {
+        self.router.expire_matching_calls(|owner| {
+            let CallOwner::Operation(operation) = owner else { return false };
+            !operation.request.kind.has_durable_effect()
+                && self.connections.get(&operation.request.connection).is_some_and(|connection| connection.is_closed)
+        });
+    }
+
     fn run_maintenance(&mut self, context: &mut dyn Context) {
         let now = self.now;
         self.close_stalled_connections(context);
+        self.cancel_abandoned_operations();
         self.sessions.sweep_sessions(now);
         self.reply_encoder.set_cluster_time(context.get_unix_time_ms());
         let SharedState { settings, cursors, .. } = &*self.shared;

@@ -20,6 +20,19 @@ fn commit_read_only_transaction_without_store() {
 }
 
 #[test]
+fn cancel_only_reads_when_the_client_disconnects() {
+    for (command, expected_count) in [(build_find(), 1), (build_insert(), 0)] {
+        let (mut front, connection) = start_front();
+        front.send_command(connection, command);
+        front.deliver_event(Event::ClientDisconnected(connection));
+        front.advance_time(500);
+        let cancellations =
+            front.store_calls.iter().filter(|call| matches!(call.operation, DataOperation::Cancel { .. }));
+        assert_eq!(cancellations.count(), expected_count);
+    }
+}
+
+#[test]
 fn continue_transaction_on_another_worker() {
     let (mut front, connection) = start_front();
     let mut sibling = front.start_sibling();
