@@ -18,6 +18,9 @@ pub struct FrontMetrics {
     pub cursors: Gauge,
     pub request_memory_bytes: Gauge,
     pub has_revocation_proof: Gauge,
+    admission_waiters: Gauge,
+    /// This worker's part of `admission_waiters`.
+    admission_waiting_count: usize,
     failures: FxHashMap<ErrorCode, Counter>,
     latency: Histogram,
     reply_count: u64,
@@ -35,10 +38,17 @@ impl FrontMetrics {
             cursors: gauge!("hearthdb_front_cursors"),
             request_memory_bytes: gauge!("hearthdb_front_request_memory_bytes"),
             has_revocation_proof: gauge!("hearthdb_front_has_revocation_proof"),
+            admission_waiters: gauge!("hearthdb_front_admission_waiters"),
+            admission_waiting_count: 0,
             failures: FxHashMap::default(),
             latency: histogram!("hearthdb_front_request_duration_seconds"),
             reply_count: 0,
         }
+    }
+
+    pub fn set_admission_waiting_count(&mut self, count: usize) {
+        let previous_count = std::mem::replace(&mut self.admission_waiting_count, count);
+        self.admission_waiters.increment(count as f64 - previous_count as f64);
     }
 
     pub fn record_failure(&mut self, code: ErrorCode) {

@@ -28,8 +28,10 @@ pub struct FrontOptions {
     pub message_timeout_ms: u64,
     /// How long a request is resent across elections and moves before the client gets an error.
     pub request_timeout_ms: u64,
-    /// New transactions are refused while requests queue for longer than this. 0 disables load shedding.
+    /// New transactions are limited while an event loop's queue delay exceeds this. 0 disables admission control.
     pub overload_target_delay_ms: u64,
+    /// The lower target for databases with concurrent requests, which applies beside other databases. 0 disables it.
+    pub fairness_target_delay_us: u64,
     /// The PBKDF2 iterations for new passwords. At least 4096 are used.
     pub scram_iteration_count: u32,
     /// Accepts `configureFailPoint`, which the drivers' test suites need. Off because it lets a `root` user make the
@@ -46,7 +48,8 @@ impl Default for FrontOptions {
             max_request_memory_bytes: 512 << 20,
             message_timeout_ms: 60_000,
             request_timeout_ms: 30_000,
-            overload_target_delay_ms: 5,
+            overload_target_delay_ms: 3,
+            fairness_target_delay_us: 500,
             scram_iteration_count: 15_000,
             enable_test_commands: false,
         }

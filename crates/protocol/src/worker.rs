@@ -7,6 +7,7 @@
 use crate::message::Message;
 use crate::topology::NodeDescriptor;
 use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId};
+use std::time::Duration;
 
 /// Identifies a client connection. Never reused by a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,6 +72,11 @@ pub trait Environment {
 /// Everything that a worker can do to the outside world, except file access.
 pub trait Context: Environment {
     fn get_address(&self) -> Address;
+
+    /// Returns how long events have recently waited because this worker was busy. Zero where work takes no time.
+    fn get_queue_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Makes `node` a valid destination. A worker that has sent a message can be answered without registration.
     fn register_peer(&mut self, node: &NodeDescriptor);

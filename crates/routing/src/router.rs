@@ -133,8 +133,8 @@ impl<T> Router<T> {
     /// Consumes the messages that answer a router, and returns any other.
     pub fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: Message) -> Option<Message> {
         match message {
-            Message::Response { call, response, claim } => {
-                self.handle_response(context, from.node, call, response, claim)
+            Message::Response { call, response, claim, queue_delay_us } => {
+                self.handle_response(context, from.node, call, response, claim, queue_delay_us)
             }
             Message::NotLeader { call, leader } => self.handle_not_leader(context, from.node, call, leader),
             Message::ProbeReply { shards, reply } => self.handle_probe_reply(context, from.node, &shards, reply),
@@ -179,6 +179,12 @@ impl<T> Router<T> {
         }
         let deadline = self.next_tick_time.into_iter().fold(self.next_region_check_time, Instant::min);
         if self.completions.is_empty() { deadline } else { now }
+    }
+
+    /// Returns the queue delay that the latest response of `shard` reported.
+    pub fn get_queue_delay(&self, shard: ShardId) -> Duration {
+        let delay_us = self.route_indexes.get(&shard).map_or(0, |index| self.routes[*index].queue_delay_us);
+        Duration::from_micros(delay_us.into())
     }
 
     pub fn get_topology(&self) -> &Topology {
@@ -317,12 +323,14 @@ impl<T> Router<T> {
         id: CallId,
         response: Response,
         claim: Option<TermClaim>,
+        queue_delay_us: u32,
     ) {
         let Some(route_index) = self.calls.get(&id).map(|call| call.route_index) else { return };
         self.update_route(context, route_index, |route| {
             claim.iter().for_each(|claim| route.record_claim(responder, claim));
         });
         let route = &mut self.routes[route_index];
+        route.queue_delay_us = queue_delay_us;
         let Some(claim) = claim.filter(|claim| !route.is_confirmed(id, responder, claim)) else {
             return self.complete_call(id, Ok(response));
         };

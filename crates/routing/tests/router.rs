@@ -115,7 +115,12 @@ impl Fixture {
         let claim = TermClaim { term, is_leader_recovered: true, voters: NAMES.map(NodeId::from_name)[..].into() };
         self.deliver_message(
             from,
-            Message::Response { call, response: Response::Contention(Vec::new()), claim: Some(claim) },
+            Message::Response {
+                call,
+                response: Response::Contention(Vec::new()),
+                claim: Some(claim),
+                queue_delay_us: 0,
+            },
         );
     }
 

@@ -12,6 +12,7 @@ use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
 use rand::RngCore;
 use rand::rngs::ThreadRng;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub struct LoopContext {
     pub address: Address,
@@ -22,6 +23,8 @@ pub struct LoopContext {
     pub job_pools: JobPools,
     pub last_job_id: JobId,
     pub random_generator: ThreadRng,
+    /// The busy time of the latest iterations, newest first.
+    pub iteration_durations: [Duration; 2],
 }
 
 impl LoopContext {
@@ -47,6 +50,11 @@ impl Environment for LoopContext {
 impl Context for LoopContext {
     fn get_address(&self) -> Address {
         self.address
+    }
+
+    /// An event waits for about one iteration. A single long one is a pause or a large request, and not a queue.
+    fn get_queue_delay(&self) -> Duration {
+        self.iteration_durations[0].min(self.iteration_durations[1])
     }
 
     fn register_peer(&mut self, node: &NodeDescriptor) {

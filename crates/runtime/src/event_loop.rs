@@ -86,6 +86,7 @@ impl EventLoop {
                 }
             }
             let end_time = clock::get_time();
+            self.context.iteration_durations = [end_time - start_time, self.context.iteration_durations[0]];
             iteration_counter.increment(1);
             busy_time_counter.increment(end_time.as_micros() - start_time.as_micros());
             std::thread::sleep(self.pacer.finish_iteration(start_time, end_time));

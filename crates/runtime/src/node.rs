@@ -202,5 +202,6 @@ fn create_context(
         job_pools,
         last_job_id: JobId(0),
         random_generator: rand::rng(),
+        iteration_durations: Default::default(),
     })
 }

@@ -3,6 +3,7 @@
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use hearthdb_base::{Instant, Job, JobId, ShardId};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
+use hearthdb_protocol::probe::TermClaim;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::{Context, Environment};
@@ -57,6 +58,11 @@ impl LeaderState {
 /// Moves `timer` to `deadline` unless it is due earlier.
 pub(crate) fn advance_timer(timer: &mut Option<Instant>, deadline: Instant) {
     *timer = Some(timer.map_or(deadline, |current| current.min(deadline)));
+}
+
+pub(crate) fn send_response(context: &mut dyn Context, caller: Caller, response: Response, claim: Option<TermClaim>) {
+    let queue_delay_us = context.get_queue_delay().as_micros().try_into().unwrap_or(u32::MAX);
+    context.send_message(caller.address, &Message::Response { call: caller.call, response, claim, queue_delay_us });
 }
 
 pub(crate) struct ServiceContext<'a> {
@@ -114,16 +120,14 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn send_response(&mut self, caller: Caller, response: Response) {
-        self.context.send_message(caller.address, &Message::Response { call: caller.call, response, claim: None });
+        send_response(self.context, caller, response, None);
     }
 
     fn send_unconfirmed_response(&mut self, caller: Caller, response: Response) {
         let ServiceId { shard, term } = self.state.id;
         match self.host.replication.get_term_claim(shard, term) {
             None => self.host.send_not_leader(self.context, shard, caller),
-            claim => {
-                self.context.send_message(caller.address, &Message::Response { call: caller.call, response, claim })
-            }
+            claim => send_response(self.context, caller, response, claim),
         }
     }
 

@@ -7,6 +7,7 @@ use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
 use crate::founding::Founding;
 use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
+use crate::leader::send_response;
 use crate::leaders::Leaders;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
@@ -136,8 +137,7 @@ impl StoreWorker {
             PlacementRequest::Describe if matches!(get_wait_reason(), Some(WaitReason::Quorum { .. })) => {
                 let response =
                     Response::Placement(PlacementResponse::Described(Box::new(describe_waiting_shards(host))));
-                return context
-                    .send_message(caller.address, &Message::Response { call: caller.call, response, claim: None });
+                return send_response(context, caller, response, None);
             }
             _ => {}
         }

@@ -1,102 +1,220 @@
-//! Runs the controller against a model of one first-in, first-out server, in steps of one millisecond.
+//! Runs the controller against a model of one event loop behind a network, in virtual time.
 
 use super::*;
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
-const TARGET_DELAY: Duration = Duration::from_millis(5);
-const REQUESTS_PER_TRANSACTION: usize = 4;
-const CAPACITY_PER_MS: usize = 10;
-const BUSY_DATABASE: DatabaseId = DatabaseId(0);
+const SHARD: ShardId = ShardId::CATALOG;
+const REQUESTS_PER_TRANSACTION: u64 = 4;
+const REQUEST_COST_US: u64 = 10;
+const ITERATION_COST_US: u64 = 100;
+/// Transactions per second if iterations had no fixed cost.
+const CAPACITY: u64 = 1_000_000 / (REQUESTS_PER_TRANSACTION * REQUEST_COST_US);
+/// Databases with lower ids have closed-loop writers. Each other database has one transaction.
+const FIRST_SEQUENTIAL_DATABASE: u64 = 1000;
+const BACKOFF_US: u64 = 400_000;
 
-#[derive(Default)]
+struct Transaction {
+    database: u64,
+    start_us: u64,
+    completed_request_count: u64,
+}
+
+enum Event {
+    Arrival(Transaction),
+    Request(Transaction),
+    Response(Transaction, Duration),
+}
+
 struct Model {
-    control: AdmissionControl<DatabaseId>,
-    now: Instant,
-    /// The arrival time, the number of later requests, and the database.
-    server_queue: VecDeque<(Instant, usize, DatabaseId)>,
-    database_count: u64,
-    /// Transactions of `BUSY_DATABASE` never return, as if a leader held them.
-    holds_busy_database: bool,
+    control: AdmissionControl<Transaction>,
+    now_us: u64,
+    next_arrival_us: u64,
+    next_expiry_us: u64,
+    /// Keyed by time and serial number.
+    events: BTreeMap<(u64, u64), Event>,
+    serial: u64,
+    /// Returns the time at which a response that is sent at the given time arrives.
+    compute_delivery_us: fn(u64) -> u64,
 }
 
 #[derive(Debug, Default)]
 struct Report {
-    commit_count: usize,
-    refused_databases: Vec<DatabaseId>,
-    max_delay: Duration,
+    sequential_commit_count: u64,
+    max_sequential_latency_us: u64,
+    writer_commit_counts: BTreeMap<u64, u64>,
+    immediate_refusal_count: u64,
+    expired_count: usize,
 }
 
 impl Model {
-    /// Runs one second with the given arrivals per millisecond, for distinct databases and for `BUSY_DATABASE`.
-    fn run_second(&mut self, distinct_rate: usize, busy_rate: usize) -> Report {
+    fn new(compute_delivery_us: fn(u64) -> u64) -> Self {
+        let control = AdmissionControl::new(&FrontOptions::default());
+        let (events, serial) = (BTreeMap::new(), FIRST_SEQUENTIAL_DATABASE);
+        Self { control, now_us: 0, next_arrival_us: 0, next_expiry_us: 0, events, serial, compute_delivery_us }
+    }
+
+    fn schedule_event(&mut self, time_us: u64, event: Event) {
+        self.serial += 1;
+        self.events.insert((time_us, self.serial), event);
+    }
+
+    fn schedule_arrival(&mut self, start_us: u64, database: u64) {
+        self.schedule_event(start_us, Event::Arrival(Transaction { database, start_us, completed_request_count: 0 }));
+    }
+
+    fn add_writers(&mut self, database: u64, writer_count: usize) {
+        (0..writer_count).for_each(|_| self.schedule_arrival(self.now_us, database));
+    }
+
+    fn send_request(&mut self, transaction: Transaction) {
+        self.control.record_request(DatabaseId(transaction.database));
+        self.schedule_event(self.now_us, Event::Request(transaction));
+    }
+
+    fn refuse_transaction(&mut self, transaction: Transaction) {
+        if transaction.database < FIRST_SEQUENTIAL_DATABASE {
+            self.schedule_arrival(self.now_us + BACKOFF_US, transaction.database);
+        }
+    }
+
+    fn handle_arrival(&mut self, transaction: Transaction, report: &mut Report) {
+        let arrival = Arrival { shard: SHARD, database: DatabaseId(transaction.database), session: None };
+        match self.control.submit_request(Instant::from_micros(self.now_us), arrival, transaction) {
+            Decision::Admitted(transaction) => self.send_request(transaction),
+            Decision::Refused(transaction) => {
+                report.immediate_refusal_count += 1;
+                self.refuse_transaction(transaction);
+            }
+            Decision::Queued => {}
+        }
+    }
+
+    fn handle_response(&mut self, mut transaction: Transaction, delay: Duration, report: &mut Report) {
+        let database = transaction.database;
+        self.control.record_completion(Instant::from_micros(self.now_us), SHARD, DatabaseId(database), delay);
+        transaction.completed_request_count += 1;
+        if transaction.completed_request_count < REQUESTS_PER_TRANSACTION {
+            self.send_request(transaction);
+        } else if database < FIRST_SEQUENTIAL_DATABASE {
+            *report.writer_commit_counts.entry(database).or_default() += 1;
+            self.schedule_arrival(self.now_us, database);
+        } else {
+            report.sequential_commit_count += 1;
+            report.max_sequential_latency_us = report.max_sequential_latency_us.max(self.now_us - transaction.start_us);
+        }
+    }
+
+    fn run_second(&mut self, sequential_rate: u64) -> Report {
         let mut report = Report::default();
-        for time_ms in 0..1000 {
-            self.now = self.now + Duration::from_millis(1);
-            for index in 0..busy_rate + distinct_rate {
-                self.database_count += 1;
-                let database = if index < busy_rate { BUSY_DATABASE } else { DatabaseId(self.database_count) };
-                if self.control.is_limiting() {
-                    self.control.enqueue_request(self.now, database, database);
-                } else {
-                    self.start_transaction(database);
+        let end_us = self.now_us + 1_000_000;
+        self.next_arrival_us = self.now_us;
+        while self.now_us < end_us {
+            while sequential_rate > 0 && self.next_arrival_us <= self.now_us {
+                self.schedule_arrival(self.next_arrival_us, self.serial);
+                self.next_arrival_us += 1_000_000 / sequential_rate;
+            }
+            let now = Instant::from_micros(self.now_us);
+            for transaction in self.control.poll_admitted(now, Duration::ZERO) {
+                self.send_request(transaction);
+            }
+            if self.now_us >= self.next_expiry_us {
+                self.next_expiry_us = (now + CONTROL_INTERVAL).as_micros();
+                for transaction in self.control.remove_expired(now) {
+                    report.expired_count += 1;
+                    self.refuse_transaction(transaction);
                 }
             }
-            while let Some(database) = self.control.poll_admitted() {
-                self.start_transaction(database);
+            let mut requests = Vec::new();
+            while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now_us) {
+                match entry.remove() {
+                    Event::Arrival(transaction) => self.handle_arrival(transaction, &mut report),
+                    Event::Request(transaction) => requests.push(transaction),
+                    Event::Response(transaction, delay) => self.handle_response(transaction, delay, &mut report),
+                }
             }
-            self.serve_requests(&mut report);
-            if time_ms % CONTROL_INTERVAL.as_millis() == 0 {
-                self.control.finish_interval(self.now, &mut report.refused_databases);
+            let iteration_us = ITERATION_COST_US + REQUEST_COST_US * requests.len() as u64;
+            self.now_us += iteration_us;
+            for transaction in requests {
+                let event = Event::Response(transaction, Duration::from_micros(iteration_us));
+                self.schedule_event((self.compute_delivery_us)(self.now_us), event);
             }
         }
         report
     }
 
-    fn start_transaction(&mut self, database: DatabaseId) {
-        if !(self.holds_busy_database && database == BUSY_DATABASE) {
-            self.server_queue.push_back((self.now, REQUESTS_PER_TRANSACTION - 1, database));
-        }
-    }
-
-    fn serve_requests(&mut self, report: &mut Report) {
-        for _ in 0..CAPACITY_PER_MS * REQUESTS_PER_TRANSACTION {
-            let Some((arrival_time, remaining_count, database)) = self.server_queue.pop_front() else { return };
-            report.max_delay = report.max_delay.max(self.now - arrival_time);
-            self.control.record_delay(self.now - arrival_time, TARGET_DELAY);
-            if remaining_count > 0 {
-                self.server_queue.push_back((self.now, remaining_count - 1, database));
-            } else {
-                report.commit_count += 1;
-                self.control.record_transaction_end();
-            }
-        }
+    /// Returns the report of the fourth second.
+    fn run_until_stable(&mut self, sequential_rate: u64) -> Report {
+        (0..3).for_each(|_| drop(self.run_second(sequential_rate)));
+        self.run_second(sequential_rate)
     }
 }
 
+const LOOPBACK: fn(u64) -> u64 = |time_us| time_us + 500;
+const SLOW_NETWORK: fn(u64) -> u64 = |time_us| time_us + 6000;
+/// Also delivers nothing during the first 40 ms of every 200 ms.
+const STALLING_NETWORK: fn(u64) -> u64 = |time_us| (time_us + 6000).max(time_us - time_us % 200_000 + 40_000);
+
 #[test]
-fn keep_throughput_and_delay_at_three_times_capacity() {
-    let mut model = Model::default();
-    assert_eq!(model.run_second(CAPACITY_PER_MS, 0).refused_databases, []);
-    model.run_second(3 * CAPACITY_PER_MS, 0);
-    let Report { commit_count, max_delay, .. } = model.run_second(3 * CAPACITY_PER_MS, 0);
-    assert!(commit_count >= 990 * CAPACITY_PER_MS && max_delay <= 2 * TARGET_DELAY, "{commit_count} {max_delay:?}");
-    model.run_second(CAPACITY_PER_MS / 2, 0);
-    assert!(model.control.is_idle());
+fn keep_throughput_and_refuse_on_arrival_at_three_times_capacity() {
+    for network in [LOOPBACK, SLOW_NETWORK] {
+        let mut model = Model::new(network);
+        model.run_second(CAPACITY / 2);
+        for second in 0..4 {
+            let report = model.run_second(3 * CAPACITY);
+            assert!(report.sequential_commit_count >= CAPACITY * 9 / 10, "second={second} {report:?}");
+            let is_refusal_quick = report.immediate_refusal_count > 100 * report.expired_count as u64;
+            assert!(second == 0 || is_refusal_quick, "second={second} {report:?}");
+        }
+        model.run_second(CAPACITY / 2);
+        let report = model.run_second(CAPACITY / 2);
+        assert!(report.max_sequential_latency_us < 4 * network(0) + 4000, "{report:?}");
+        (0..3).for_each(|_| drop(model.run_second(0)));
+        assert!(model.control.is_idle());
+    }
 }
 
 #[test]
-fn refuse_only_the_database_that_causes_the_overload() {
-    let mut model = Model::default();
-    model.run_second(CAPACITY_PER_MS / 2, 3 * CAPACITY_PER_MS);
-    let mut refused_databases = model.run_second(CAPACITY_PER_MS / 2, 3 * CAPACITY_PER_MS).refused_databases;
-    refused_databases.dedup();
-    assert_eq!(refused_databases, [BUSY_DATABASE]);
+fn refuse_nothing_because_of_network_delay() {
+    for network in [SLOW_NETWORK, STALLING_NETWORK] {
+        let mut model = Model::new(network);
+        for _ in 0..4 {
+            let report = model.run_second(CAPACITY * 6 / 10);
+            assert_eq!((report.immediate_refusal_count, report.expired_count), (0, 0), "{report:?}");
+        }
+    }
 }
 
 #[test]
-fn replace_tokens_of_held_transactions() {
-    let mut model = Model { holds_busy_database: true, ..Model::default() };
-    model.run_second(3 * CAPACITY_PER_MS, 0);
-    model.run_second(1, 3 * CAPACITY_PER_MS);
-    assert!(model.control.is_idle());
+fn divide_the_remaining_capacity_equally_between_concurrent_databases() {
+    let mut model = Model::new(LOOPBACK);
+    (0..100).for_each(|database| model.add_writers(database, if database % 2 == 0 { 10 } else { 50 }));
+    let report = model.run_until_stable(CAPACITY / 2);
+    assert!(report.sequential_commit_count >= CAPACITY * 49 / 100, "{report:?}");
+    assert!(report.max_sequential_latency_us < 8000, "{report:?}");
+    let counts = || report.writer_commit_counts.values().copied();
+    assert!(counts().count() == 100 && counts().sum::<u64>() >= CAPACITY / 4, "{report:?}");
+    assert!(counts().max().unwrap() - counts().min().unwrap() <= 2, "{report:?}");
+}
+
+#[test]
+fn give_concurrent_databases_all_capacity_without_others_and_a_share_under_overload() {
+    let mut model = Model::new(LOOPBACK);
+    model.add_writers(0, 1000);
+    let report = model.run_until_stable(0);
+    assert!(report.writer_commit_counts[&0] >= CAPACITY * 95 / 100, "{report:?}");
+    let report = model.run_until_stable(3 * CAPACITY);
+    assert!((CAPACITY / 10..CAPACITY / 4).contains(&report.writer_commit_counts[&0]), "{report:?}");
+}
+
+#[test]
+fn serve_new_databases_and_urgent_requests_first() {
+    let mut queue = FairQueue::default();
+    let push_request = |queue: &mut FairQueue<_>, database, request, is_urgent| {
+        queue.push_request(Instant::default(), DatabaseId(database), request, is_urgent)
+    };
+    ["first", "second", "third"].into_iter().for_each(|request| push_request(&mut queue, 1, request, false));
+    assert_eq!([queue.pop_request(), queue.pop_request()], ["first", "second"].map(Some));
+    push_request(&mut queue, 1, "urgent", true);
+    push_request(&mut queue, 2, "new database", false);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop_request())), ["new database", "urgent", "third"]);
 }

@@ -42,7 +42,6 @@ pub struct Operation {
     needs_schema_definition: bool,
     /// Set while the operation waits for admission or for a response.
     pub route: Option<Route>,
-    pub send_time: Instant,
 }
 
 impl Operation {
@@ -67,7 +66,6 @@ impl Operation {
             max_time_ms: generic.max_time_ms,
             needs_schema_definition: false,
             route: None,
-            send_time: request.arrival_time,
         })
     }
 
@@ -199,7 +197,7 @@ impl FrontWorker {
         }
         // The other operations are normally answered from a log entry or from a snapshot that is already confirmed.
         let expects_claim = matches!(operation.action, DataOperation::Read { .. } | DataOperation::Begin { .. });
-        operation.send_time = self.now;
+        self.record_request(&route);
         let request = build_request(&route, operation.action.clone());
         operation.route = Some(route);
         let options = CallOptions { timeout, expects_claim };
@@ -216,7 +214,7 @@ impl FrontWorker {
         let route = operation.route.take().expect("a sent operation has a route");
         let has_other_delivery = operation.was_sent || was_resent;
         operation.was_sent |= !matches!(result, Err(CallError::NotSent));
-        self.record_completion(context, &operation, route.home.shard, result.as_ref().ok());
+        self.record_completion(&operation, &route, result.as_ref().ok());
         let Ok(Response::Data(response)) = result else {
             return self.handle_missing_response(context, operation, route);
         };

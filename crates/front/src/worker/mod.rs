@@ -26,7 +26,7 @@ use crate::wire::MAX_MESSAGE_BYTES;
 use connection::Connection;
 use continuation::{Continuation, Continuations};
 use forwarding::Operation;
-use hearthdb_base::{Instant, ShardId};
+use hearthdb_base::Instant;
 use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::message::Response;
@@ -91,8 +91,7 @@ pub struct FrontWorker {
     /// Connections whose next message waits for `request_memory_quota`.
     memory_waiters: Vec<ConnectionId>,
     continuations: Continuations,
-    /// The local shards with recent requests.
-    admission: FxHashMap<ShardId, AdmissionControl<Box<Operation>>>,
+    admission: AdmissionControl<Box<Operation>>,
     next_control_time: Instant,
     next_maintenance_time: Instant,
     shutdown: Option<Shutdown>,
@@ -116,7 +115,7 @@ impl FrontWorker {
             resumable_connections: Vec::new(),
             memory_waiters: Vec::new(),
             continuations: Continuations::default(),
-            admission: FxHashMap::default(),
+            admission: AdmissionControl::new(&settings.options),
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
@@ -228,8 +227,8 @@ impl Worker for FrontWorker {
         self.handle_completions(context);
         while let Some(store) = self.sessions.releases.pop() {
             self.send_one_way(context, &store.route, DataOperation::Release { id: store.id, handle: store.handle });
-            self.record_transaction_end(context, store.route.home.shard);
         }
+        self.send_waiting_operations(context);
         let directory_deadline = self.directory.flush(now, &mut |shard, request, timeout| {
             let options = CallOptions { timeout, expects_claim: hearthdb_catalog::expects_claim(&request) };
             self.router.start_call(context, shard, request, options, CallOwner::Directory)
@@ -238,11 +237,15 @@ impl Worker for FrontWorker {
         if self.handle_completions(context) || !self.resumable_connections.is_empty() {
             return now;
         }
-        let needs_control = !self.admission.is_empty() || !self.memory_waiters.is_empty() || self.shutdown.is_some();
-        [self.continuations.get_next_deadline(), needs_control.then_some(self.next_control_time)]
-            .into_iter()
-            .flatten()
-            .fold(directory_deadline.min(router_deadline).min(self.next_maintenance_time), Instant::min)
+        let needs_control = !self.admission.is_idle() || !self.memory_waiters.is_empty() || self.shutdown.is_some();
+        [
+            self.continuations.get_next_deadline(),
+            self.admission.get_deadline(),
+            needs_control.then_some(self.next_control_time),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(directory_deadline.min(router_deadline).min(self.next_maintenance_time), Instant::min)
     }
 
     fn get_status(&self) -> WorkerStatus {

@@ -2,82 +2,74 @@
 
 use super::FrontWorker;
 use super::forwarding::Operation;
+use crate::admission::{Arrival, Decision};
 use crate::failure::Failure;
-use hearthdb_base::ShardId;
 use hearthdb_protocol::catalog::Route;
-use hearthdb_protocol::data::{DataOperation, DataResponse, TransactionState};
+use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
 impl FrontWorker {
+    fn is_admission_controlled(&self, route: &Route) -> bool {
+        route.home.shard.region == self.shared.settings.region
+    }
+
     pub(super) fn send_when_admitted(
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
         route: Route,
     ) {
-        let shard = route.home.shard;
-        match self.admission.get_mut(&shard).filter(|control| control.is_limiting()) {
-            None => self.send_operation(context, operation, route),
-            Some(control) => {
-                let database = route.database;
-                operation.route = Some(route);
-                control.enqueue_request(self.now, database, operation);
-                self.send_admitted_operations(context, shard);
-            }
+        if !self.is_admission_controlled(&route) {
+            return self.send_operation(context, operation, route);
+        }
+        let session = if let DataOperation::Begin { id, .. } = &operation.action { Some(id.session) } else { None };
+        let arrival = Arrival { shard: route.home.shard, database: route.database, session };
+        operation.route = Some(route);
+        match self.admission.submit_request(self.now, arrival, operation) {
+            Decision::Admitted(operation) => self.send_admitted_operation(context, operation),
+            Decision::Refused(operation) => self.shed_operation(context, operation),
+            Decision::Queued => {}
         }
     }
 
-    pub(super) fn record_completion(
-        &mut self,
-        context: &mut dyn Context,
-        operation: &Operation,
-        shard: ShardId,
-        response: Option<&Response>,
-    ) {
-        let target_delay = Duration::from_millis(self.shared.settings.options.overload_target_delay_ms);
-        if shard.region != self.shared.settings.region || target_delay.is_zero() {
+    fn send_admitted_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>) {
+        let route = operation.route.take().expect("a submitted operation has a route");
+        self.send_operation(context, operation, route);
+    }
+
+    pub(super) fn send_waiting_operations(&mut self, context: &mut dyn Context) {
+        for operation in self.admission.poll_admitted(self.now, context.get_queue_delay()) {
+            self.send_admitted_operation(context, operation);
+        }
+    }
+
+    pub(super) fn record_request(&mut self, route: &Route) {
+        if self.is_admission_controlled(route) {
+            self.admission.record_request(route.database);
+        }
+    }
+
+    pub(super) fn record_completion(&mut self, operation: &Operation, route: &Route, response: Option<&Response>) {
+        if !self.is_admission_controlled(route) {
             return;
         }
-        match operation.action {
-            DataOperation::GetMore { .. } | DataOperation::Recover { .. } => return,
-            DataOperation::Continue { .. } | DataOperation::Read { .. } => {
-                self.admission.entry(shard).or_default().record_delay(self.now - operation.send_time, target_delay);
-            }
-            _ => {}
-        }
-        match response {
-            Some(Response::Data(DataResponse::Executed { transaction: TransactionState::Open { .. }, .. })) => {}
-            _ => self.record_transaction_end(context, shard),
-        }
-    }
-
-    pub(super) fn record_transaction_end(&mut self, context: &mut dyn Context, shard: ShardId) {
-        let Some(control) = self.admission.get_mut(&shard) else { return };
-        control.record_transaction_end();
-        if control.is_limiting() {
-            self.send_admitted_operations(context, shard);
-        }
-    }
-
-    fn send_admitted_operations(&mut self, context: &mut dyn Context, shard: ShardId) {
-        while let Some(mut operation) = self.admission.get_mut(&shard).and_then(|control| control.poll_admitted()) {
-            let route = operation.route.take().expect("a queued operation has a route");
-            self.send_operation(context, operation, route);
+        let shard = route.home.shard;
+        let leader_delay = response.map_or(Duration::ZERO, |_| self.router.get_queue_delay(shard));
+        self.admission.record_completion(self.now, shard, route.database, leader_delay);
+        if let DataOperation::Continue { id, .. } | DataOperation::Commit { id, .. } = &operation.action
+            && let Some(Response::Data(DataResponse::Aborted { .. })) = response
+        {
+            self.admission.record_conflict(self.now, shard, id.session);
         }
     }
 
     pub(super) fn finish_control_interval(&mut self, context: &mut dyn Context) {
-        let mut expired_operations = Vec::new();
-        let mut limited_shards = Vec::new();
-        self.admission.retain(|shard, control| {
-            control.finish_interval(self.now, &mut expired_operations);
-            limited_shards.extend(control.is_limiting().then_some(*shard));
-            !control.is_idle()
-        });
-        limited_shards.into_iter().for_each(|shard| self.send_admitted_operations(context, shard));
-        expired_operations.into_iter().for_each(|operation| self.shed_operation(context, operation));
+        for operation in self.admission.remove_expired(self.now) {
+            self.shed_operation(context, operation);
+        }
+        self.metrics.set_admission_waiting_count(self.admission.get_waiting_count());
     }
 
     pub(super) fn shed_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {

@@ -230,7 +230,8 @@ impl Fixture {
     /// Answers the newest data request, and returns it.
     pub fn answer_call(&mut self, response: DataResponse) -> StoreCall {
         let call = self.store_calls.pop_back().expect("the front has sent a data request");
-        let message = Message::Response { call: call.id, response: Response::Data(response), claim: None };
+        let message =
+            Message::Response { call: call.id, response: Response::Data(response), claim: None, queue_delay_us: 0 };
         self.deliver_event(Event::Message { from: call.store, message });
         self.advance_time(40);
         call
@@ -264,6 +265,7 @@ impl Fixture {
                 call,
                 response: Response::Directory(self.read_directory(request)),
                 claim: None,
+                queue_delay_us: 0,
             }),
             _ => None,
         }

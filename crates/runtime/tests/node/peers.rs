@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 fn build_message(payload: impl Into<Bytes>) -> Message {
     let response =
         DataResponse::Executed { reply: payload.into(), cursor: None, transaction: TransactionState::Closed };
-    Message::Response { call: CallId(1), response: Response::Data(response), claim: None }
+    Message::Response { call: CallId(1), response: Response::Data(response), claim: None, queue_delay_us: 0 }
 }
 
 #[track_caller]
