@@ -4,7 +4,8 @@
 //! snapshots one at a time, oldest conflict first, and while one has its turn, other commits to the contended range
 //! wait. First attempts never queue, so pure readers are not delayed.
 //!
-//! A turn is a priority and not a lock: it expires after `TURN_TIMEOUT`, and every commit is still validated.
+//! A turn is a priority and not a lock: it expires, and every commit is still validated. Its timeout rises when a holder
+//! finishes late, as on a slow network, and decays when one commits in time. A late holder goes to the back of the queue.
 
 use crate::task::Task;
 use crate::versions::Conflict;
@@ -16,8 +17,14 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The longest delay that one stalled client can cause.
-const TURN_TIMEOUT: Duration = Duration::from_millis(15);
+/// The longest delay that one stalled client can cause while the other holders finish in time.
+const MIN_TURN_TIMEOUT: Duration = Duration::from_millis(15);
+const MAX_TURN_TIMEOUT: Duration = Duration::from_millis(250);
+/// With these factors the timeout settles where 4% of the holders are late.
+const TURN_TIMEOUT_GROWTH: f64 = 1.25;
+const TURN_TIMEOUT_DECAY: f64 = 0.99;
+/// A holder that takes this long has stalled, and does not raise the timeout.
+const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A session's next transaction within this time counts as a retry. Drivers back off for at most 500 ms.
 const TICKET_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUEUE_COUNT: usize = 64;
@@ -27,10 +34,12 @@ const MAX_QUEUE_LENGTH: usize = 4096;
 #[derive(Clone, Copy)]
 struct Ticket {
     queue_id: u64,
-    /// Lower values go first. A session keeps its value until it commits.
+    /// Lower values go first. A session keeps its value until it commits or its turn expires.
     priority: u64,
     /// `None` while the transaction is queued.
     expires_at: Option<Instant>,
+    /// The start and the expiry of the session's turn.
+    turn_period: Option<(Instant, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +58,7 @@ struct Queue {
     start: Vec<u8>,
     end: Vec<u8>,
     turn: Turn,
+    turn_timeout: Duration,
     waiting: BTreeMap<u64, (SessionKey, Task)>,
     last_conflict_at: Instant,
 }
@@ -86,15 +96,26 @@ impl RetryQueues {
             None => {
                 let (id, turn) = (self.last_serial, pending_proposal.map_or(Turn::Free, Turn::Committing));
                 let (start, end) = (Vec::new(), Vec::new());
-                self.queues.push(Queue { id, start, end, turn, waiting: BTreeMap::new(), last_conflict_at: now });
+                let (turn_timeout, waiting) = (MIN_TURN_TIMEOUT, BTreeMap::new());
+                self.queues.push(Queue { id, start, end, turn, turn_timeout, waiting, last_conflict_at: now });
                 self.queues.len() - 1
             }
         };
         // The range follows the latest conflict, because "the newest entry" of an index is a moving range.
         let queue = &mut self.queues[queue_index];
         (queue.start, queue.end, queue.last_conflict_at) = (start, end, now);
-        let priority = self.tickets.get(&session).map_or(self.last_serial, |ticket| ticket.priority);
-        self.tickets.insert(session, Ticket { queue_id: queue.id, priority, expires_at: Some(now + TICKET_TIMEOUT) });
+        let priority = match self.tickets.get(&session) {
+            Some(&Ticket { turn_period: Some((start, expires_at)), .. }) if expires_at <= now => {
+                if now - start < STALL_DURATION {
+                    queue.turn_timeout = queue.turn_timeout.mul_f64(TURN_TIMEOUT_GROWTH).min(MAX_TURN_TIMEOUT);
+                }
+                self.last_serial
+            }
+            Some(ticket) => ticket.priority,
+            None => self.last_serial,
+        };
+        let expires_at = Some(now + TICKET_TIMEOUT);
+        self.tickets.insert(session, Ticket { queue_id: queue.id, priority, expires_at, turn_period: None });
     }
 
     /// Returns the queue in which the session's new transaction must wait for its turn.
@@ -131,6 +152,7 @@ impl RetryQueues {
     pub fn end_turn(&mut self, session: SessionKey) {
         for queue in self.queues.iter_mut().filter(|queue| queue.is_held_by(session)) {
             (queue.turn, self.has_turn_ended) = (Turn::Free, true);
+            queue.turn_timeout = queue.turn_timeout.mul_f64(TURN_TIMEOUT_DECAY).max(MIN_TURN_TIMEOUT);
         }
     }
 
@@ -156,8 +178,11 @@ impl RetryQueues {
                 _ => queue.turn = Turn::Free,
             }
             let (_, (session, task)) = queue.waiting.pop_first()?;
-            queue.turn = Turn::Held { session, expires_at: now + TURN_TIMEOUT };
-            self.tickets.entry(session).and_modify(|ticket| ticket.expires_at = Some(now + TICKET_TIMEOUT));
+            queue.turn = Turn::Held { session, expires_at: now + queue.turn_timeout };
+            if let Some(ticket) = self.tickets.get_mut(&session) {
+                ticket.expires_at = Some(now + TICKET_TIMEOUT);
+                ticket.turn_period = Some((now, now + queue.turn_timeout));
+            }
             Some(task)
         })
     }
