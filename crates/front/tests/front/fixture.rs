@@ -275,7 +275,12 @@ impl Fixture {
         let control_sequence = self.dropped_users.len() as u64;
         if let DirectoryRequest::Lookup(keys) = request {
             let entries = keys.iter().map(|key| self.find_entry(key)).collect();
-            return DirectoryResponse::Entries { entries, control_sequence };
+            return DirectoryResponse::Entries {
+                entries,
+                control_sequence,
+                min_names_sequence: 0,
+                max_names_sequence: 0,
+            };
         }
         let build_change = |&name: &&str| Change { key: EntryKey::User(name.into()), entry: None, names_sequence: 1 };
         let update = ControlUpdate::Changes(self.dropped_users.iter().map(build_change).collect());
