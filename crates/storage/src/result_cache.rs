@@ -8,6 +8,7 @@
 //! the cache remembers the gap between the two stored keys around it.
 
 use crate::codec::{Decoder, put_bytes};
+use crate::cpu_cache::prefetch_memory;
 use crate::error::Result;
 use crate::image::lazy_image::LazyImage;
 use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
@@ -83,7 +84,9 @@ impl CachedKeyspace {
     fn find_result(&self, query: Query<'_>) -> Result<Lookup> {
         let Ok(mut entries) = self.entries.try_lock() else { return Ok(Lookup::Missing { should_insert: false }) };
         entries.read_count += 1;
+        prefetch_memory(&*entries.gaps);
         if let Some(entry) = entries.by_hash.get(&FxBuildHasher.hash_one(query)) {
+            prefetch_memory(&**entry);
             let mut decoder = Decoder::new(entry);
             if Query::decode(&mut decoder)? == query {
                 return Ok(Lookup::Found(entry.slice_ref(decoder.get_remainder())));

@@ -5,6 +5,7 @@
 //! which loads their cache lines in parallel. `journal/storage-engine.md` compares it with `imbl::OrdMap`.
 
 use crate::ScanRange;
+use crate::cpu_cache::prefetch_memory;
 use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
@@ -49,6 +50,8 @@ impl Row {
     }
 
     pub fn share_value(&self) -> Option<Bytes> {
+        // The data loads while the reference count does.
+        prefetch_memory(&*self.data);
         (!self.is_tombstone).then(|| self.data.slice(self.key_length as usize..))
     }
 }
@@ -68,6 +71,7 @@ type Split = (KeyPrefix, Row, Arc<Node>);
 impl Node {
     /// Returns the index of the first row that is not less than `key`, and whether it is equal.
     fn find_row(&self, prefix: &KeyPrefix, key: &[u8]) -> (usize, bool) {
+        prefetch_memory(self);
         let mut index = self.prefixes.iter().filter(|other| other.is_less(prefix)).count();
         while self.prefixes.get(index) == Some(prefix) {
             match if key.len() < PREFIX_BYTES { Ordering::Equal } else { self.rows[index].get_key().cmp(key) } {
@@ -211,6 +215,8 @@ impl RowCursor<'_> {
             self.leaf_depth = 1;
             self.path.push((leaf, if self.is_reverse { index..rows.end } else { rows.start..index }));
         }
+        let remaining_rows = self.path.last().and_then(|(_, rows)| leaf.rows.get(rows.clone()));
+        remaining_rows.into_iter().flatten().for_each(|row| prefetch_memory(row.get_key()));
     }
 }
 

@@ -9,6 +9,7 @@
 
 use crate::FormatError;
 use crate::codec::{Decoder, append_checksum, describe_truncation, put_varint, verify_checksum};
+use crate::cpu_cache::prefetch_memory;
 use bytes::Bytes;
 use std::ops::Range;
 
@@ -168,12 +169,16 @@ impl Block {
     }
 
     pub fn share_value(&self, row_index: usize) -> Option<Bytes> {
-        Some(self.contents.slice(self.get_value_range(row_index)?))
+        let range = self.get_value_range(row_index)?;
+        prefetch_memory(&self.contents[range.clone()]);
+        Some(self.contents.slice(range))
     }
 
     /// Returns the index of the first row whose key is not less than `key`.
     pub fn find_row(&self, key: &[u8]) -> usize {
         let (mut low, mut high) = (0, self.get_row_count());
+        prefetch_memory(&*self.offsets);
+        prefetch_memory(&self.contents[self.offsets[low].0 as usize..self.offsets[high].0 as usize]);
         while low < high {
             let middle = low.midpoint(high);
             if self.get_key(middle) < key { low = middle + 1 } else { high = middle }
