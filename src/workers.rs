@@ -1,5 +1,6 @@
 //! Builds the state machine of each role from the configuration.
 
+use crate::allocator::enable_thread_cache;
 use crate::config::{KeyError, Membership, NodeConfig, require_value};
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_front::{FrontSettings, FrontWorker, SharedState, derive_verifier};
@@ -16,7 +17,10 @@ const ROOT_SCRAM_ITERATION_COUNT: u32 = 15_000;
 pub fn create_front_factory(config: &NodeConfig, Membership { node, region, topology }: Membership) -> WorkerFactory {
     let (limits, options) = (config.limits.clone(), config.front.clone());
     let shared = SharedState::new(FrontSettings { node_name: node.name, region, topology, limits, options });
-    Arc::new(move |context| Ok(Box::new(FrontWorker::new(shared.clone(), context))))
+    Arc::new(move |context| {
+        enable_thread_cache();
+        Ok(Box::new(FrontWorker::new(shared.clone(), context)))
+    })
 }
 
 /// Serves stores and catalog nodes, which run the same worker.
@@ -41,7 +45,10 @@ pub fn create_store_factory(
         lost_nodes,
     };
     let file_system = Arc::new(DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?);
-    Ok(Arc::new(move |context| Ok(Box::new(StoreWorker::open(settings.clone(), file_system.clone(), context)?))))
+    Ok(Arc::new(move |context| {
+        enable_thread_cache();
+        Ok(Box::new(StoreWorker::open(settings.clone(), file_system.clone(), context)?))
+    }))
 }
 
 fn build_catalog_settings(config: &NodeConfig) -> Result<CatalogSettings, KeyError> {
