@@ -2,6 +2,7 @@
 //!
 //! An iteration waits in `epoll_pwait2`, reads once from each ready socket, handles the inbox, calls `Worker::flush`,
 //! and writes once to each connection that has output. It never polls without blocking unless work is pending.
+//! The replies to a peer are written as soon as its input is handled, so that it works while the others are served.
 
 use crate::clock;
 use crate::context::LoopContext;
@@ -118,6 +119,7 @@ impl EventLoop {
             Token::Peer(index) => {
                 self.context.peers.handle_readiness(index, flags, &mut self.input);
                 self.deliver_peer_events();
+                self.context.peers.write_connection(index, &self.poller);
             }
         }
     }

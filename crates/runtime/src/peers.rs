@@ -223,19 +223,26 @@ impl Peers {
     pub fn write_connections(&mut self, poller: &OwnedFd) {
         let mut indexes = mem::take(&mut self.pending_indexes);
         for index in indexes.drain(..) {
-            let Some(Connection { stream, is_pending, is_blocked, .. }) = self.connections.get_mut(index) else {
-                continue;
-            };
-            let unsent_length = stream.get_unsent_length();
-            let result = stream.write_output(RETAINED_OUTPUT_BYTES);
-            (*is_pending, *is_blocked) = (false, stream.has_unsent_output());
-            self.metrics.writes.increment(1);
-            self.metrics.sent_bytes.increment((unsent_length - stream.get_unsent_length()) as u64);
-            if let Err(error) = result.and_then(|()| stream.update_interest(poller, Token::Peer(index), true)) {
-                self.remove_connection(index, &error.to_string());
-            }
+            self.write_connection(index, poller);
         }
         self.pending_indexes = indexes;
+    }
+
+    /// Writes once to the connection at `index`, if it has new output or has become writable.
+    pub fn write_connection(&mut self, index: usize, poller: &OwnedFd) {
+        let Some(Connection { stream, is_pending: is_pending @ true, is_blocked, .. }) =
+            self.connections.get_mut(index)
+        else {
+            return;
+        };
+        let unsent_length = stream.get_unsent_length();
+        let result = stream.write_output(RETAINED_OUTPUT_BYTES);
+        (*is_pending, *is_blocked) = (false, stream.has_unsent_output());
+        self.metrics.writes.increment(1);
+        self.metrics.sent_bytes.increment((unsent_length - stream.get_unsent_length()) as u64);
+        if let Err(error) = result.and_then(|()| stream.update_interest(poller, Token::Peer(index), true)) {
+            self.remove_connection(index, &error.to_string());
+        }
     }
 
     fn mark_pending(&mut self, index: usize) {
