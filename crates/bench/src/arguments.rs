@@ -136,6 +136,11 @@ pub struct RunArguments {
     /// Return the connection to a pool during think time, so that one transaction uses several connections
     #[arg(long)]
     pub share_connections: bool,
+    /// Poll for replies at most this often, so that the servers rarely pay for waking a generator thread
+    // 150 lowers the server CPU per transaction by about 15% (`journal/main-job-speed.md`). It is off because drivers
+    // block on their sockets. Use it to separate the servers' own cost from that of clients on the same machine.
+    #[arg(long, default_value_t = 0)]
+    pub poll_interval_us: u16,
     /// Exponent of the Zipf distribution of databases; 0 is uniform
     #[arg(long, default_value_t = 0.8)]
     pub zipf_exponent: f64,

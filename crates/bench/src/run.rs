@@ -7,7 +7,7 @@ use crate::measurement::Measurement;
 use crate::model_table::ModelTable;
 use crate::scenario::{abuse, failover::Failover, family, migration, slow, steady};
 use crate::target::{ClusterFile, Target};
-use crate::threads::{create_progress_bar, run_threads};
+use crate::threads::{create_progress_bar, limit_poll_rate, run_threads};
 use crate::timer::Timer;
 use crate::verify::{open_model_table, reconcile_databases};
 use anyhow::{Context, Result, ensure};
@@ -83,6 +83,7 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
             biased;
             result = context.timer.wake_sleepers() => result?,
             result = tasks.try_collect::<()>() => result?,
+            () = limit_poll_rate(Duration::from_micros(arguments.poll_interval_us.into())) => {}
         }
         Ok(context.measurement.take())
     })?;
