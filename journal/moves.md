@@ -3,7 +3,7 @@
 ## The problem
 
 A database must never accept writes in two regions, and its write pause must stay under two WAN round trips plus 50 ms.
-The starting design logged a freeze at the source, logged "moved" or "aborted", and sent a proof that named the target's
+The first design logged a freeze at the source, logged "moved" or "aborted", and sent a proof that named the target's
 copy. Rates and pauses are in `migration-waves.md`.
 
 ## What changed, and why

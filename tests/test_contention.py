@@ -73,7 +73,7 @@ def test_report_conflict_to_client_and_operator(journal: Database) -> None:
     assert [entry["conflictCount"] for entry in databases if entry["name"] == journal.name] == [1]
 
 
-def test_stalled_retry_blocks_nobody(journal: Database) -> None:
+def test_stalled_retry_blocks_no_other_session(journal: Database) -> None:
     first, stalled = (open_transaction(journal, rewrite_counter) for _ in range(2))
     first.commit_transaction()
     with pytest.raises(OperationFailure, match="write conflict"):

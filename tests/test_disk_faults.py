@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from pymongo.errors import OperationFailure
 
-from harness import Cluster, Database, Document, reserve_ports, run_hearthdb, wait_until
+from harness import Cluster, Database, Document, open_cluster, run_hearthdb, wait_until
 from journal_writers import run_writers
 from region_helpers import (
     REGION,
@@ -135,14 +135,13 @@ def test_data_directory_of_another_node_is_refused() -> None:
 
 
 def test_full_disks_refuse_writes_until_space_returns() -> None:
-    with run_region() as cluster, reserve_ports() as base_port:
+    with run_region() as cluster:
         database, dropped_database = create_databases(cluster, 2)
         database.documents.insert_one({"_id": 0})
         cluster.stop_nodes()
-        arguments = ["--base-port", base_port, f"--set=storage.min_free_disk_bytes={1 << 60}"]
-        full_cluster = Cluster(cluster.directory, [REGION], arguments, {})
-        try:
-            full_cluster.start_nodes()
+        with open_cluster(
+            cluster.directory, [REGION], [f"--set=storage.min_free_disk_bytes={1 << 60}"]
+        ) as full_cluster:
             client = full_cluster.connect_client()
             with pytest.raises(OperationFailure, match="disk"):
                 client[database.name].documents.insert_one({"_id": 1})
@@ -150,9 +149,6 @@ def test_full_disks_refuse_writes_until_space_returns() -> None:
             client.drop_database(dropped_database.name)
             stores = client.admin.command("describeRegion", REGION)["stores"]
             assert [store["waitingFor"] for store in stores] == ["free disk space"] * 3
-        finally:
-            full_cluster.close_clients()
-            full_cluster.stop_nodes()
         cluster.start_nodes()
         documents = cluster.connect_client()[database.name].documents
         documents.insert_one({"_id": 2})

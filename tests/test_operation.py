@@ -12,7 +12,15 @@ from pathlib import Path
 import pytest
 from pymongo.errors import ServerSelectionTimeoutError
 
-from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Cluster, reserve_ports, run_cluster, run_hearthdb, wait_until
+from harness import (
+    BINARY_PATH,
+    REPOSITORY_DIRECTORY,
+    open_cluster,
+    reserve_ports,
+    run_cluster,
+    run_hearthdb,
+    wait_until,
+)
 from journal_writers import run_writers
 
 
@@ -59,17 +67,13 @@ def test_cluster_reopens_on_other_ports_and_nodes_die_with_the_launcher() -> Non
         with socket.create_server(("127.0.0.1", other_port)):
             assert f"cannot listen on 127.0.0.1:{other_port}" in run_hearthdb(*start_arguments, check=False).stderr
 
-        reopened = Cluster(cluster.directory, cluster.regions, ["--base-port", other_port], {})
-        try:
-            reopened.start_nodes()
+        with open_cluster(cluster.directory, cluster.regions) as reopened:
             assert reopened.connect_client()[database.name].profile.find_one() == {"_id": 1}
             reopened.close_clients()
             nodes = reopened.list_nodes()
             reopened.pause_node(nodes[0].name)
             os.kill(int(read_process_field(nodes[0].pid, "PPid") or ""), signal.SIGKILL)
             wait_until(lambda: all(read_process_field(node.pid, "State") in (None, "Z") for node in nodes), "all exit")
-        finally:
-            reopened.stop_nodes()
 
 
 def test_added_store_and_region_serve_and_survive_reopening() -> None:
