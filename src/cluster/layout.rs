@@ -19,7 +19,7 @@ const DEFAULT_REGIONS: [&str; 3] = ["us-east", "eu-west", "ap-south"];
 const DEFAULT_STORE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
 const DEFAULT_FRONT_COUNT: NonZeroU8 = NonZeroU8::new(2).unwrap();
 const DEFAULT_ZONE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
-const MAX_DEFAULT_FRONT_THREAD_COUNT: u8 = 3;
+const MAX_DEFAULT_FRONT_THREAD_COUNT: u8 = 2;
 
 /// The options that are fixed when the cluster is created.
 #[derive(clap::Args, Default)]
@@ -67,9 +67,9 @@ pub struct LocalNode {
     pub is_initial_member: bool,
 }
 
-/// Gives the `node_count` fronts of a region about two thirds of the CPUs.
+/// Gives the `node_count` fronts of a region about half of the CPUs.
 pub fn get_default_front_thread_count(node_count: NonZeroU8) -> NonZeroU8 {
-    let thread_count = (get_cpu_count().get() / 3 * 2 / node_count).min(MAX_DEFAULT_FRONT_THREAD_COUNT);
+    let thread_count = (get_cpu_count().get() / 2).div_ceil(node_count.get()).min(MAX_DEFAULT_FRONT_THREAD_COUNT);
     NonZeroU8::new(thread_count).unwrap_or(NonZeroU8::MIN)
 }
 
