@@ -146,8 +146,8 @@ mod tests {
     fn reuse_the_last_freed_block_and_preserve_resized_contents() {
         let run_checks = || {
             enable_thread_cache();
-            let address = std::hint::black_box(vec![1u8; 1000]).as_ptr();
-            assert_eq!(std::hint::black_box(vec![2u8; 1010]).as_ptr(), address);
+            let get_address = |buffer: Vec<u8>| std::hint::black_box(buffer.as_ptr()).addr();
+            assert_eq!(get_address(vec![1; 1000]), get_address(vec![2; 1010]));
 
             let mut buffers = vec![Vec::new(); 200];
             for step in 0..20_000 {
