@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - A client is not read while it is paused, closing, or has more than `READ_SUSPENSION_BYTES` of unsent replies.
-//! - After `write_clients`, the unsent replies of all clients total at most `max_output_bytes`.
+//! - After `write_clients`, the output buffers of all clients total at most `max_output_bytes`.
 //! - Every removed client is reported by `pop_disconnected_client`, unless the worker closed it.
 
 use crate::clock;
@@ -145,12 +145,12 @@ impl Clients {
         for index in indexes.drain(..) {
             let Some(client) = self.clients.get_mut(index) else { continue };
             client.is_pending = false;
-            self.output_bytes -= client.stream.get_unsent_length();
+            self.output_bytes -= client.stream.get_buffered_length();
             let result = client.stream.write_output(0).and_then(|()| {
                 client.has_deferred_input &= !client.is_readable();
                 client.stream.update_interest(poller, Token::Client(index), !client.has_deferred_input)
             });
-            self.output_bytes += client.stream.get_unsent_length();
+            self.output_bytes += client.stream.get_buffered_length();
             let is_stalled = client.stream.has_unsent_output();
             client.stalled_since = is_stalled.then(|| client.stalled_since.unwrap_or_else(clock::get_time));
             if result.is_err() || (client.is_closing && !is_stalled) {
@@ -180,7 +180,7 @@ impl Clients {
 
     fn remove_client(&mut self, index: usize) {
         let client = self.clients.remove(index);
-        self.output_bytes -= client.stream.get_unsent_length();
+        self.output_bytes -= client.stream.get_buffered_length();
         if !client.is_closing {
             self.disconnected_ids.push(client.id);
         }

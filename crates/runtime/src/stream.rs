@@ -76,6 +76,11 @@ impl Stream {
         &mut self.output
     }
 
+    /// Includes the sent bytes that have not been compacted away.
+    pub fn get_buffered_length(&self) -> usize {
+        self.output.len()
+    }
+
     pub fn get_unsent_length(&self) -> usize {
         self.output.len() - self.output_offset
     }
