@@ -6,6 +6,7 @@ use crate::serving::ServingCopy;
 use crate::shard::{JobContinuation, Shard};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::transfer::{AttemptId, TransferPart, TransferRequest, TransferResponse, TransferSeal};
@@ -23,7 +24,7 @@ const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PART_BYTES: usize = 256 << 10;
 const MAX_PARTS_IN_FLIGHT: usize = 16;
 /// Limits the rate of all moves from one worker to this much per round trip.
-const MAX_WORKER_BYTES_IN_FLIGHT: usize = 16 << 20;
+const MAX_WORKER_BYTES_IN_FLIGHT: usize = 6 << 20;
 /// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_BYTES: usize = 16 << 20;
@@ -80,6 +81,10 @@ pub(super) struct Attempt {
 
 impl Attempt {
     pub fn start(shard: &mut Shard<'_>, copy: &mut ServingCopy, id: AttemptId, target: ShardId) -> Self {
+        // The answer is ignored. The call opens the connection that the seal will use, before writes are frozen.
+        let request =
+            LifecycleRequest { database: shard.database, operation: LifecycleOperation::Describe { epoch: 0 } };
+        shard.context.start_call(target, Request::Lifecycle(request), PART_TIMEOUT);
         Self {
             id,
             target,

@@ -9,7 +9,7 @@ use hearthdb_protocol::transfer::TransferRequest;
 use std::collections::VecDeque;
 
 /// No further part enters the log while this much is unapplied.
-const MAX_UNAPPLIED_BYTES: usize = 384 << 10;
+const MAX_UNAPPLIED_BYTES: usize = 768 << 10;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
@@ -27,6 +27,10 @@ fn compute_part_bytes(request: &TransferRequest) -> usize {
 impl TransferIntake {
     /// Returns `false`, and drops the part, if the queue is full.
     pub fn add_part(&mut self, caller: Caller, request: TransferRequest) -> bool {
+        // A part that waits here for seconds is resent.
+        if self.queue.iter().any(|(queued_caller, _)| *queued_caller == caller) {
+            return true;
+        }
         let has_room = self.queued_bytes < MAX_QUEUED_BYTES;
         if has_room {
             self.queued_bytes += compute_part_bytes(&request);
