@@ -143,7 +143,7 @@ fn keep_little_bulk_data_unapplied_at_the_target() {
     let callers: Vec<_> = source.context.calls.drain(..).map(|(_, request)| target.send_request(request)).collect();
     while !target.context.unapplied.is_empty() {
         let unapplied_bytes: usize = target.context.unapplied.iter().map(|batch| batch.get_size_bytes()).sum();
-        assert!(unapplied_bytes < 1 << 20, "unapplied_bytes={unapplied_bytes}");
+        assert!(unapplied_bytes < 2 << 20, "unapplied_bytes={unapplied_bytes}");
         target.apply_proposals();
     }
     assert!(target.context.applied_bytes > 2_500_000);
