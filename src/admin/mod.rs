@@ -17,7 +17,7 @@ use listing::{ListArgs, print_listing};
 #[derive(clap::Subcommand)]
 pub enum AdminCommand {
     /// Show the catalog, regions, stores and moves, and why anything waits
-    #[command(aliases = ["describe-cluster", "describeCluster"])]
+    #[command(aliases = ["describe-cluster", "describeCluster", "describe-catalog", "describeCatalog"])]
     Status(Remote<status::StatusArgs>),
     /// Create databases in a region
     #[command(alias = "createDatabase")]
