@@ -41,7 +41,9 @@ const GUARANTEED_RATE_RATIO: f64 = 0.2;
 const MAX_SEQUENTIAL_WAIT: Duration = Duration::from_millis(50);
 /// The same for a concurrent database, whose requests wait only behind each other. Its clients are typically a closed
 /// loop, so a refusal costs CPU and does not reduce the load.
-const MAX_CONCURRENT_WAIT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_WAIT: Duration = Duration::from_secs(5);
+/// Per concurrent database. An open loop reaches this long before `MAX_CONCURRENT_WAIT`.
+const MAX_DATABASE_QUEUE_LENGTH: usize = 256;
 /// A request that was queued is refused after this multiple of its class's maximum wait.
 const TIMEOUT_MULTIPLE: u32 = 2;
 /// A queue of sequential databases accepts this many requests at any rate.
@@ -171,7 +173,8 @@ impl<T> AdmissionControl<T> {
             Some(control) => {
                 let class = if is_concurrent { &mut control.concurrent } else { &mut control.sequential };
                 let is_queue_full = if is_concurrent {
-                    class.queue.get_wait_duration(database, now) >= MAX_CONCURRENT_WAIT
+                    waiting_count >= MAX_DATABASE_QUEUE_LENGTH
+                        || class.queue.get_wait_duration(database, now) >= MAX_CONCURRENT_WAIT
                 } else {
                     let capacity = class.limiter.get_rate().unwrap_or(f64::MAX) * MAX_SEQUENTIAL_WAIT.as_secs_f64();
                     class.queue.get_request_count() >= MIN_QUEUE_CAPACITY.max(capacity as usize)

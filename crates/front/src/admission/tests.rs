@@ -187,10 +187,11 @@ fn refuse_nothing_because_of_network_delay() {
 #[test]
 fn divide_the_remaining_capacity_equally_between_concurrent_databases() {
     let mut model = Model::new(LOOPBACK);
-    (0..100).for_each(|database| model.add_writers(database, if database % 2 == 0 { 10 } else { 50 }));
+    (0..100).for_each(|database| model.add_writers(database, if database % 2 == 0 { 10 } else { 150 }));
     let report = model.run_until_stable(CAPACITY / 2);
     assert!(report.sequential_commit_count >= CAPACITY * 49 / 100, "{report:?}");
     assert!(report.max_sequential_latency_us < 8000, "{report:?}");
+    assert_eq!((report.immediate_refusal_count, report.expired_count), (0, 0));
     let counts = || report.writer_commit_counts.values().copied();
     assert!(counts().count() == 100 && counts().sum::<u64>() >= CAPACITY / 4, "{report:?}");
     assert!(counts().max().unwrap() - counts().min().unwrap() <= 2, "{report:?}");

@@ -41,7 +41,11 @@ impl FrontWorker {
 
     pub(super) fn send_waiting_operations(&mut self, context: &mut dyn Context) {
         for operation in self.admission.poll_admitted(self.now, context.get_queue_delay()) {
-            self.send_admitted_operation(context, operation);
+            // The wait must not extend the time for which a revoked credential can write.
+            match self.recheck_credential(&operation.request) {
+                Ok(()) => self.send_admitted_operation(context, operation),
+                Err(_) => self.shed_operation(context, operation),
+            }
         }
     }
 
