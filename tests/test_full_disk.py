@@ -1,0 +1,75 @@
+"""Disks that fill up while the stores run, so that their writes fail with ENOSPC."""
+
+import contextlib
+import errno
+import random
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from pymongo.errors import OperationFailure
+
+from harness import Document, wait_until
+from region_helpers import REGION, list_stores, run_region
+
+OUT_OF_DISK_SPACE = 14031
+UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
+
+
+@pytest.fixture
+def small_disk(tmp_path: Path) -> Iterator[Path]:
+    """A tmpfs in the mount namespace of a child process, which needs no privileges where user namespaces are enabled."""
+    script = 'mount -t tmpfs -o size=128m tmpfs "$0" && dd if=/dev/null of="$0/probe" oflag=direct && echo && read line'
+    command = [*UNSHARE_COMMAND, "sh", "-c", script, str(tmp_path)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+        if not (child.stdout and child.stdout.readline()):
+            pytest.skip("needs user namespaces, and a tmpfs with O_DIRECT (Linux 6.6)")
+        yield Path(f"/proc/{child.pid}/root{tmp_path}")
+
+
+def generate_document(id: int) -> Document:
+    return {"_id": id, "data": random.Random(id).randbytes(100_000)}
+
+
+# Without a reserve, only ENOSPC itself tells a store that its disk is full.
+@pytest.mark.parametrize("min_free_disk_bytes", [0, 16 << 20])
+def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_free_disk_bytes: int) -> None:
+    settings = [f"raft_log.{key}={1 << 20}" for key in ("max_segment_bytes", "checkpoint_log_bytes")]
+    with run_region(f"storage.min_free_disk_bytes={min_free_disk_bytes}", *settings) as cluster:
+        cluster.kill_nodes(*list_stores(cluster))
+        for store in cluster.list_nodes("store"):
+            Path(store.data_dir).symlink_to(shutil.move(store.data_dir, small_disk / store.name))
+            cluster.restart_node(store.name)
+        documents = cluster.create_database().documents
+        acknowledged: list[Document] = []
+
+        def insert_next_document() -> bool:
+            """Reuses the `_id` of a refused insert, so the next call fails if that one was applied."""
+            document = generate_document(len(acknowledged))
+            try:
+                documents.insert_one(document)
+            except OperationFailure as error:
+                assert error.code == OUT_OF_DISK_SPACE and "disk" in str(error)
+                return False
+            acknowledged.append(document)
+            return True
+
+        assert all(insert_next_document() for _ in range(30))
+        stores = cluster.list_nodes("store")
+        with pytest.raises(OSError, match=f"Errno {errno.ENOSPC}"):
+            (small_disk / "ballast").write_bytes(bytes(128 << 20))
+        assert not all(insert_next_document() for _ in range(500))
+        assert documents.find().to_list() == acknowledged
+
+        (small_disk / "ballast").unlink()
+        for _ in range(30):
+            wait_until(insert_next_document, "writes resume")
+        cluster.wait_for_replicas(REGION)
+        assert cluster.list_nodes("store") == stores
+        cluster.kill_nodes(*list_stores(cluster))
+        for store in stores:
+            cluster.restart_node(store.name)
+        cluster.wait_for_replicas(REGION)
+        assert documents.find().to_list() == acknowledged
