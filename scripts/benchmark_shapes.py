@@ -12,6 +12,7 @@ import functools
 import gc
 import json
 import random
+import re
 import resource
 import secrets
 import statistics
@@ -86,7 +87,9 @@ class System:
 @contextlib.contextmanager
 def run_hearthdb(arguments: argparse.Namespace) -> Iterator[str]:
     with run_cluster(arguments) as directory:
-        yield json.loads(Path(directory, "cluster.json").read_text())["regions"]["us-east"]["uri"]
+        uri = json.loads(Path(directory, "cluster.json").read_text())["regions"]["us-east"]["uri"]
+        # With one front, the driver has one connection pool for either system.
+        yield re.sub(",[^/]*", "", uri)
 
 
 @contextlib.contextmanager
@@ -241,6 +244,7 @@ def time_database(system: System, items: Collection, size: str) -> None:
     check_read("regular expression", lambda: items.count_documents({"text": {"$regex": word}}), word_count)
     check_read("$group", count_groups, group_sizes)
     check_read("countDocuments", lambda: items.count_documents({}), count)
+    system.check_shape(f"{size}: first estimatedDocumentCount", items.estimated_document_count, count)
     with system.measure_shape(f"{size}: read all"):
         batches: list[Any] = items.find_raw_batches(sort=[("_id", 1)]).to_list()
     assert b"".join(batches) == b"".join(document.raw for document in encoded)
@@ -251,7 +255,6 @@ def time_database(system: System, items: Collection, size: str) -> None:
     check_read("indexed distinct", lambda: sorted(items.distinct("group")), sorted(group_sizes))
     sample = random.Random(0).choices(documents, k=COMMAND_COUNT)
     system.check_series(f"{size}: indexed find", lambda index: items.find_one({"rank": sample[index]["rank"]}), sample)
-    system.check_shape(f"{size}: first estimatedDocumentCount", items.estimated_document_count, count)
     system.check_shape(f"{size}: dropIndexes", lambda: items.drop_index("tags_1"), None)
     assert items.count_documents({"tags": tag}) == tag_count
     check_read("estimatedDocumentCount", items.estimated_document_count, count)
@@ -279,10 +282,11 @@ def time_connections(system: System, items: Collection, count: int) -> None:
     async def send_bursts() -> None:
         pool = PoolMonitor(count)
         options = {**CLIENT_OPTIONS, "minPoolSize": count, "maxPoolSize": count, "event_listeners": [pool]}
-        async with AsyncMongoClient[Any](system.uri, **options) as client:
+        async with AsyncMongoClient[Any](system.uri, maxConnecting=100, **options) as client:
             collection, documents = client[items.database.name][items.name], [{"_id": id} for id in range(count)]
             await collection.find_one()
             with system.measure_shape(f"{count:,} connections: open"):
+                assert not any(await asyncio.gather(*map(collection.find_one, documents)))
                 await asyncio.wait_for(pool.filled_event.wait(), STARTUP_TIMEOUT_S)
             with system.measure_shape(f"{count:,} connections: burst of inserts"):
                 await asyncio.gather(*map(collection.insert_one, documents))
