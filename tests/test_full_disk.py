@@ -1,6 +1,5 @@
 """Disks that fill up while the stores run, so that their writes fail with ENOSPC."""
 
-import contextlib
 import errno
 import random
 import shutil
@@ -20,7 +19,7 @@ UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
 
 @pytest.fixture
 def small_disk(tmp_path: Path) -> Iterator[Path]:
-    """A tmpfs in the mount namespace of a child process, which needs no privileges where user namespaces are enabled."""
+    """A tmpfs in the mount namespace of a child process. A user namespace lets any user mount it."""
     script = 'mount -t tmpfs -o size=128m tmpfs "$0" && dd if=/dev/null of="$0/probe" oflag=direct && echo && read line'
     command = [*UNSHARE_COMMAND, "sh", "-c", script, str(tmp_path)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:

@@ -2,6 +2,8 @@
 
 mod archive;
 mod dump;
+#[cfg(test)]
+mod fuzz_tests;
 mod restore;
 
 pub use dump::{BackupArgs, write_backup};

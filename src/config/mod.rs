@@ -1,6 +1,8 @@
 //! The configuration of a node: a TOML file, overridden by flags. See `docs/configuration.md`.
 
 mod cpu_list;
+#[cfg(test)]
+mod fuzz_tests;
 mod source;
 #[cfg(test)]
 mod tests;

@@ -30,7 +30,8 @@ pub(crate) fn append_checksum(output: &mut Vec<u8>, start: usize) {
 pub(crate) fn verify_checksum(bytes: &[u8]) -> Result<&[u8], FormatError> {
     let (payload, trailer) = bytes.split_last_chunk().ok_or_else(describe_truncation)?;
     let (expected, actual) = (u32::from_le_bytes(*trailer), compute_checksum(payload));
-    if expected != actual {
+    // libFuzzer cannot produce nested checksums.
+    if expected != actual && !cfg!(fuzzing) {
         return Err(FormatError(format!("checksum mismatch: expected={expected:08x} actual={actual:08x}")));
     }
     Ok(payload)

@@ -9,6 +9,8 @@ pub mod builder;
 pub mod cache;
 pub mod chunk;
 mod filter;
+#[cfg(test)]
+mod fuzz_tests;
 pub mod merge;
 pub mod reader;
 

@@ -24,8 +24,8 @@ pub const LOCAL_HOME: Home = Home { shard: ShardId { region: RegionId(1), index:
 pub const REMOTE_HOME: Home = Home { shard: ShardId { region: RegionId(2), index: 2, worker: 0 }, epoch: 2 };
 const HANDLE: TransactionHandle = TransactionHandle { epoch: 1, term: 1, read_version: 7, serial: 9 };
 const PASSWORD: &str = "correct horse";
-/// The name and database pattern of each user, all with the role `readWrite`.
-const USERS: [(&str, &str); 3] = [("alice", "alice_*"), ("bob", "bob_*"), ("support", "*")];
+/// The name and database pattern of each user, all but `root` with the role `readWrite`.
+const USERS: [(&str, &str); 4] = [("alice", "alice_*"), ("bob", "bob_*"), ("support", "*"), ("root", "admin")];
 
 static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASSWORD, b"salt", 4096).unwrap());
 
@@ -64,7 +64,7 @@ impl Context for MockContext {
     }
 
     fn spawn_job(&mut self, _job: Job) -> JobId {
-        panic!("only commands of a root user spawn jobs")
+        JobId(self.generate_random())
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]) {
@@ -99,6 +99,7 @@ pub struct Fixture {
     pub unreachable_nodes: Vec<&'static str>,
     pub dropped_users: Vec<&'static str>,
     connection_count: u64,
+    key_cache: KeyCache,
 }
 
 impl Fixture {
@@ -152,6 +153,7 @@ impl Fixture {
             unreachable_nodes: Vec::new(),
             dropped_users: Vec::new(),
             connection_count: 0,
+            key_cache: KeyCache::default(),
         };
         fixture.advance_time(200);
         fixture
@@ -184,14 +186,16 @@ impl Fixture {
         let connection = self.open_connection();
         let mut client =
             ScramClient::new(&Credentials { user: user_name.into(), password: PASSWORD.into() }, "nonce".into());
+        let mut key_cache = std::mem::take(&mut self.key_cache);
         let mut exchange_message = |command: RawDocumentBuf| {
             let mut command = Document::try_from(command).unwrap();
             command.insert("$db", "admin");
             RawDocumentBuf::try_from(self.run_command(connection, command)).unwrap()
         };
         let challenge = exchange_message(client.build_start_command());
-        let final_reply = exchange_message(client.handle_start_reply(&challenge, &mut KeyCache::default()).unwrap());
+        let final_reply = exchange_message(client.handle_start_reply(&challenge, &mut key_cache).unwrap());
         client.verify_final_reply(&final_reply).unwrap();
+        self.key_cache = key_cache;
         connection
     }
 
@@ -292,12 +296,13 @@ impl Fixture {
             return Some(Entry::Route(Route { database: DatabaseId(1), home: LOCAL_HOME, schema: None }));
         };
         let index = USERS.iter().position(|(user, _)| user == name && !self.dropped_users.contains(user))?;
+        let role = if name == "root" { Role::Root } else { Role::ReadWrite };
         Some(Entry::User(Arc::new(User {
             id: UserId(index as u64),
             name: name.clone(),
             revocation_count: 0,
             verifier: VERIFIER.clone(),
-            roles: vec![RoleGrant { role: Role::ReadWrite, database_pattern: USERS[index].1.into() }],
+            roles: vec![RoleGrant { role, database_pattern: USERS[index].1.into() }],
             auto_create_region: None,
         })))
     }

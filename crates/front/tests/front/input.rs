@@ -14,14 +14,14 @@ fn build_ping() -> Document {
 }
 
 /// An insert of two documents in a sequence that precedes the body.
-fn encode_sequence_insert(flags: u32) -> Vec<u8> {
+pub fn encode_sequence_insert(flags: u32) -> Vec<u8> {
     let sequence = [b"documents\0".into(), doc! { "_id": 1 }.to_vec().unwrap().repeat(2)].concat();
     let body = doc! { "insert": "entries", "comment": "generic", "ordered": true, "$db": "alice_1" }.to_vec().unwrap();
     let sequence_length = (sequence.len() as u32 + 4).to_le_bytes();
     encode_message(2013, &[&flags.to_le_bytes()[..], &[1], &sequence_length, &sequence, &[0], &body].concat())
 }
 
-fn encode_query(query: &Document) -> Vec<u8> {
+pub fn encode_query(query: &Document) -> Vec<u8> {
     encode_message(2004, &[&[0; 4][..], b"admin.$cmd\0", &[0; 8], &query.to_vec().unwrap()].concat())
 }
 

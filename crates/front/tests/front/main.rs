@@ -2,5 +2,6 @@
 
 mod access;
 mod fixture;
+mod fuzz;
 mod input;
 mod outcomes;

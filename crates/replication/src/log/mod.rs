@@ -6,6 +6,8 @@
 //! - A segment is released only when the records that replace its contents are durable.
 
 mod format;
+#[cfg(test)]
+mod fuzz_tests;
 mod pool;
 mod replay;
 mod segment;

@@ -2,5 +2,6 @@
 
 mod damage;
 mod driver;
+mod fuzz;
 mod model;
 mod resource_use;

@@ -1,0 +1,73 @@
+//! Fuzz targets for BSON validation, commands, schemas and stored definitions.
+
+mod support;
+
+use hearthdb_document::{MAX_COMMAND_DEPTH, validate_bson};
+use hearthdb_fuzz::run_target;
+use support::grammar::Generator;
+use support::{Database, Server};
+
+fn create_items() -> Database {
+    let mut database = Database::default();
+    for command in Generator::new(0).generate_documents("<create_index 3>, <insert_item 12>") {
+        database.send_command(&command);
+    }
+    database.keyspace.max_work_units = Some(20_000);
+    database.context.limits.max_step_bytes = 1000;
+    database
+}
+
+fn generate_seeds(template: &str) -> Vec<Vec<u8>> {
+    Generator::new(1).generate_documents(template).iter().map(|document| document.to_vec().unwrap()).collect()
+}
+
+/// Runs `command`, checks its reply, reverts its writes, and returns whether it succeeded.
+fn check_statement(database: &mut Database, command: &[u8]) -> bool {
+    let Database { keyspace, cache, context, .. } = database;
+    keyspace.begin_statement();
+    let result = hearthdb_query::execute_statement(keyspace, cache, context, command);
+    keyspace.roll_back_statement();
+    let Ok(output) = result else { return false };
+    assert_eq!(validate_bson(&output.reply, 2 * MAX_COMMAND_DEPTH), Ok(()));
+    !output.failed
+}
+
+fn run_command_target(template: &str) {
+    let mut database = create_items();
+    run_target(generate_seeds(template), |command| {
+        validate_bson(command, MAX_COMMAND_DEPTH).map(|()| check_statement(&mut database, command)).is_ok()
+    });
+}
+
+#[test]
+fn fuzz_queries() {
+    run_command_target("<read 60>, <projected_read 40>, <collated_read 10>");
+}
+
+#[test]
+fn fuzz_aggregations() {
+    run_command_target("<aggregation 100>, <expression_case 60>");
+}
+
+#[test]
+fn fuzz_writes() {
+    run_command_target("<write 60>, <update_case 30>, <validator_case 10>, <definition 30>");
+}
+
+#[test]
+fn fuzz_schemas() {
+    let schema = "{items: {indexes: [{key: {a: 1}, partialFilterExpression: {b: {$gt: 1}}, expireAfterSeconds: 9}],
+        validator: {$jsonSchema: {required: ['a'], properties: {a: {maximum: 5, pattern: '^a+'}}}}}}";
+    run_target(generate_seeds(schema), |schema| hearthdb_query::validate_schema(schema).is_ok());
+}
+
+#[test]
+fn fuzz_stored_definitions() {
+    let mut database = create_items();
+    let commands = generate_seeds("{listCollections: 1}, {find: 'items', filter: {a: 1}}");
+    let (key, definitions) = database.keyspace.rows.pop_first().unwrap();
+    run_target([definitions], |definitions| {
+        database.keyspace.rows.insert(key.clone(), definitions.to_vec().into());
+        commands.iter().all(|command| check_statement(&mut database, command))
+    });
+}

@@ -1,0 +1,29 @@
+use super::format::{FrameHeader, Record, StateRecord, encode_frame};
+use hearthdb_base::{NodeId, RegionId, ShardId};
+use hearthdb_protocol::replication::{Entry, Membership, SnapshotMetadata};
+
+const SALT: u64 = 7;
+
+#[test]
+fn fuzz_log_frames() {
+    let shard = ShardId { region: RegionId(1), index: 2, worker: 0 };
+    let membership = Membership { voters: [NodeId::from_name("store")].into_iter().collect(), ..Membership::default() };
+    let entry = Entry { term: 1, data: "batch".into(), membership: Some(membership.clone().into()) };
+    let base = SnapshotMetadata { position: membership.position, membership };
+    let state = StateRecord { shard, term: 1, has_voted: true, has_data: true, removal: None, base, last_index: 3 };
+    let frame = encode_frame(
+        SALT,
+        1,
+        &[Record::Entry { shard, index: 3, commit_index: 2, entry }, Record::State(state.into())],
+    );
+    let unpadded_length = frame.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    hearthdb_fuzz::run_target([&frame[..unpadded_length]], |input| {
+        let mut frame = input.to_vec();
+        if let Some((header, payload)) = frame.split_first_chunk_mut::<36>() {
+            header[12..16].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());
+            let header_checksum = crc32c::crc32c(&header[..32]);
+            header[32..].copy_from_slice(&header_checksum.to_le_bytes());
+        }
+        FrameHeader::decode_header(SALT, &frame).and_then(|header| header.decode_records(&frame)).is_some()
+    });
+}

@@ -1,0 +1,43 @@
+use crate::frame::{decode_frame, encode_frame};
+use crate::handshake::{Authenticator, NodeIdentity};
+use crate::secret::Secret;
+use hearthdb_base::{Address, NodeId, RegionId, ShardId};
+use hearthdb_fuzz::run_target;
+use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::message::{CallId, Channel, Message, Request, Response};
+
+#[test]
+fn fuzz_peer_frames() {
+    let (call, shard) = (CallId(1), ShardId { region: RegionId(1), index: 2, worker: 0 });
+    let messages = [
+        Message::Request { call, shard, request: Request::ListContention },
+        Message::Response { call, response: Response::Data(DataResponse::Committed), claim: None },
+    ];
+    // The padding supplies the fields of a longer message when a mutation changes a variant.
+    let seeds = messages.map(|message| [postcard::to_stdvec(&message).unwrap(), vec![1; 60]].concat());
+    run_target(seeds, |payload| {
+        drop(decode_frame(&mut &*payload));
+        let header = [payload.len() as u32, crc32c::crc32c(payload)].map(u32::to_le_bytes);
+        let Ok(Some(message)) = decode_frame(&mut &[header.as_flattened(), payload].concat()[..]) else { return false };
+        let mut encoded = Vec::new();
+        encode_frame(&message, &mut encoded).unwrap();
+        assert_eq!(format!("{:?}", decode_frame(&mut &encoded[..]).unwrap().unwrap()), format!("{message:?}"));
+        true
+    });
+}
+
+#[test]
+fn fuzz_peer_handshakes() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let identity = NodeIdentity { name: "store".into(), region: "us-east".into(), start_id: 1, worker_count: 2 };
+    let authenticator = Authenticator { identity, secret: Secret::generate() };
+    let mut transport = tokio::io::join(tokio::io::empty(), Vec::new());
+    let destination = Address { node: NodeId::from_name("store"), worker: 1 };
+    runtime.block_on(authenticator.initiate_handshake(&mut transport, 0, destination, Channel::Bulk)).unwrap_err();
+    let (hello, false_proof) = (transport.into_inner().1, vec![0; 32]);
+    run_target([[hello, false_proof].concat()], |input| {
+        let mut transport = tokio::io::join(input, Vec::new());
+        runtime.block_on(authenticator.accept_handshake(&mut transport)).expect_err("the peer lacks the secret");
+        !transport.writer().is_empty()
+    });
+}
