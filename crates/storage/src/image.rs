@@ -29,6 +29,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+/// A larger size of a segment or an image counts as damage, so that sums of sizes cannot overflow.
+const MAX_STORED_BYTES: u64 = 1 << 48;
+
 /// What the manifest holds to open an `ImageShard`.
 #[derive(Serialize, Deserialize)]
 struct Root {
@@ -67,6 +70,9 @@ impl ImageShard {
             let segment = Segment::new(&directory, number);
             if !unlisted_numbers.remove(&number) {
                 return Err(StorageError::Damaged(format!("{} is missing", segment.path)));
+            }
+            if usage.live_bytes > usage.data_bytes || usage.data_bytes.max(usage.footer_bytes) > MAX_STORED_BYTES {
+                return Err(StorageError::Damaged(format!("the manifest has impossible sizes for {}", segment.path)));
             }
             segments.insert(number, (segment, usage));
         }

@@ -22,6 +22,9 @@ use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// Far above the largest row. A larger size counts as damage, so it causes no allocation or overflow.
+pub(crate) const MAX_TABLE_BYTES: u64 = 1 << 30;
+
 /// Immutable bytes that contain tables.
 pub(crate) trait TableSource: Send + Sync {
     fn read_range(&self, range: Range<u64>, mode: ReadMode) -> Result<Bytes>;
@@ -61,6 +64,11 @@ impl TableSummary {
         let (first_key, last_key) = (buffer.slice_ref(decoder.read_bytes()?), buffer.slice_ref(decoder.read_bytes()?));
         let (index_offset, stored_bytes) = (decoder.read_varint()?, decoder.read_varint()?);
         let (raw_bytes, flags) = (decoder.read_varint()?, decoder.read_varint()?);
+        if first_key > last_key || index_offset >= stored_bytes || stored_bytes.max(raw_bytes) > MAX_TABLE_BYTES {
+            return Err(FormatError(format!(
+                "inconsistent table summary: stored_bytes={stored_bytes} raw_bytes={raw_bytes}"
+            )));
+        }
         let (has_tombstones, is_single_block) = (flags & 1 != 0, flags & 2 != 0);
         Ok(Self { first_key, last_key, index_offset, stored_bytes, raw_bytes, has_tombstones, is_single_block })
     }
@@ -151,7 +159,7 @@ impl<'a> IndexEntry<'a> {
             first_key,
             last_key: index.get_key(block_index),
             stored_range: offset..offset.saturating_add(decoder.read_varint()?),
-            raw_bytes: decoder.read_varint()?,
+            raw_bytes: decoder.read_varint()?.min(MAX_TABLE_BYTES),
             has_tombstones: decoder.read_byte()? != 0,
             filter: decoder.get_remainder(),
         })

@@ -47,6 +47,10 @@ pub(crate) fn write_checkpoint(shard: &ImageShard, changes: &ChangeSet) -> Resul
     writer.write_shard(changes).inspect_err(|_| shard.directory.remove_unused_files(&writer.segments.created_paths))
 }
 
+fn describe_wrong_usage(number: u64) -> StorageError {
+    StorageError::Damaged(format!("a segment's live_bytes differs from the size of its tables: number={number}"))
+}
+
 struct CheckpointWriter<'a> {
     shard: &'a ImageShard,
     sizes: Sizes,
@@ -91,15 +95,17 @@ impl CheckpointWriter<'_> {
 
         self.keyspace = None;
         self.remaining_merge_bytes = self.remaining_merge_bytes.max(1);
-        self.release_tables(&shard.keyspace_table);
+        self.release_tables(&shard.keyspace_table)?;
         self.update_image(&mut shard.keyspace_table, &descriptors)?;
 
+        if let Some(number) = self.collected_segments.iter().find(|number| self.live_bytes[number] > 0) {
+            return Err(describe_wrong_usage(*number));
+        }
         shard.segments.append(&mut self.segments.finish()?);
         let mut replaced_paths = Vec::new();
         shard.segments.retain(|number, (segment, usage)| {
             usage.live_bytes = self.live_bytes.get(number).copied().unwrap_or(0);
             let is_live = usage.live_bytes > 0;
-            assert!(!is_live || !self.collected_segments.contains(number), "{} was not emptied", segment.path);
             replaced_paths.extend((!is_live).then(|| segment.get_obsolete_path()));
             is_live
         });
@@ -127,7 +133,7 @@ impl CheckpointWriter<'_> {
     }
 
     fn write_keyspace(&mut self, image: &mut Image, changes: Option<&KeyspaceChanges>) -> Result<()> {
-        self.release_tables(image);
+        self.release_tables(image)?;
         if changes.is_some_and(|changes| changes.is_dropped) {
             *image = Image::default();
         }
@@ -138,11 +144,14 @@ impl CheckpointWriter<'_> {
     }
 
     /// Counts the tables of `image` as dead. `update_image` counts those that remain as live again.
-    fn release_tables(&mut self, image: &Image) {
+    fn release_tables(&mut self, image: &Image) -> Result<()> {
         for table in image.get_runs().flatten() {
             let live_bytes = self.live_bytes.entry(table.file_number).or_default();
-            *live_bytes = live_bytes.checked_sub(table.summary.stored_bytes).expect("a stored table counts as live");
+            *live_bytes = live_bytes
+                .checked_sub(table.summary.stored_bytes)
+                .ok_or_else(|| describe_wrong_usage(table.file_number))?;
         }
+        Ok(())
     }
 
     fn update_image(&mut self, image: &mut Image, rows: &RowMap) -> Result<()> {

@@ -6,6 +6,7 @@
 //! table:       varint(segment number), varint(offset), table summary
 //! ```
 
+use super::MAX_STORED_BYTES;
 use super::segment::SegmentMap;
 use crate::codec::{Decoder, put_varint};
 use crate::error::{Result, StorageError};
@@ -81,14 +82,24 @@ impl Image {
             let mut tables = Vec::with_capacity(table_count.min(descriptor.len()));
             for _ in 0..table_count {
                 let (number, offset) = (decoder.read_varint()?, decoder.read_varint()?);
-                let Some((segment, _)) = segments.get(&number) else {
+                let Some((segment, usage)) = segments.get(&number) else {
                     return Err(StorageError::Damaged(format!(
                         "a descriptor names an unknown segment: number={number}"
                     )));
                 };
-                tables.push(segment.get_table(offset, TableSummary::decode(&mut decoder, &descriptor)?));
+                let summary = TableSummary::decode(&mut decoder, &descriptor)?;
+                if offset.saturating_add(summary.stored_bytes) > usage.data_bytes {
+                    return Err(StorageError::Damaged(format!(
+                        "a table extends beyond {}: offset={offset}",
+                        segment.path
+                    )));
+                }
+                tables.push(segment.get_table(offset, summary));
             }
             image.runs.push(Run { tables, is_merging });
+        }
+        if image.live_bytes > MAX_STORED_BYTES || image.runs.iter().any(|run| run.tables.is_empty()) {
+            return Err(StorageError::Damaged("a descriptor has an empty run or impossible live_bytes".into()));
         }
         Ok(image)
     }

@@ -7,7 +7,7 @@
 use crate::codec::{compute_checksum, decode_record, verify_checksum};
 use crate::error::{Result, StorageError};
 use crate::shard_directory::{ObsoletePath, ShardDirectory};
-use crate::table::{Table, TableSource, TableSummary};
+use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
 use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, OpenOptions};
@@ -124,7 +124,11 @@ impl Segment {
 
 impl TableSource for Segment {
     fn read_range(&self, range: Range<u64>, mode: ReadMode) -> Result<Bytes> {
-        let mut buffer = vec![0; range.end.saturating_sub(range.start) as usize];
+        let length = range.end.saturating_sub(range.start);
+        if length > MAX_TABLE_BYTES {
+            return Err(self.describe_error(StorageError::Damaged(format!("impossible length={length}")), range.start));
+        }
+        let mut buffer = vec![0; length as usize];
         self.read_into(&mut buffer, range.start, mode).map_err(|error| self.describe_error(error, range.start))?;
         Ok(buffer.into())
     }
