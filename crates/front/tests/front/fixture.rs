@@ -255,6 +255,7 @@ impl Fixture {
 
     fn answer_message(&mut self, store: Address, message: Message) -> Option<Message> {
         match message {
+            Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
             Message::Probe(probe) => {
                 let answer = Some(ProbeAnswer { term: 1, is_recovered: true, leader: Some(store.node) });
                 let reply = ProbeReply { id: probe.id, answers: probe.shards.iter().map(|_| answer).collect() };
