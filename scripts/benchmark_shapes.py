@@ -231,7 +231,7 @@ def time_database(system: System, items: Collection, size: str) -> None:
     word_count = sum(word in document["text"] for document in documents)
 
     def check_read(shape: str, run_operation: Callable[[], object], expected: object) -> None:
-        system.check_shape(f"{size}: {shape}", run_operation, expected, min(COMMAND_COUNT, 1 + 80_000 // count))
+        system.check_shape(f"{size}: {shape}", run_operation, expected, min(20, 1 + 80_000 // count))
 
     def count_groups() -> dict[int, int]:
         return {group["_id"]: group["count"] for group in items.aggregate([{"$sortByCount": "$group"}])}
@@ -253,7 +253,7 @@ def time_database(system: System, items: Collection, size: str) -> None:
     items.create_index("group")
     check_read("indexed count", lambda: items.count_documents({"tags": tag}), tag_count)
     check_read("indexed distinct", lambda: sorted(items.distinct("group")), sorted(group_sizes))
-    sample = random.Random(0).choices(documents, k=COMMAND_COUNT)
+    sample = random.Random(0).choices(documents, k=50)
     system.check_series(f"{size}: indexed find", lambda index: items.find_one({"rank": sample[index]["rank"]}), sample)
     system.check_shape(f"{size}: dropIndexes", lambda: items.drop_index("tags_1"), None)
     assert items.count_documents({"tags": tag}) == tag_count
@@ -264,30 +264,26 @@ def time_database(system: System, items: Collection, size: str) -> None:
 
 
 class PoolMonitor(ConnectionPoolLogger):
-    """Signals that the driver has `expected_count` authenticated connections."""
+    """Counts the driver's authenticated connections."""
 
-    def __init__(self, expected_count: int) -> None:
-        self.missing_count = expected_count
-        self.filled_event = asyncio.Event()
+    ready_count = 0
 
     def connection_ready(self, event: ConnectionReadyEvent) -> None:
-        self.missing_count -= 1
-        if self.missing_count == 0:
-            self.filled_event.set()
+        self.ready_count += 1
 
 
 def time_connections(system: System, items: Collection, count: int) -> None:
     """Sends bursts of `count` concurrent commands. Each takes its own connection from the driver's pool."""
 
     async def send_bursts() -> None:
-        pool = PoolMonitor(count)
-        options = {**CLIENT_OPTIONS, "minPoolSize": count, "maxPoolSize": count, "event_listeners": [pool]}
-        async with AsyncMongoClient[Any](system.uri, maxConnecting=100, **options) as client:
+        pool = PoolMonitor()
+        options = {**CLIENT_OPTIONS, "maxPoolSize": count, "event_listeners": [pool]}
+        async with AsyncMongoClient[Any](system.uri, maxConnecting=1000, connectTimeoutMS=0, **options) as client:
             collection, documents = client[items.database.name][items.name], [{"_id": id} for id in range(count)]
             await collection.find_one()
             with system.measure_shape(f"{count:,} connections: open"):
-                assert not any(await asyncio.gather(*map(collection.find_one, documents)))
-                await asyncio.wait_for(pool.filled_event.wait(), STARTUP_TIMEOUT_S)
+                while pool.ready_count < count:
+                    assert not any(await asyncio.gather(*map(collection.find_one, documents)))
             with system.measure_shape(f"{count:,} connections: burst of inserts"):
                 await asyncio.gather(*map(collection.insert_one, documents))
             with system.measure_shape(f"{count:,} connections: burst of finds"):
