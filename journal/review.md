@@ -9,10 +9,11 @@ a load average above 200 on 32 cores, so no time here is a benchmark.
 | Bug | Evidence | Fix | Test |
 | --- | --- | --- | --- |
 | Each resend of a slow read or single write executed it again. | One aggregation occupied both query threads of its database. | A leader drops a delivery whose call already runs. | `execute_a_resent_write_once` |
-| Nothing stopped a statement. | After four aggregations with `maxTimeMS: 200` in two databases, a count of 20,000 documents in a third timed out at 5 s. | The router sends `Cancel` at a call's deadline, or when a reader disconnects. A statement also ends after 10 s without a resend, at a move or drop, and with the term. `query_threads` went from 4 to 16, so that two databases cannot occupy all. | `interrupt_running_and_queued_reads` |
+| Nothing stopped a statement. | After four aggregations with `maxTimeMS: 200` in two databases, a count of 20,000 documents in a third timed out at 5 s. | The router sends `Cancel` at a call's deadline, or when a reader disconnects. A statement also ends after 10 s without a resend, at a move or drop, and with the term. `query_threads` went from 4 to 16, so that two databases cannot occupy all. The count now takes 0.05 s. | `interrupt_running_and_queued_reads` |
 | Repair moved a `$currentDate` field backwards. | The later commit stored a date 1 s before that of the earlier one. | Statements that name the clock run at the time of the repair. | `repair_current_date_with_the_time_of_the_commit` |
 | Heartbeats queued behind a large append, so followers elected another leader for every shard of the thread. | Read in the code after 60 MB transactions needed 3 to 8 attempts. CPU starvation may explain those attempts too. | While a large append is in flight, the bulk channel carries a copy of each heartbeat. | `keep_leadership_while_a_large_entry_blocks_the_channel` |
 | Each front thread detected a region's outage only while it had a slow call there. | The promise check saw requests held 13 s into an outage, between immediate refusals. | Every router queries one store of each region twice a second. | `detect_an_outage_before_the_first_call` |
+| Once all founders of a region were replaced, a node without a cached view never found the region. | In the promise check, a new store waited for over 3 minutes. | Routers exchange the topology with the catalog and the other regions. | `test_replaced_founders.py` |
 | One database above `max_worker_transaction_bytes` aborted the older transactions of all others. | Read in the code. | Eviction spares databases below the mean. | `keep_the_transactions_of_a_small_database_at_the_memory_limit` |
 | The retry of a write prefetched its recorded reply forever if the reply exceeded a shard of the block cache. | Read in the code: 16 MiB is too large from 4 store threads on. | The task uses the value that the job read. | `repeat_a_reply_that_is_too_large_for_the_cache` |
 

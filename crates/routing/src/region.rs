@@ -82,6 +82,10 @@ impl Region {
         self.unanswered_round_count = self.unanswered_round_count.saturating_add(1);
     }
 
+    pub fn select_node(&self, random: u64) -> Option<NodeId> {
+        Some(self.nodes[(random as usize).checked_rem(self.nodes.len())?])
+    }
+
     fn sample_nodes(&self, max_count: usize) -> NodeList {
         let (head, tail) = self.nodes.split_at(self.sample_offset);
         tail.iter().chain(head).take(max_count).copied().collect()

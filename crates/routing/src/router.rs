@@ -15,6 +15,7 @@ use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
 use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta};
 use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
 use rustc_hash::FxHashMap;
@@ -27,6 +28,9 @@ const URGENT_TICK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_URGENT_CALL_AGE: Duration = Duration::from_millis(500);
 /// A router detects the outage of a region within about 5 s, even if it has no call to that region.
 const REGION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const TOPOLOGY_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval while some region is unreachable or has sent no map.
+const URGENT_TOPOLOGY_EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// From this age on, every tick probes the call's shard for a new leader.
 const SLOW_CALL_AGE: Duration = Duration::from_millis(200);
 /// Bounds a cycle of nodes that name each other as the leader.
@@ -50,6 +54,7 @@ pub struct Router<T> {
     has_new_leader: bool,
     next_tick_time: Option<Instant>,
     next_region_check_time: Instant,
+    last_topology_exchange_time: Option<Instant>,
 }
 
 impl<T> Router<T> {
@@ -69,6 +74,7 @@ impl<T> Router<T> {
             has_new_leader: false,
             next_tick_time: None,
             next_region_check_time: Instant::default(),
+            last_topology_exchange_time: None,
         }
     }
 
@@ -143,6 +149,12 @@ impl<T> Router<T> {
                 let region_index = self.resolve_region(region);
                 self.regions[region_index].record_answer();
             }
+            // The configuration of a new region's nodes lists that region before the catalog does.
+            Message::Store(StoreMessage::Topology(topology))
+                if topology.regions.len() >= self.topology.regions.len() =>
+            {
+                self.update_topology(context, &topology)
+            }
             other => return Some(other),
         }
         None
@@ -173,6 +185,7 @@ impl<T> Router<T> {
         self.send_probes(context, now);
         if now >= self.next_region_check_time {
             self.next_region_check_time = now + REGION_CHECK_INTERVAL;
+            self.exchange_topology(context, now);
             for region in self.regions.iter_mut().filter(|region| region.id != ShardId::CATALOG.region) {
                 region.check_reachability(context, now);
             }
@@ -250,6 +263,24 @@ impl<T> Router<T> {
                     context.register_peer(&node);
                     region.add_node(node.get_id());
                 }
+            }
+        }
+    }
+
+    /// Offers the topology to one node of the catalog and of each region, which answers if it knows a newer one. That
+    /// finds a region whose known stores have all been replaced.
+    fn exchange_topology(&mut self, context: &mut dyn Context, now: Instant) {
+        let mut data_regions = self.regions.iter().filter(|region| region.id != ShardId::CATALOG.region);
+        let is_urgent = data_regions.any(|region| !region.is_reachable() || region.map.version == 0);
+        let interval = if is_urgent { URGENT_TOPOLOGY_EXCHANGE_INTERVAL } else { TOPOLOGY_EXCHANGE_INTERVAL };
+        if now - *self.last_topology_exchange_time.get_or_insert(now) < interval {
+            return;
+        }
+        self.last_topology_exchange_time = Some(now);
+        let message = Message::Store(StoreMessage::Topology(Box::new(self.topology.clone())));
+        for region in &self.regions {
+            if let Some(node) = region.select_node(context.generate_random()) {
+                context.send_message(Address { node, worker: 0 }, &message);
             }
         }
     }

@@ -165,7 +165,7 @@ impl StoreWorker {
             StoreMessage::Topology(topology) if topology.version < host.router.get_topology().version => {
                 send_topology(context, host, from);
             }
-            StoreMessage::Topology(topology) => host.router.update_topology(context, &topology),
+            StoreMessage::Topology(_) => drop(host.router.handle_message(context, from, Message::Store(message))),
         }
     }
 

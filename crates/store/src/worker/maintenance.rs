@@ -38,6 +38,8 @@ impl StoreWorker {
         }
         let condition = self.get_condition();
         let host = &mut self.host;
+        // A map shows that the region exists, even if the other founders have left it.
+        self.founding.take_if(|_| host.get_map().version > 0);
         if let Some(founding) = &self.founding {
             founding.send_probes(context);
         }
