@@ -69,3 +69,17 @@ a journal was 29,144 and 26,336/s in the same pair; on that busy machine, differ
 
 So the limit of 25 ms holds only marginally beside one journal, and not beside 100. The last row is an overload:
 see [overload.md](overload.md). With 15,000 connections the 5 generator cores also lagged, by up to 18 ms at p99.
+These runs predate the admission controller that gives such journals a lower delay target.
+
+## The timeout of a turn
+
+Turns first had a fixed timeout of 15 ms. On loaded cloud machines an `rmw` attempt took 60 to 200 ms, and 150 writers fell
+to between 1 and 15 commits/s. A holder whose turn had expired kept its priority, so the same few sessions took every turn,
+and the others timed out in the queue after 30 s.
+
+A late holder now goes to the back of the queue. Unless it took a second or more, it also multiplies the timeout by 1.25,
+up to 250 ms. Each turn that ends in time multiplies it by 0.99, so a single stalled client still costs about 15 ms.
+`crates/transaction/tests/leader/scheduling.rs` tests the order and the growth.
+
+With 100 `rmw` journals on an overloaded machine, there were about 5 conflicts per commit before the change. After it,
+and after the longer admission wait in [overload.md](overload.md), there were 2.15 attempts per commit. Each is one run.

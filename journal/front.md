@@ -30,13 +30,15 @@ effect. Messages can be duplicated, so no answer to one delivery proves anything
 
 ## Overload control
 
-The signal is the latency of plain reads and of statements after the first, per shard of the front's own region. A leader
+This section describes the first two controllers; [overload.md](overload.md) describes the current one.
+
+Their signal was the latency of plain reads and of statements after the first, per shard of the front's own region. A leader
 never holds those in a retry queue, and they wait for no log write.
 
 The first controller, in commit `64b7a30`, limited the requests in flight to each shard. In one burst it refused about
 10,000 requests a second from 4,000 connections, where the timers predicted 25,000. By Little's law, admitted transactions
 were taking some 200 ms: the front was the bottleneck, and the queue was in its sockets, where no request counts as in
-flight. The current controller limits transactions in progress, with tokens. A refusal costs a socket read and write like
+flight. The second controller limited transactions in progress, with tokens. A refusal costs a socket read and write like
 any statement, so the same change lengthened the wait before it from 50 to 75 ms, and asks for a base backoff of 400 ms
 instead of the default 100. The three parts were not measured separately.
 
