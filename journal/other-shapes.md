@@ -137,3 +137,6 @@ Both runs were on a shared 32-core virtual machine, with the two systems taking 
 | 400 MB: estimatedDocumentCount | 69 / 0.78 | 1.83 (1.50-4.55) | 1.93 (1.24-3.46) | 0.95 |
 | 400 MB: dbStats | 112 / 0.50 | 1.97 (1.10-2.03) | 1.71 (1.03-2.72) | 1.15 |
 | 400 MB: drop | 745 / 4.36 | 31 (11-32) | 13 (11-19) | 2.36 |
+
+The group of 10,000 connections has no result, and its present form has not run to the end. Opening them one at a time
+exceeded the script's timeout, and opening all at once failed against MongoDB with a closed connection.
