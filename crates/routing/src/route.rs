@@ -72,6 +72,12 @@ impl Route {
         self.observations.iter().max_by_key(|observation| observation.probe_id).map(|observation| observation.node)
     }
 
+    /// Returns the leader that the replicas name for the highest term. No map or claim may list it yet.
+    pub fn find_reported_leader(&self) -> Option<NodeId> {
+        let reports = self.observations.iter().map(|observation| observation.answer);
+        reports.filter(|answer| answer.leader.is_some()).max_by_key(|answer| answer.term)?.leader
+    }
+
     pub fn record_probe(&mut self, probe_id: u64, nodes: NodeList) {
         (self.last_probe_id, self.last_probed_nodes) = (probe_id, nodes);
     }

@@ -490,6 +490,8 @@ impl<T> Router<T> {
                 nodes.extend(
                     region.list_candidates(route.shard).into_iter().filter(|node| !route.voters.contains(node)),
                 );
+                let reported_leader = route.find_reported_leader();
+                nodes.extend(reported_leader.filter(|node| region.has_node(*node) && !nodes.contains(node)));
             } else {
                 nodes.retain(|node| Some(*node) != route.leader);
             }

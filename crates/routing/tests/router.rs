@@ -291,3 +291,21 @@ fn keep_a_region_reachable_across_a_pause_of_the_process() {
     fixture.advance_time(500);
     assert!(fixture.router.is_region_reachable(SHARD.region));
 }
+
+#[test]
+fn probe_a_reported_leader_that_becomes_known_later() {
+    let mut fixture = Fixture::new();
+    // With this many nodes, the sample of candidates never includes one that is added later.
+    for index in 0..100 {
+        fixture.router.add_connected_store(SHARD.region, NodeId::from_name(&format!("store-{index}")));
+    }
+    let leader = NodeId::from_name("newest");
+    fixture.start_call(true);
+    let id = fixture.flush_probes();
+    let answers = vec![Some(ProbeAnswer { term: 6, is_recovered: true, leader: Some(leader) })];
+    let reply = ProbeReply { id, answers };
+    fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply });
+    fixture.router.add_connected_store(SHARD.region, leader);
+    fixture.advance_time(300);
+    assert!(fixture.context.probes.iter().any(|(node, _)| *node == leader));
+}

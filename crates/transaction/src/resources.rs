@@ -1,5 +1,6 @@
 //! What the data shards of one worker thread share: limits, the query cache, memory accounting and metrics.
 
+use crate::refused_writes::RefusedWrites;
 use crate::time_slice::ThreadSharing;
 use hearthdb_base::Instant;
 use hearthdb_protocol::limits::Limits;
@@ -23,6 +24,7 @@ impl WorkerResources {
     pub fn new(limits: Limits) -> Self {
         Self(Rc::new(Resources {
             limits,
+            refused_writes: RefCell::default(),
             query_cache: RefCell::default(),
             thread_sharing: ThreadSharing::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
@@ -47,6 +49,7 @@ impl WorkerResources {
 
 pub(crate) struct Resources {
     pub limits: Limits,
+    pub refused_writes: RefCell<RefusedWrites>,
     pub query_cache: RefCell<QueryCache>,
     pub thread_sharing: ThreadSharing,
     pub transaction_bytes: Rc<Account>,

@@ -116,12 +116,17 @@ impl ServingCopy {
         if (!is_disk_full && writes.get_size_bytes() as u64 <= self.size_headroom_bytes) || !adds_data() {
             return Ok(());
         }
+        if is_disk_full {
+            return Err(self.build_disk_full_error());
+        }
         let (name, limit) = (self.get_name(), shard.resources.limits.max_database_bytes);
-        let message = match is_disk_full {
-            true => format!("write to database {name:?} refused: the disk of its store is full"),
-            false => format!("write to database {name:?} refused: it would exceed max_database_bytes={limit}"),
-        };
+        let message = format!("write to database {name:?} refused: it would exceed max_database_bytes={limit}");
         Err(CommandError::new(ErrorCode::OutOfDiskSpace, message))
+    }
+
+    pub(super) fn build_disk_full_error(&self) -> CommandError {
+        let message = format!("write to database {:?} refused: the disk of its store is full", self.get_name());
+        CommandError::new(ErrorCode::OutOfDiskSpace, message)
     }
 
     /// Proposes validated `writes` together with the record of their outcome.

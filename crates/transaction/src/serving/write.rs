@@ -47,6 +47,9 @@ impl ServingCopy {
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(refuse_old_number(id.number, latest_number));
         }
+        if shard.resources.refused_writes.borrow().contains_write(id) {
+            return Ok(Answer::WhenApplied(build_refusal(self.build_disk_full_error()), Validity::CurrentTerm));
+        }
         self.refresh_size_headroom(shard, &view)?;
 
         let program = Program {
@@ -66,6 +69,7 @@ impl ServingCopy {
         };
         if let Err(error) = admission {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
+                shard.resources.refused_writes.borrow_mut().add_write(id);
                 return Ok(Answer::WhenApplied(build_refusal(error), Validity::CurrentTerm));
             }
             (output, writes) = (build_error_output(&error), WriteSet::default());

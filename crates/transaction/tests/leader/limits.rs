@@ -95,3 +95,15 @@ fn build_and_drop_more_rows_than_one_transaction_may_write() {
         assert_eq!(get_error_code(&session.run_write(shard, &doc! {"drop": "habits"})), None);
     }
 }
+
+#[test]
+fn refuse_a_delayed_duplicate_after_space_returns() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let write = Session::new(1).build_write(&build_increment(0), Default::default());
+    for pressure in [WritePressure::DiskFull, WritePressure::None] {
+        shard.context.pressure = pressure;
+        assert_eq!(get_error_code(&shard.run_operation(write.clone())), Some(14031));
+        shard.replace_leader();
+    }
+    assert_eq!(read_count(shard, 0), 0);
+}
