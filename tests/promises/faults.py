@@ -57,6 +57,7 @@ class FaultInjector:
             "stale_leader": ("quorum", self._expose_stale_leader),
             "overlapping": ("cluster", self._overlap_faults),
             "interrupted_replacement": ("quorum", partial(self._replace_store, is_interrupted=True)),
+            "replace_all_stores": ("cluster", self._replace_all_stores),
             "rolling_restart": ("front", self._restart_gracefully),
             "replace_store": ("minority", self._replace_store),
         }
@@ -240,10 +241,10 @@ class FaultInjector:
             self._cluster.restart_node(name)
             self._wait_for_recovery()
 
-    def _replace_store(self, is_interrupted: bool = False) -> None:
+    def _replace_store(self, name: str | None = None, is_interrupted: bool = False) -> None:
         if len(self._cluster.list_nodes()) == MAX_NODE_COUNT:
             return
-        name = self._random.choice(self._list_stores())
+        name = name or self._random.choice(self._list_stores())
         self._fault.nodes.append(name)
         store_count = len(self._cluster.list_nodes("store", self._region))
         run_hearthdb("cluster", "add-store", self._region, "--dir", self._cluster.directory)
@@ -262,6 +263,16 @@ class FaultInjector:
         )
         self._cluster.kill_nodes(name)
         self._removed_stores.add(name)
+
+    def _replace_all_stores(self) -> None:
+        """Restarts the cluster, and adds a store, when no store that the configuration lists for the region is left."""
+        for name in self._list_stores():
+            self._replace_store(name)
+        with self._kill_nodes(self._list_nodes()):
+            for name in self._list_damageable_nodes():
+                self._damage_disk(name, "empty")
+        self._wait_for_recovery()
+        self._replace_store()
 
     def _get_copy_directory(self, name: str) -> Path:
         return self._cluster.directory / "old-disks" / name
