@@ -7,6 +7,7 @@ for a while and the guarantees cover only a minority of damaged disks.
 import contextlib
 import random
 import shutil
+import subprocess
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
@@ -16,7 +17,7 @@ from pathlib import Path
 
 from pymongo.errors import PyMongoError
 
-from harness import Cluster, Document, run_hearthdb, wait_until
+from harness import BINARY_PATH, Cluster, Document, wait_until
 from promises.history import Fault, FaultScope, Stall, append_record, read_records
 from promises.stalls import StallIndex
 
@@ -103,7 +104,7 @@ class FaultInjector:
         try:
             run_scenario()
             self._wait_for_recovery()
-        except (AssertionError, TimeoutError, PyMongoError) as error:
+        except (AssertionError, TimeoutError, PyMongoError, subprocess.SubprocessError) as error:
             fault.error = f"{type(error).__name__}: {error}"
         fault.end_s = time.monotonic()
         append_record(self._directory, fault)
@@ -247,7 +248,8 @@ class FaultInjector:
         name = name or self._random.choice(self._list_stores())
         self._fault.nodes.append(name)
         store_count = len(self._cluster.list_nodes("store", self._region))
-        run_hearthdb("cluster", "add-store", self._region, "--dir", self._cluster.directory)
+        command = [str(BINARY_PATH), "cluster", "add-store", self._region, "--dir", str(self._cluster.directory)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=RECOVERY_TIMEOUT_S)
         added_name = self._cluster.list_nodes("store", self._region)[store_count].name
 
         def get_states(region: Document) -> dict[str, str]:
