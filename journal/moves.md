@@ -22,3 +22,9 @@ bring a database back, and we found no safe time at which no such message can re
 
 Chunks go through the target's Raft log. That writes each byte twice per replica. A side channel to each replica would
 save the log write, but would need its own quorum, repair and truncation rules.
+
+## A race in the test of a paused front
+
+The test once saw the paused front's increment return 5 instead of 8, with all 8 increments counted: the write ran before
+the moves instead of after them. SIGSTOP is asynchronous. On a busy core, a front's threads took up to 9.8 ms to stop (100
+trials), which is enough to forward a request. The harness now waits until they have stopped; the assertions are unchanged.

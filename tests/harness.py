@@ -33,14 +33,25 @@ PORT_OFFSETS = [block_offset + index for block_offset in (0, 100, 600) for index
 BASE_PORTS = [port + offset for offset in (0, 50, 200, 250) for port in range(20000, 32000, 1000)]
 
 
-def wait_until(condition: Callable[[], T | None], description: str, timeout_s: float = 60) -> T:
+def wait_until(
+    condition: Callable[[], T | None], description: str, timeout_s: float = 60, interval_s: float = 0.05
+) -> T:
     """Polls `condition` until it returns a truthy value, and returns that value."""
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"timeout after {timeout_s} s waiting until {description}")
-        time.sleep(0.05)
+        time.sleep(interval_s)
     return result
+
+
+def is_process_stopped(process_id: int) -> bool:
+    """Returns whether every thread is stopped or has exited."""
+    try:
+        stats = [path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return all(stat.rpartition(")")[2].split()[0] in "TZ" for stat in stats)
 
 
 def run_hearthdb(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -191,7 +202,10 @@ class Cluster:
         wait_until(lambda: all(self.get_node(name).state == "exited" for name in names), f"nodes {names} have exited")
 
     def pause_node(self, name: str) -> None:
+        """Sends SIGSTOP, and waits until it has stopped all threads, which takes milliseconds on a busy machine."""
+        process_id = self.get_node(name).pid
         self._signal_node(name, signal.SIGSTOP)
+        wait_until(lambda: is_process_stopped(process_id), f"node {name} has stopped", interval_s=0.001)
 
     def resume_node(self, name: str) -> None:
         self._signal_node(name, signal.SIGCONT)
