@@ -95,3 +95,12 @@ slowest write in a region without a fault 0.28 s. Stalls took 10 to 12% of each 
 Earlier commits had 73 minutes in 16 completed runs, with 3 and 5 replicas. Their only violations were the first finding
 and the mistakes above. Two of them (14 minutes) were stalled too much to say anything about latency. That total leaves
 out the first run, the runs with planted bugs, the overload experiments and the runs that did not recover or finish.
+
+## Two corrections that weakened the check
+
+A later review of the diffs found these. Both are open.
+
+- `is_outcome_query` accepts a successful commit retry after a role removal even if the first attempt had no reply. That
+  could hide a commit that was first applied after the limit.
+- Clients slow down by up to 8 times while the machine stalls. That lowers contention, can understate write pauses, and
+  is not shown in the report.
