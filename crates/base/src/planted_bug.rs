@@ -2,20 +2,53 @@
 //!
 //! Without the `planted-bugs` feature, `is_planted` is the constant `false` and the bugs are not compiled in.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PlantedBug {
+macro_rules! define_planted_bugs {
+    ($($(#[$documentation:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum PlantedBug {
+            $($(#[$documentation])* $name,)*
+        }
+
+        impl PlantedBug {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        }
+    };
+}
+
+define_planted_bugs! {
+    /// The log acknowledges entries without syncing them.
     NoFsync,
+    /// A front accepts a leader's response without a quorum's confirmation of its term.
     NoTermProbe,
+    /// A scan records the keys that it read instead of its range.
     NoRangeCheck,
+    /// The source of a move accepts writes after it has sent the last changes.
     NoMoveFence,
+    /// A commit stores no outcome record.
     NoOutcomeRecord,
+    /// A restarted replica votes before it has caught up.
     RecoveringReplicaVotes,
+    /// A catalog that has lost commits allocates their database and user ids again.
+    ReusedCatalogIds,
+    /// The consumers of the catalog's feeds do not compare its history id with their own.
+    NoHistoryCheck,
+    /// Votes, appends and probes are accepted from any incarnation of a node.
+    NoIncarnationCheck,
+    /// A shard serves after a quorum override without asking the catalog where its databases are homed.
+    NoCatalogCheckAfterOverride,
+    /// Each statement decides by its own clock which documents have expired, outside the serial order.
+    ExpiryOutsideSerialOrder,
+    /// A request whose outcome record has expired is treated as new.
+    OutcomeExpiryWithoutTrace,
 }
 
 /// Returns whether the environment variable `HEARTHDB_PLANTED_BUG` names `bug`, for example `NoFsync`.
 #[inline]
 pub fn is_planted(bug: PlantedBug) -> bool {
-    static SELECTED_NAME: std::sync::LazyLock<Option<String>> =
-        std::sync::LazyLock::new(|| std::env::var("HEARTHDB_PLANTED_BUG").ok());
-    cfg!(feature = "planted-bugs") && SELECTED_NAME.as_ref().is_some_and(|name| *name == format!("{bug:?}"))
+    static SELECTED_BUG: std::sync::LazyLock<Option<PlantedBug>> = std::sync::LazyLock::new(|| {
+        let name = std::env::var("HEARTHDB_PLANTED_BUG").ok()?;
+        let bug = PlantedBug::ALL.iter().find(|bug| format!("{bug:?}") == name);
+        Some(*bug.unwrap_or_else(|| panic!("HEARTHDB_PLANTED_BUG is {name:?}, expected one of {:?}", PlantedBug::ALL)))
+    });
+    cfg!(feature = "planted-bugs") && *SELECTED_BUG == Some(bug)
 }
