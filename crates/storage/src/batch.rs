@@ -14,6 +14,7 @@ const PUT_TAG: u8 = 0;
 const DELETE_TAG: u8 = 1;
 const INGEST_TAG: u8 = 2;
 const DROP_TAG: u8 = 3;
+const PURGE_TAG: u8 = 4;
 const KEYSPACE_FLAG: u8 = 0x80;
 
 /// Names one ordered keyspace within a shard. A keyspace that was never written is empty.
@@ -47,6 +48,12 @@ impl WriteBatch {
     /// Deletes the keyspace. Its id is never used again; existing snapshots stay readable.
     pub fn drop_keyspace(&mut self, keyspace: KeyspaceId) {
         self.append_mutation(DROP_TAG, keyspace, &[]);
+    }
+
+    /// Makes every replica remove the keyspace's deleted and overwritten rows from its files, including the rows that
+    /// this batch replaces. Changes no live row, and survives restarts.
+    pub fn purge_keyspace(&mut self, keyspace: KeyspaceId) {
+        self.append_mutation(PURGE_TAG, keyspace, &[]);
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -88,6 +95,7 @@ pub(crate) enum Mutation<'a> {
         chunk: &'a [u8],
     },
     Drop,
+    Purge,
 }
 
 /// Passes each mutation of an encoded batch to `visit`, and stops at the first error.
@@ -111,6 +119,7 @@ pub(crate) fn visit_mutations<'a>(
             DELETE_TAG => Mutation::Write { key: decoder.read_bytes()?, value: None },
             INGEST_TAG => Mutation::Ingest { chunk: decoder.read_bytes()? },
             DROP_TAG => Mutation::Drop,
+            PURGE_TAG => Mutation::Purge,
             _ => return Err(FormatError(format!("unknown mutation: tag={tag}"))),
         };
         visit(keyspace, mutation)?;

@@ -40,6 +40,8 @@ pub(crate) struct KeyspaceChanges {
     pub ingested_tables: Vec<Table>,
     /// Everything older than these changes is deleted.
     pub is_dropped: bool,
+    /// The deleted and overwritten rows must leave the files without waiting for `purge_period_seconds`.
+    pub is_purge_requested: bool,
 }
 
 impl KeyspaceChanges {
@@ -141,6 +143,7 @@ impl ChangeSet {
                     self.memory_bytes += chunk.len() + KEYSPACE_OVERHEAD_BYTES;
                 }
                 Mutation::Drop => *changes = KeyspaceChanges { is_dropped: true, ..KeyspaceChanges::default() },
+                Mutation::Purge => changes.is_purge_requested = true,
             }
             Ok(())
         })?;

@@ -15,6 +15,10 @@ pub struct StorageSettings {
     pub scrub_bytes_per_second: u64,
     /// Below this much free disk space, the engine reports `Pressure::DiskFull`.
     pub min_free_disk_bytes: u64,
+    /// Deleted and overwritten rows leave all files within this period, without a `WriteBatch::purge_keyspace`.
+    pub purge_period_seconds: u64,
+    /// Dropped keyspaces, and the dead rows of purged ones, leave all files within this time.
+    pub erasure_deadline_seconds: u64,
 }
 
 impl Default for StorageSettings {
@@ -24,6 +28,8 @@ impl Default for StorageSettings {
             max_open_files: 4096,
             scrub_bytes_per_second: 8 << 20,
             min_free_disk_bytes: 256 << 20,
+            purge_period_seconds: 24 * 60 * 60,
+            erasure_deadline_seconds: 5 * 60,
         }
     }
 }
