@@ -9,15 +9,47 @@ use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value, compare_val
 /// Work is reported to the meter once this much has accumulated.
 const WORK_REPORT_INTERVAL_NS: usize = 20_000;
 
+/// A statement may use this much memory without a reservation.
+pub const UNRESERVED_MEMORY_BYTES: usize = 256 << 10;
+
+/// The owner of the thread and the memory that a statement uses. An error from any method stops the statement.
+pub trait ResourceMeter {
+    /// Accounts for an estimated `duration_ns` of CPU time.
+    fn charge_work_ns(&self, duration_ns: u64) -> Result<()>;
+
+    /// Precedes work that cannot be interrupted and may take more than a millisecond.
+    fn begin_blocking_call(&self) -> Result<()>;
+
+    /// Raises the statement's reservation to `total_bytes`.
+    fn reserve_memory(&self, total_bytes: usize) -> Result<()>;
+}
+
+/// A function that receives work in microseconds.
+impl<F: Fn(u64) -> Result<()>> ResourceMeter for F {
+    fn charge_work_ns(&self, duration_ns: u64) -> Result<()> {
+        self(duration_ns / 1000)
+    }
+
+    fn begin_blocking_call(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn reserve_memory(&self, _total_bytes: usize) -> Result<()> {
+        Ok(())
+    }
+}
+
 /// The state of one statement.
 pub struct Environment<'a> {
     pub now_ms: i64,
     pub(crate) regex_cache: &'a RefCell<RegexCache>,
-    /// Receives work in microseconds, and fails to stop the statement.
-    work_meter: &'a dyn Fn(u64) -> Result<()>,
+    meter: &'a dyn ResourceMeter,
     unreported_work_ns: Cell<usize>,
     max_memory_bytes: usize,
+    /// The part of `max_memory_bytes` that the meter has granted.
+    granted_memory_bytes: Cell<usize>,
     used_memory_bytes: Cell<usize>,
+    has_clock_dependency: Cell<bool>,
     random_state: Cell<u64>,
     object_id_counter: Cell<Option<u64>>,
 }
@@ -28,15 +60,17 @@ impl<'a> Environment<'a> {
         random_seed: u64,
         max_memory_bytes: usize,
         regex_cache: &'a RefCell<RegexCache>,
-        work_meter: &'a dyn Fn(u64) -> Result<()>,
+        meter: &'a dyn ResourceMeter,
     ) -> Self {
         Self {
             now_ms,
             regex_cache,
-            work_meter,
+            meter,
             unreported_work_ns: Cell::new(0),
             max_memory_bytes,
+            granted_memory_bytes: Cell::new(max_memory_bytes.min(UNRESERVED_MEMORY_BYTES)),
             used_memory_bytes: Cell::new(0),
+            has_clock_dependency: Cell::new(false),
             random_state: Cell::new(random_seed),
             object_id_counter: Cell::new(None),
         }
@@ -51,7 +85,17 @@ impl<'a> Environment<'a> {
             return Ok(());
         }
         self.unreported_work_ns.set(0);
-        (self.work_meter)(total_ns as u64 / 1000)
+        self.meter.charge_work_ns(total_ns as u64)
+    }
+
+    /// Notes that a specification uses the current time.
+    pub fn record_clock_dependency(&self) {
+        self.has_clock_dependency.set(true);
+    }
+
+    /// Returns whether a specification that was parsed since the last call uses the current time.
+    pub fn take_clock_dependency(&self) -> bool {
+        self.has_clock_dependency.take()
     }
 
     /// Accounts for sorting `item_count` items whose keys have `key_bytes` in all.
@@ -62,13 +106,23 @@ impl<'a> Environment<'a> {
     /// Fails if `additional_bytes` on top of the reserved memory would exceed the limit.
     #[inline]
     pub fn check_memory(&self, additional_bytes: usize) -> Result<()> {
-        if self.used_memory_bytes.get().saturating_add(additional_bytes) > self.max_memory_bytes {
+        let total_bytes = self.used_memory_bytes.get().saturating_add(additional_bytes);
+        if total_bytes <= self.granted_memory_bytes.get() { Ok(()) } else { self.extend_grant(total_bytes) }
+    }
+
+    #[cold]
+    fn extend_grant(&self, total_bytes: usize) -> Result<()> {
+        if total_bytes > self.max_memory_bytes {
             fail!(
                 ExceededMemoryLimit,
                 "the statement's intermediate results exceed max_memory_bytes={}; add an index, a filter or a limit",
                 self.max_memory_bytes
             );
         }
+        // The margin keeps the number of calls logarithmic.
+        let granted_bytes = self.max_memory_bytes.min(total_bytes + UNRESERVED_MEMORY_BYTES.max(total_bytes / 8));
+        self.meter.reserve_memory(granted_bytes)?;
+        self.granted_memory_bytes.set(granted_bytes);
         Ok(())
     }
 

@@ -27,8 +27,33 @@ pub trait KeyValueAccess {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt>;
 
-    /// Accounts for work other than reading and writing rows. One unit is about one microsecond.
-    fn charge_work(&mut self, units: u64) -> Result<(), Interrupt>;
+    /// Accounts for an estimated `duration_ns` of work other than reading and writing rows. A statement calls this
+    /// or another method at intervals of well under a millisecond, so a caller can measure time here.
+    fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
+        self.charge_work(duration_ns / 1000)
+    }
+
+    /// Superseded by `charge_work_ns`. One unit is about one microsecond.
+    fn charge_work(&mut self, _units: u64) -> Result<(), Interrupt> {
+        Ok(())
+    }
+
+    /// Precedes work that cannot be interrupted and may take more than a millisecond, such as a library call on a
+    /// large input. A caller on an event loop must interrupt the statement and run it again on another thread.
+    fn begin_blocking_call(&mut self) -> Result<(), Interrupt> {
+        Ok(())
+    }
+
+    /// Raises the statement's memory reservation to `total_bytes`, before the statement allocates that much. The
+    /// reservation never shrinks, and ends with the statement. The first `UNRESERVED_MEMORY_BYTES` need no call.
+    /// It covers the reply, but not the writes, which the caller buffers.
+    fn reserve_memory(&mut self, _total_bytes: usize) -> Result<(), Interrupt> {
+        Ok(())
+    }
+
+    /// Receives the summary of each plan that the statement starts on its own collection, such as `IXSCAN { a: 1 }`.
+    /// It has no document value, and costs nothing unless it is formatted.
+    fn report_plan(&mut self, _summary: &dyn std::fmt::Display) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +106,8 @@ pub struct StatementOutput {
     pub cursor: Option<Cursor>,
     /// The caller must commit the writes and run the command again, instead of replying. Never set in a transaction.
     pub is_unfinished: bool,
+    /// The command uses `$currentDate` or `$$NOW`, so a re-execution should get the current time.
+    pub reads_clock: bool,
     /// The caller should pass this to `run_maintenance`, in a transaction of its own.
     pub maintenance: Option<Maintenance>,
 }

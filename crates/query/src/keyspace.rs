@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
-use hearthdb_document::{CommandError, ErrorCode, Result};
+use hearthdb_document::{CommandError, ErrorCode, ResourceMeter, Result};
 
 use crate::metadata::{END_POSITION, Position};
 use crate::{Interrupt, KeyValueAccess};
@@ -122,8 +122,9 @@ impl<'a> Keyspace<'a> {
         self.call_access(|access| access.delete(key))
     }
 
-    pub fn charge_work(&self, units: u64) -> Result<()> {
-        self.call_access(|access| access.charge_work(units))
+    #[inline]
+    pub fn report_plan(&self, summary: &dyn std::fmt::Display) {
+        self.access.borrow_mut().report_plan(summary);
     }
 
     /// Passes the rows of `range` to `visit`, which may write. If `visit` returns false, narrows `range` to the rows
@@ -198,6 +199,20 @@ impl<'a> Keyspace<'a> {
 
     pub fn has_rows(&self, id: u16) -> Result<bool> {
         self.visit_rows(&mut KeyRange::from_prefix(encode_prefix(id)), false, 1, |_, _| Ok(false))
+    }
+}
+
+impl ResourceMeter for Keyspace<'_> {
+    fn charge_work_ns(&self, duration_ns: u64) -> Result<()> {
+        self.call_access(|access| access.charge_work_ns(duration_ns))
+    }
+
+    fn begin_blocking_call(&self) -> Result<()> {
+        self.call_access(|access| access.begin_blocking_call())
+    }
+
+    fn reserve_memory(&self, total_bytes: usize) -> Result<()> {
+        self.call_access(|access| access.reserve_memory(total_bytes))
     }
 }
 

@@ -5,6 +5,7 @@ use hearthdb_document::{
     VariableDefinitions,
 };
 
+use crate::description::PlanSummary;
 use crate::metadata::Collection;
 use crate::planner::{Hint, Plan, plan_selection};
 use crate::scan::Scan;
@@ -104,6 +105,26 @@ impl<'s, 'a> Source<'s, 'a> {
 
     #[inline]
     pub fn start_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
+        let scan = self.plan_scan(selection)?;
+        self.report_plan(&scan);
+        Ok(scan)
+    }
+
+    /// Continues `scan` if there is one.
+    #[inline]
+    pub fn resume_scan(&self, scan: Option<Box<Scan>>, selection: &Selection<'_>) -> Result<Scan> {
+        let Some(scan) = scan else { return self.start_scan(selection) };
+        self.report_plan(&scan);
+        Ok(*scan)
+    }
+
+    #[inline]
+    fn report_plan(&self, scan: &Scan) {
+        self.statement.keyspace.report_plan(&PlanSummary { collection: self.collection, plan: &scan.plan });
+    }
+
+    #[inline]
+    fn plan_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
         let plan = match self.collection {
             Some(collection) => {
                 self.scope.environment.run_scoped(|| plan_selection(collection, selection, self.hint, &self.scope))?
@@ -114,7 +135,7 @@ impl<'s, 'a> Source<'s, 'a> {
     }
 
     pub fn read_documents(&self, selection: &Selection<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        self.start_scan(selection)?.run(self, selection, usize::MAX, sink)
+        self.plan_scan(selection)?.run(self, selection, usize::MAX, sink)
     }
 }
 
@@ -132,7 +153,7 @@ impl CollectionReader for Statement<'_> {
 
     fn needs_full_scan(&self, collection_name: &str, selection: &Selection<'_>, scope: &Scope<'_>) -> Result<bool> {
         let scan = Source::without_hint(self, self.get_metadata().find_collection(collection_name), scope)
-            .start_scan(selection)?;
+            .plan_scan(selection)?;
         Ok(scan.plan.is_collection_scan)
     }
 }

@@ -37,12 +37,13 @@ impl Statement<'_> {
         function: impl FnOnce(&Statement<'_>) -> Result<T>,
     ) -> Result<Result<T>, Interrupt> {
         let keyspace = &Keyspace::new(access);
-        let work_meter = |units| keyspace.charge_work(units);
         let max_memory_bytes = context.limits.max_memory_bytes;
         let environment =
-            &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, &work_meter);
+            &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, keyspace);
         let result = keyspace.get(METADATA_KEY).and_then(|encoded| {
             let metadata = cache.metadata.borrow_mut().load_metadata(&encoded.unwrap_or_default(), environment)?;
+            // A validator's `$$NOW` is not the command's.
+            environment.take_clock_dependency();
             function(&Statement {
                 keyspace,
                 context,
@@ -66,6 +67,7 @@ impl Statement<'_> {
     ) -> Result<StatementOutput, Interrupt> {
         let result = Self::run(access, cache, context, |statement| {
             let mut output = function(statement)?;
+            output.reads_clock = statement.environment.take_clock_dependency();
             statement.store_statistics_changes()?;
             let should_continue = statement.has_unfinished_maintenance(statement.borrow_metadata().get_progress());
             output.maintenance = statement.maintenance.get().or(should_continue.then_some(Maintenance::Continue));

@@ -106,7 +106,10 @@ impl<'a> Node<'a> {
         path.map(validate_field_path).transpose()?;
         Ok(match (name, path) {
             (b"ROOT" | b"CURRENT", _) => path.map_or(Self::Root, Self::Field),
-            (b"NOW", None) => Self::Now,
+            (b"NOW", None) => {
+                scope.environment.record_clock_dependency();
+                Self::Now
+            }
             (b"REMOVE" | b"NOW", _) => Self::Constant(Value::Missing),
             _ if scope.find_variable(name).is_some() => Self::Variable { name, path },
             _ => fail!(17276, "Use of undefined variable: {}", to_text(name)),

@@ -102,6 +102,7 @@ fn require_number(operand: Value<'_>) -> Result<Value<'_>> {
 }
 
 fn parse_current_date<'a>(operand: Value<'a>, scope: &Scope<'_>) -> Result<Operation<'a>> {
+    scope.environment.record_clock_dependency();
     let now_ms = scope.environment.now_ms;
     Ok(Operation::Set(match (operand, operand.as_document().and_then(Document::get_only_field)) {
         (Value::Boolean(_), _) | (_, Some(("$type", Value::String(b"date")))) => Value::Date(now_ms),

@@ -73,7 +73,7 @@ pub(crate) fn run_command(statement: &Statement<'_>, command: Document<'_>) -> R
 }
 
 #[inline]
-fn get_command_name(command: Document<'_>) -> &[u8] {
+pub(crate) fn get_command_name(command: Document<'_>) -> &[u8] {
     command.iter_elements().next().map_or(&[], |element| element.name)
 }
 

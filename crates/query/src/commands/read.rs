@@ -145,7 +145,7 @@ impl<'a> ReadRequest<'a> {
         let selection = self.query.parse_selection(&source.scope)?;
         let mut projection = Projection::parse_find(self.projection, &source.scope)?
             .map(|projection| (projection, Writer::with_capacity(512)));
-        let mut scan = scan.map_or_else(|| source.start_scan(&selection), |scan| Ok(*scan))?;
+        let mut scan = source.resume_scan(scan, &selection)?;
         let is_resumable = scan.is_resumable();
         if !batch.is_full() {
             scan.run(source, &selection, batch.get_remaining_count(), &mut |document| {
@@ -187,7 +187,7 @@ impl<'a> ReadRequest<'a> {
         }
         let mut pipeline = Pipeline::parse(stages.iter_values(), scope)?;
         let selection = pipeline.extract_selection();
-        let mut scan = scan.map_or_else(|| source.start_scan(&selection), |scan| Ok(*scan))?;
+        let mut scan = source.resume_scan(scan, &selection)?;
         scan.needs_documents = !pipeline.ignores_documents();
         let is_resumable = scan.is_resumable() && pipeline.is_stateless();
         // The scan pauses only between input documents, so all results of one input are in the batch or pending.
