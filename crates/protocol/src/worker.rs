@@ -6,7 +6,10 @@
 
 use crate::message::Message;
 use crate::topology::NodeDescriptor;
+use bytes::Bytes;
 use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId};
+use std::cell::Cell;
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 /// Identifies a client connection. Never reused by a worker.
@@ -87,9 +90,58 @@ pub trait Context: Environment {
 
     fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]);
 
+    /// Like `send_to_client`, but the driver holds `parts` without a copy, and drops each once it is sent or discarded.
+    fn send_parts_to_client(&mut self, connection: ConnectionId, parts: &[Bytes]) {
+        self.send_to_client(connection, &parts.concat());
+    }
+
     /// Stops or resumes `ClientData` events. They also stop while the client does not read its replies.
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool);
 
     /// Closes the connection after the data sent so far.
     fn close_client(&mut self, connection: ConnectionId);
+
+    /// Closes the connection at once, and discards its unsent data.
+    fn abort_client(&mut self, connection: ConnectionId) {
+        self.close_client(connection);
+    }
+
+    /// Returns the number of client connections above which the driver itself rejects new ones.
+    fn get_max_client_count(&self) -> usize {
+        usize::MAX
+    }
+}
+
+thread_local! {
+    static IS_CATCHING_PANIC: Cell<bool> = const { Cell::new(false) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the statement failed with an internal error, which the node has logged")]
+pub struct CaughtPanic;
+
+/// Runs `execute`, whose panic must not end the process. After `CaughtPanic` the caller must discard everything that
+/// `execute` could modify.
+pub fn catch_panic<T>(execute: impl FnOnce() -> T) -> Result<T, CaughtPanic> {
+    let was_catching = IS_CATCHING_PANIC.replace(true);
+    let result = std::panic::catch_unwind(AssertUnwindSafe(execute));
+    IS_CATCHING_PANIC.set(was_catching);
+    result.map_err(|_| CaughtPanic)
+}
+
+/// Tells a panic hook whether this thread is inside `catch_panic`.
+pub fn is_catching_panic() -> bool {
+    IS_CATCHING_PANIC.get()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn catch_nested_panics() {
+        let result = catch_panic(|| (catch_panic(|| panic!("expected by the test")).is_err(), is_catching_panic()));
+        assert_eq!(result, Ok((true, true)));
+        assert!(!is_catching_panic());
+    }
 }
