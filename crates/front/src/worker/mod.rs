@@ -12,6 +12,7 @@ mod outcome;
 mod overload;
 mod reply;
 mod session_commands;
+mod shard_calls;
 mod shutdown;
 mod statement;
 

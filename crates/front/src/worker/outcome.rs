@@ -57,7 +57,7 @@ impl FrontWorker {
         }
         let kind = operation.request.kind;
         let result = match response {
-            DataResponse::Executed { reply, cursor, transaction } => {
+            DataResponse::Executed { reply, cursor, transaction, .. } => {
                 self.finish_statement(context, &operation, &route, &reply, cursor, transaction)
             }
             DataResponse::Committed if operation.is_abort => Err(build_committed_failure()),
@@ -180,7 +180,7 @@ impl FrontWorker {
         let max_cursors = self.shared.settings.options.max_cursors;
         let is_table_full = is_new && self.shared.cursors.entries.get_entry_count() >= max_cursors;
         // If `maxTimeMS` has expired the client never sees this batch, so the cursor must not continue after it.
-        if is_table_full || self.find_connection(&operation.request).is_none_or(|connection| connection.is_closed) {
+        if is_table_full || !self.is_client_waiting(&operation.request) {
             self.send_one_way(context, route, DataOperation::KillCursor { cursor_id });
             let message = format!("the front has reached max_cursors of {max_cursors}");
             return Err(Failure::new(ErrorCode::ExceededMemoryLimit, message));

@@ -94,6 +94,11 @@ impl FrontWorker {
             .filter(|connection| connection.is_awaiting(request))
     }
 
+    /// Returns whether `request` has no reply yet and its client is still connected.
+    pub(super) fn is_client_waiting(&mut self, request: &ClientRequest) -> bool {
+        self.find_connection(request).is_some_and(|connection| !connection.is_closed)
+    }
+
     /// Sends `document` without checking the credential.
     pub(super) fn send_reply(
         &mut self,

@@ -39,7 +39,7 @@ fn hide_cursor_from_other_users_and_databases() {
 fn withhold_reply_from_user_revoked_during_a_pause() {
     let (mut front, alice) = start_front();
     front.send_command(alice, build_find());
-    front.dropped_users.push("alice");
+    front.catalog.dropped_users.push("alice");
     front.pause_process(9000);
     front.answer_call(build_closed());
     assert_failure(&front.poll_reply(alice).unwrap(), 13, &[]);
@@ -58,7 +58,7 @@ fn never_report_applied_write_of_revoked_user_as_refused() {
     for (delay_ms, expected_code) in [(500, None), (3000, Some(6))] {
         let (mut front, alice) = start_front();
         front.send_command(alice, build_insert());
-        front.dropped_users.push("alice");
+        front.catalog.dropped_users.push("alice");
         front.advance_time(delay_ms);
         front.answer_call(build_closed());
         assert_eq!(front.poll_reply(alice).unwrap().get_i32("code").ok(), expected_code);

@@ -1,14 +1,11 @@
 //! A front worker whose directory answers by itself, and whose data requests a test answers one by one.
 
+use crate::fake_catalog::{FakeCatalog, PASSWORD};
 use bson::{Document, RawDocumentBuf, Uuid, doc};
-use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
-use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState, derive_verifier};
-use hearthdb_protocol::catalog::{
-    Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, RevocationProof, Role, RoleGrant,
-    Route, ScramVerifier, User, UserId,
-};
+use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
@@ -17,17 +14,12 @@ use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worke
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub const LOCAL_HOME: Home = Home { shard: ShardId { region: RegionId(1), index: 2, worker: 0 }, epoch: 1 };
 pub const REMOTE_HOME: Home = Home { shard: ShardId { region: RegionId(2), index: 2, worker: 0 }, epoch: 2 };
 const HANDLE: TransactionHandle = TransactionHandle { epoch: 1, term: 1, read_version: 7, serial: 9 };
-const PASSWORD: &str = "correct horse";
-/// The name and database pattern of each user, all but `root` with the role `readWrite`.
-const USERS: [(&str, &str); 4] = [("alice", "alice_*"), ("bob", "bob_*"), ("support", "*"), ("root", "admin")];
-
-static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASSWORD, b"salt", 4096).unwrap());
 
 pub struct MockContext {
     now: Instant,
@@ -97,7 +89,7 @@ pub struct Fixture {
     pub store_calls: VecDeque<StoreCall>,
     /// Each region has one store, with the region's name.
     pub unreachable_nodes: Vec<&'static str>,
-    pub dropped_users: Vec<&'static str>,
+    pub catalog: FakeCatalog,
     connection_count: u64,
     key_cache: KeyCache,
 }
@@ -151,7 +143,7 @@ impl Fixture {
             context,
             store_calls: VecDeque::new(),
             unreachable_nodes: Vec::new(),
-            dropped_users: Vec::new(),
+            catalog: FakeCatalog::default(),
             connection_count: 0,
             key_cache: KeyCache::default(),
         };
@@ -266,46 +258,12 @@ impl Fixture {
                 self.store_calls.push_back(StoreCall { store, id: call, home, operation: request.operation });
                 None
             }
-            Message::Request { call, request: Request::Directory(request), .. } => Some(Message::Response {
-                call,
-                response: Response::Directory(self.read_directory(request)),
-                claim: None,
-                queue_delay_us: 0,
-            }),
+            Message::Request { call, request, .. } => {
+                let response = self.catalog.answer_request(request)?;
+                Some(Message::Response { call, response, claim: None, queue_delay_us: 0 })
+            }
             _ => None,
         }
-    }
-
-    fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {
-        let control_sequence = self.dropped_users.len() as u64;
-        if let DirectoryRequest::Lookup(keys) = request {
-            let entries = keys.iter().map(|key| self.find_entry(key)).collect();
-            return DirectoryResponse::Entries {
-                entries,
-                control_sequence,
-                min_names_sequence: 0,
-                max_names_sequence: 0,
-            };
-        }
-        let build_change = |&name: &&str| Change { key: EntryKey::User(name.into()), entry: None, names_sequence: 1 };
-        let update = ControlUpdate::Changes(self.dropped_users.iter().map(build_change).collect());
-        DirectoryResponse::Proof(RevocationProof { control_sequence, age_us: Some(0), update, generation: 1 })
-    }
-
-    fn find_entry(&self, key: &EntryKey) -> Option<Entry> {
-        let EntryKey::User(name) = key else {
-            return Some(Entry::Route(Route { database: DatabaseId(1), home: LOCAL_HOME, schema: None }));
-        };
-        let index = USERS.iter().position(|(user, _)| user == name && !self.dropped_users.contains(user))?;
-        let role = if name == "root" { Role::Root } else { Role::ReadWrite };
-        Some(Entry::User(Arc::new(User {
-            id: UserId(index as u64),
-            name: name.clone(),
-            revocation_count: 0,
-            verifier: VERIFIER.clone(),
-            roles: vec![RoleGrant { role, database_pattern: USERS[index].1.into() }],
-            auto_create_region: None,
-        })))
     }
 }
 
