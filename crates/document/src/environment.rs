@@ -52,6 +52,7 @@ pub struct Environment<'a> {
     has_clock_dependency: Cell<bool>,
     random_state: Cell<u64>,
     object_id_counter: Cell<Option<u64>>,
+    timestamp_source: Option<&'a dyn Fn() -> Result<u64>>,
 }
 
 impl<'a> Environment<'a> {
@@ -73,7 +74,20 @@ impl<'a> Environment<'a> {
             has_clock_dependency: Cell::new(false),
             random_state: Cell::new(random_seed),
             object_id_counter: Cell::new(None),
+            timestamp_source: None,
         }
+    }
+
+    /// Allows updates that generate timestamps.
+    pub fn with_timestamp_source(self, source: &'a dyn Fn() -> Result<u64>) -> Self {
+        Self { timestamp_source: Some(source), ..self }
+    }
+
+    /// Returns a timestamp above all earlier ones of the database.
+    pub fn generate_timestamp(&self) -> Result<Value<'static>> {
+        let Some(source) = self.timestamp_source else { fail!(InternalError, "timestamp_source is not set") };
+        self.record_clock_dependency();
+        source().map(Value::Timestamp)
     }
 
     /// Accounts for an estimated `duration_ns` of CPU time.

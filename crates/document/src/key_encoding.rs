@@ -161,3 +161,9 @@ fn append_magnitude(key: &mut KeyBuffer, value: Value<'_>) {
         key.push(0);
     }
 }
+
+/// Returns the milliseconds of the date with which `key` starts, or `None` if it starts with another type.
+pub fn decode_date(key: &[u8], is_descending: bool) -> Option<i64> {
+    let [tag, payload @ ..] = key.first_chunk::<9>()?.map(|byte| if is_descending { !byte } else { byte });
+    (tag == encode_key(Value::Date(0), None)[0]).then(|| i64::from_be_bytes(payload) ^ i64::MIN)
+}

@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use hearthdb_document::{CommandError, OwnedValue, Writer};
 
-use crate::Cursor;
+use crate::{Cursor, ExpiryForecast};
 
 /// The caller stopped the statement, and remembers why. It must discard the statement's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interrupt;
 
-/// One database as an ordered keyspace. Reads see earlier writes. Keys that start with 0x00 belong to the caller.
+/// One database as an ordered keyspace. Reads see earlier writes. Keys that start with 0x00 belong to the caller,
+/// except `00 03`.
 pub trait KeyValueAccess {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt>;
 
@@ -24,6 +25,11 @@ pub trait KeyValueAccess {
     ) -> Result<(), Interrupt>;
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt>;
+
+    /// Like `put`, for a row that a limit on written documents must not count.
+    fn put_index_entry(&mut self, key: Bytes, document_key: Bytes) -> Result<(), Interrupt> {
+        self.put(key, document_key)
+    }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt>;
 
@@ -64,6 +70,8 @@ pub struct QueryLimits {
     pub max_memory_bytes: usize,
     /// Roughly bounds the writes, and with them the duration, of one step of an index build or of maintenance.
     pub max_step_bytes: usize,
+    /// A database above this size keeps its stored statistics, once it has them.
+    pub min_measured_bytes: u64,
 }
 
 impl Default for QueryLimits {
@@ -73,6 +81,7 @@ impl Default for QueryLimits {
             max_document_depth: hearthdb_document::MAX_DOCUMENT_DEPTH,
             max_memory_bytes: 100 << 20,
             max_step_bytes: 2 << 20,
+            min_measured_bytes: u64::MAX,
         }
     }
 }
@@ -83,8 +92,6 @@ pub struct StatementContext<'a> {
     pub database_name: &'a str,
     /// Milliseconds since the Unix epoch.
     pub now_ms: i64,
-    /// `now_ms` of the transaction's first statement. TTL indexes expire documents as of this time.
-    pub snapshot_time_ms: i64,
     /// Seeds generated ObjectIds, `$sample` and `$rand`. It must differ between statements.
     pub random_seed: u64,
     pub in_transaction: bool,
@@ -110,6 +117,10 @@ pub struct StatementOutput {
     pub reads_clock: bool,
     /// The caller should pass this to `run_maintenance`, in a transaction of its own.
     pub maintenance: Option<Maintenance>,
+    /// Set by `run_maintenance`. It is valid once the step's writes are committed.
+    pub expiry_forecast: Option<Box<ExpiryForecast>>,
+    /// The caller must erase the database's deleted and overwritten rows, and its own copies of them.
+    pub requests_erasure: bool,
 }
 
 /// A request for work that no client waits for. Of several requests, only the greatest needs to run.

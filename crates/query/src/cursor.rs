@@ -29,7 +29,6 @@ struct CursorState {
     command: Bytes,
     collection_name: String,
     now_ms: i64,
-    snapshot_time_ms: i64,
     /// They precede the results of `scan`.
     pending_results: Vec<Bytes>,
     scan: Option<Scan>,
@@ -43,7 +42,7 @@ impl Cursor {
 
     /// Returns `context` with the times of the statement that opened the cursor.
     pub(crate) fn restore_times<'a>(&self, context: &StatementContext<'a>) -> StatementContext<'a> {
-        StatementContext { now_ms: self.state.now_ms, snapshot_time_ms: self.state.snapshot_time_ms, ..*context }
+        StatementContext { now_ms: self.state.now_ms, ..*context }
     }
 
     pub(crate) fn get_collection_name(&self) -> &str {
@@ -150,7 +149,6 @@ impl<'s, 'a> Batch<'s, 'a> {
                 command: Bytes::copy_from_slice(command.as_bytes()),
                 collection_name: collection_name.to_owned(),
                 now_ms: self.statement.context.now_ms,
-                snapshot_time_ms: self.statement.context.snapshot_time_ms,
                 pending_results: std::mem::take(&mut self.pending_results),
                 scan: scan.map(|scan| *scan),
                 memory_bytes: size_of::<CursorState>() + command.as_bytes().len() + self.pending_bytes + scan_bytes,

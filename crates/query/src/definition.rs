@@ -5,7 +5,7 @@ use hearthdb_document::Result;
 use crate::keyspace::StepBudget;
 use crate::metadata::{CollectionRecord, IndexRecord};
 use crate::statement::Statement;
-use crate::writer::CollectionWriter;
+use crate::writer::{Bypasses, CollectionWriter};
 
 /// Includes the primary index.
 const MAX_INDEXES_PER_COLLECTION: usize = 64;
@@ -41,8 +41,6 @@ impl Statement<'_> {
             None => check_new_collection_name(&record.name)?,
             Some(current) if *current.record == record => return Ok(()),
             Some(current) => {
-                // Otherwise expired documents could reappear, or violate a new unique index.
-                CollectionWriter::new(self, current).delete_expired_documents(usize::MAX)?;
                 for index in current.get_secondary_indexes() {
                     if record.indexes.iter().all(|kept| kept.id != index.id) {
                         self.release_id(index.id)?;
@@ -87,7 +85,7 @@ impl Statement<'_> {
     pub fn with_writer<T>(
         &self,
         collection_name: &str,
-        bypasses_validation: bool,
+        bypasses: Bypasses,
         function: impl FnOnce(&CollectionWriter<'_, '_>) -> Result<T>,
     ) -> Result<T> {
         let mut metadata = self.get_metadata();
@@ -98,7 +96,7 @@ impl Statement<'_> {
         function(&CollectionWriter {
             statement: self,
             collection: metadata.require_collection(collection_name)?,
-            bypasses_validation,
+            bypasses,
         })
     }
 }

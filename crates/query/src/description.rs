@@ -42,7 +42,7 @@ pub fn get_command_properties(command: &[u8]) -> CommandProperties {
     CommandProperties {
         continues_cursor: name == b"getMore",
         is_idempotent: matches!(name, b"create" | b"createIndexes"),
-        runs_in_steps: name == b"createIndexes",
+        runs_in_steps: matches!(name, b"createIndexes" | b"compact"),
     }
 }
 

@@ -70,8 +70,6 @@ impl Statement<'_> {
     fn run_build_step(&self, collection_name: &str, ids: &[u16]) -> Result<BuildStatus> {
         let metadata = self.get_metadata();
         let writer = CollectionWriter::new(self, metadata.require_collection(collection_name)?);
-        // An expired document must not violate a new unique index.
-        writer.delete_expired_documents(usize::MAX)?;
         let budget = StepBudget::new(self.context.limits.max_step_bytes);
         let mut status = BuildStatus::Finished;
         for index in writer.collection.unfinished_indexes.iter().filter(|index| ids.contains(&index.id)) {

@@ -2,6 +2,7 @@
 //!
 //! | Key | Value |
 //! | --- | --- |
+//! | `00 03` | the latest generated timestamp, as 8 big-endian bytes |
 //! | `01` | the definitions of all collections and indexes |
 //! | `01`, a random number | a change to the statistics, in the format version of the definitions |
 //! | collection prefix, encoded `_id` | the document |
@@ -21,6 +22,7 @@ use hearthdb_document::{CommandError, ErrorCode, ResourceMeter, Result};
 use crate::metadata::{END_POSITION, Position};
 use crate::{Interrupt, KeyValueAccess};
 
+pub(crate) const TIMESTAMP_KEY: &[u8] = &[0x00, 0x03];
 pub(crate) const METADATA_KEY: &[u8] = &[0x01];
 pub(crate) const MAX_KEY_BYTES: usize = 16 << 10;
 pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;
@@ -56,11 +58,11 @@ impl StepBudget {
         self.0.update(|remaining_bytes| remaining_bytes.saturating_sub(192 + row_bytes));
     }
 
-    fn charge_read(&self, row_bytes: usize) {
+    pub fn charge_read(&self, row_bytes: usize) {
         self.0.update(|remaining_bytes| remaining_bytes.saturating_sub(16 + row_bytes / 16));
     }
 
-    fn is_exhausted(&self) -> bool {
+    pub fn is_exhausted(&self) -> bool {
         self.0.get() == 0
     }
 }
@@ -116,6 +118,10 @@ impl<'a> Keyspace<'a> {
 
     pub fn put(&self, key: Bytes, value: Bytes) -> Result<()> {
         self.call_access(|access| access.put(key, value))
+    }
+
+    pub fn put_index_entry(&self, key: Bytes, document_key: Bytes) -> Result<()> {
+        self.call_access(|access| access.put_index_entry(key, document_key))
     }
 
     pub fn delete(&self, key: Bytes) -> Result<()> {

@@ -1,16 +1,16 @@
-//! Work that statements request and no client waits for: deleting the rows of dropped collections and indexes,
-//! dropping abandoned index builds, and updating statistics.
+//! Work that statements request and no client waits for: deleting expired documents and the rows of dropped
+//! collections and indexes, dropping abandoned index builds, and updating statistics.
 //!
 //! Every statement sees in the definitions whether work remains, so work that a failover or a move has interrupted
 //! continues with the database's next statement.
 
 use bytes::Bytes;
-use hearthdb_document::Result;
+use hearthdb_document::{Result, Writer};
 
-use crate::Maintenance;
 use crate::keyspace::StepBudget;
 use crate::metadata::{END_POSITION, IndexBuild, Progress};
 use crate::statement::Statement;
+use crate::{ExpiryForecast, Maintenance, StatementOutput};
 
 /// A build whose command has not run for this long has lost its client.
 const BUILD_TIMEOUT_MS: u64 = 60_000;
@@ -31,18 +31,37 @@ impl Statement<'_> {
             || progress.statistics.as_ref().is_some_and(|state| state.position != END_POSITION)
     }
 
-    pub fn run_maintenance_step(&self, maintenance: Maintenance) -> Result<()> {
-        self.drop_index_builds(|build| self.is_abandoned(build))?;
+    pub fn run_maintenance_step(&self, maintenance: Maintenance) -> Result<StatementOutput> {
         match maintenance {
             Maintenance::Continue => {}
             Maintenance::CompactStatistics => self.compact_statistics()?,
             Maintenance::StartStatistics => self.start_statistics()?,
         }
         self.advance_statistics()?;
-        match self.get_metadata().get_progress().dropped_ids.last() {
-            Some((id, position)) => self.delete_dropped_rows(*id, position, self.context.limits.max_step_bytes),
-            None => Ok(()),
+        let forecast = self.delete_obsolete_rows()?;
+        if forecast.is_due(self.context.now_ms) {
+            self.maintenance.set(Some(Maintenance::Continue));
         }
+        Ok(StatementOutput { expiry_forecast: Some(forecast.into()), ..StatementOutput::from_reply(Writer::default()) })
+    }
+
+    /// Runs one step of `compact`, which deletes all obsolete rows and then requests their erasure.
+    pub fn run_compaction_step(&self) -> Result<StatementOutput> {
+        let is_unfinished = self.delete_obsolete_rows()?.is_due(self.context.now_ms)
+            || !self.borrow_metadata().get_progress().dropped_ids.is_empty();
+        let output = StatementOutput::from_reply(Writer::default());
+        Ok(StatementOutput { is_unfinished, requests_erasure: !is_unfinished, ..output })
+    }
+
+    /// Deletes one step's share of the expired documents and of the dropped rows.
+    fn delete_obsolete_rows(&self) -> Result<ExpiryForecast> {
+        let step_bytes = self.context.limits.max_step_bytes;
+        self.drop_index_builds(|build| self.is_abandoned(build))?;
+        self.delete_expired_documents(&StepBudget::new(step_bytes))?;
+        if let Some((id, position)) = self.get_metadata().get_progress().dropped_ids.last() {
+            self.delete_dropped_rows(*id, position, step_bytes)?;
+        }
+        self.forecast_expiry()
     }
 
     fn is_abandoned(&self, build: &IndexBuild) -> bool {

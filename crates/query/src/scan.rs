@@ -119,7 +119,6 @@ impl Scan {
         };
         let Source { statement, scope, .. } = source;
         let is_primary = range.start.starts_with(&collection.get_primary_index().prefix);
-        let needs_check = !self.plan.is_exact || collection.has_ttl_index;
         let expected_count = self.remaining_skip.saturating_add(self.remaining_limit.min(expected_count));
         let mut accepts_more = true;
         let has_more_rows =
@@ -136,7 +135,7 @@ impl Scan {
                 }
                 self.examined_key_count += usize::from(!self.plan.is_collection_scan);
                 let mut document = value;
-                if is_primary || needs_check || (self.needs_documents && self.remaining_skip == 0) {
+                if is_primary || !self.plan.is_exact || (self.needs_documents && self.remaining_skip == 0) {
                     self.examined_document_count += 1;
                     if !is_primary {
                         // The sink can have deleted the document since its entry was read.
@@ -146,9 +145,7 @@ impl Scan {
                 } else {
                     document = Bytes::from_static(Document::EMPTY.as_bytes());
                 }
-                if (!self.plan.is_exact && !selection.filter.matches_document(Document::new(&document), scope)?)
-                    || (collection.has_ttl_index && statement.is_expired(collection, Document::new(&document))?)
-                {
+                if !self.plan.is_exact && !selection.filter.matches_document(Document::new(&document), scope)? {
                     return Ok(true);
                 }
                 if self.remaining_skip > 0 {

@@ -9,6 +9,7 @@ use hearthdb_document::{Collation, Document, Environment, RegexCache, Result, Sc
 use crate::keyspace::{Keyspace, METADATA_KEY};
 use crate::metadata::{Definitions, Metadata, MetadataCache};
 use crate::statistics::Statistics;
+use crate::timestamp::generate_timestamp;
 use crate::{Interrupt, KeyValueAccess, Maintenance, StatementContext, StatementOutput};
 
 /// Parsed metadata and compiled regular expressions, in bounded memory. Keep one per thread.
@@ -38,8 +39,10 @@ impl Statement<'_> {
     ) -> Result<Result<T>, Interrupt> {
         let keyspace = &Keyspace::new(access);
         let max_memory_bytes = context.limits.max_memory_bytes;
+        let timestamp_source = || generate_timestamp(keyspace, context.now_ms);
         let environment =
-            &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, keyspace);
+            &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, keyspace)
+                .with_timestamp_source(&timestamp_source);
         let result = keyspace.get(METADATA_KEY).and_then(|encoded| {
             let metadata = cache.metadata.borrow_mut().load_metadata(&encoded.unwrap_or_default(), environment)?;
             // A validator's `$$NOW` is not the command's.

@@ -1,10 +1,11 @@
 //! Exact row counts and sizes of collections and indexes.
 //!
-//! They come from a scan, until one such scan is long. From then on, for at least `RETENTION_MS`, the database stores
+//! They come from a scan, until one such scan is long or the database nears its size limit. From then on, for at least `RETENTION_MS`, the database stores
 //! them. One counter would make all writers conflict, so each statement writes its changes, without reading, to a row
 //! under its random seed. The statistics are the sum of those rows, which an occasional step replaces with one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use hearthdb_document::Result;
@@ -23,6 +24,9 @@ const COMPACTION_INTERVAL: u64 = 128;
 /// The first compaction after this time deletes the statistics, so that one call does not slow writes forever.
 const RETENTION_MS: u64 = 24 * 3600 * 1000;
 
+/// The keys of the rows of changes.
+pub const STATISTICS_KEYS: Range<&[u8]> = &[METADATA_KEY[0], 0]..&[METADATA_KEY[0] + 1];
+
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RowTotals {
     pub row_count: i64,
@@ -34,7 +38,20 @@ pub(crate) struct RowTotals {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Statistics(BTreeMap<u16, RowTotals>);
 
+/// Returns the bytes by which a statement changes the stored size, given the row that it put in `STATISTICS_KEYS`.
+pub fn compute_size_change(row: &[u8]) -> i64 {
+    Statistics::decode(row).map_or(0, |changes| changes.sum_bytes())
+}
+
 impl Statistics {
+    fn decode(row: &[u8]) -> Result<Self> {
+        postcard::from_bytes(row).map_err(|error| build_error!(InternalError, "cannot decode the statistics: {error}"))
+    }
+
+    fn sum_bytes(&self) -> i64 {
+        self.0.values().map(|totals| totals.key_bytes + totals.value_bytes).sum()
+    }
+
     pub fn get_totals(&self, id: u16) -> RowTotals {
         self.0.get(&id).copied().unwrap_or_default()
     }
@@ -58,7 +75,7 @@ impl Statistics {
 impl Statement<'_> {
     /// Returns statistics that cover at least `ids`.
     pub fn measure_rows(&self, ids: impl IntoIterator<Item = u16>) -> Result<Statistics> {
-        if self.get_metadata().get_progress().statistics.as_ref().is_some_and(|state| state.position == END_POSITION) {
+        if self.has_complete_statistics() {
             return self.sum_stored_changes(|_| Ok(()));
         }
         let mut statistics = Statistics::default();
@@ -67,6 +84,15 @@ impl Statement<'_> {
             self.maintenance.set(Some(Maintenance::StartStatistics));
         }
         Ok(statistics)
+    }
+
+    pub fn read_stored_size(&self) -> Result<Option<u64>> {
+        let statistics = self.has_complete_statistics().then(|| self.sum_stored_changes(|_| Ok(()))).transpose()?;
+        Ok(statistics.map(|statistics| statistics.sum_bytes() as u64))
+    }
+
+    fn has_complete_statistics(&self) -> bool {
+        self.borrow_metadata().get_progress().statistics.as_ref().is_some_and(|state| state.position == END_POSITION)
     }
 
     /// Accounts for a row that was added, with `sign` 1, or removed, with `sign` -1.
@@ -122,7 +148,8 @@ impl Statement<'_> {
         let metadata = self.get_metadata();
         let Some(state) = &metadata.get_progress().statistics else { return Ok(()) };
         let stored = self.sum_stored_changes(|key| self.keyspace.delete(Bytes::copy_from_slice(key)))?;
-        if self.context.now_ms.abs_diff(state.started_at_ms) > RETENTION_MS {
+        let is_large = stored.sum_bytes() as u64 > self.context.limits.min_measured_bytes;
+        if !is_large && self.context.now_ms.abs_diff(state.started_at_ms) > RETENTION_MS {
             self.statistics_changes.take();
             return self.change_definitions(|definitions| definitions.progress.statistics = None);
         }
@@ -150,12 +177,11 @@ impl Statement<'_> {
     }
 
     fn sum_stored_changes(&self, visit_key: impl Fn(&[u8]) -> Result<()>) -> Result<Statistics> {
-        let mut range = KeyRange::from_prefix(KeyBuffer::from_slice(METADATA_KEY));
-        range.start.push(0);
+        let Range { start, end } = STATISTICS_KEYS;
+        let mut range = KeyRange { start: KeyBuffer::from_slice(start), end: Some(KeyBuffer::from_slice(end)) };
         let mut sum = Statistics::default();
         self.keyspace.visit_rows(&mut range, false, usize::MAX, |key, value| {
-            let changes: Statistics = postcard::from_bytes(&value)
-                .map_err(|error| build_error!(InternalError, "cannot decode the statistics: {error}"))?;
+            let changes = Statistics::decode(&value)?;
             changes.0.into_iter().for_each(|(id, totals)| sum.add_totals(id, totals, 1));
             visit_key(key).map(|()| true)
         })?;

@@ -1,60 +1,45 @@
-//! Writes documents together with their index entries, and enforces limits, validators, uniqueness and expiry.
-//!
-//! An idle database runs no background task, so TTL indexes work lazily: reads skip expired documents, and writes
-//! that add documents also delete some expired ones.
+//! Writes documents together with their index entries, and enforces limits, validators and uniqueness.
 
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, append_key};
 use hearthdb_document::path::split_path;
-use hearthdb_document::{Comparison, Document, Filter, Predicate, Result, Value, to_text};
+use hearthdb_document::{Document, Result, Value, to_text};
 use smallvec::SmallVec;
 
 use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
 use crate::metadata::{Collection, Index, Position};
-use crate::planner::build_comparison_range;
 use crate::statement::Statement;
-
-/// The most expired documents that are deleted, per TTL index, for each inserted one.
-const EXPIRED_DELETIONS_PER_INSERT: usize = 2;
 
 /// Sorted, distinct index keys.
 type Keys = SmallVec<[KeyBuffer; 2]>;
 
+/// The steps of a write that its command skips.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Bypasses {
+    /// `bypassDocumentValidation`
+    pub validation: bool,
+    /// `bypassEmptyTsReplacement`
+    pub timestamp_replacement: bool,
+}
+
 pub(crate) struct CollectionWriter<'s, 'a> {
     pub statement: &'s Statement<'a>,
     pub collection: &'s Collection<'s>,
-    pub bypasses_validation: bool,
+    pub bypasses: Bypasses,
 }
 
 impl Statement<'_> {
-    /// Returns the newest date that has expired in `index`, if it is a TTL index.
-    fn get_expiry_threshold(&self, index: &Index<'_>) -> Option<Value<'static>> {
-        index.expire_after_ms.map(|expire_after_ms| Value::Date(self.context.snapshot_time_ms - expire_after_ms))
-    }
-
     fn is_indexed(&self, index: &Index<'_>, document: Document<'_>) -> Result<bool> {
         index
             .partial_filter
             .as_ref()
             .map_or(Ok(true), |filter| filter.matches_document(document, &self.create_scope(&index.collation)))
     }
-
-    pub fn is_expired(&self, collection: &Collection<'_>, document: Document<'_>) -> Result<bool> {
-        for index in collection.get_secondary_indexes() {
-            let Some(threshold) = self.get_expiry_threshold(index) else { continue };
-            let filter =
-                Filter::Field(index.pattern.fields[0].path, Predicate::Compare(Comparison::LessOrEqual, threshold));
-            if filter.matches_document(document, &self.create_scope(&None))? && self.is_indexed(index, document)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
 }
 
 impl<'s, 'a> CollectionWriter<'s, 'a> {
     pub fn new(statement: &'s Statement<'a>, collection: &'s Collection<'s>) -> Self {
-        Self { statement, collection, bypasses_validation: false }
+        Self { statement, collection, bypasses: Bypasses::default() }
     }
 
     /// Stores `document` with its `_id`, or a generated one, as the first field. Returns the stored document.
@@ -72,8 +57,16 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             }
             id => check_id_names(id)?,
         }
+        let stored = self.replace_empty_timestamps(stored)?;
         self.write_document(None, Some(&stored))?;
         Ok(stored)
+    }
+
+    pub fn replace_empty_timestamps(&self, document: Bytes) -> Result<Bytes> {
+        match self.bypasses.timestamp_replacement {
+            true => Ok(document),
+            false => self.statement.replace_empty_timestamps(document),
+        }
     }
 
     /// `document` must have the `_id` of `previous`.
@@ -139,7 +132,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
 
     fn add_index_entry(&self, key: Bytes, document_key: &Bytes) -> Result<()> {
         self.statement.record_row_change(&key, document_key, 1);
-        self.statement.keyspace.put(key, document_key.clone())
+        self.statement.keyspace.put_index_entry(key, document_key.clone())
     }
 
     fn check_document(&self, document: Document<'_>, previous: Option<Document<'_>>) -> Result<()> {
@@ -155,7 +148,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         if document.exceeds_depth(limits.max_document_depth) {
             fail!(Overflow, "the document's nesting exceeds max_document_depth={}", limits.max_document_depth);
         }
-        if self.bypasses_validation {
+        if self.bypasses.validation {
             return Ok(());
         }
         self.collection.validate_document(document, previous, &self.statement.create_scope(&self.collection.collation))
@@ -209,12 +202,8 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         if key.len() > MAX_KEY_BYTES {
             fail!(17280, "the key for index {:?} has {} bytes; the limit is {MAX_KEY_BYTES}", index.name, key.len());
         }
-        let Some(row) = index.is_unique.then(|| keyspace.get(key)).transpose()?.flatten() else { return Ok(()) };
-        if self.collection.has_ttl_index
-            && let Some(holder) = if index.is_primary { Some(row) } else { keyspace.get(&row)? }
-            && self.statement.is_expired(self.collection, Document::new(&holder))?
-        {
-            return self.delete_document(Document::new(&holder));
+        if !index.is_unique || keyspace.get(key)?.is_none() {
+            return Ok(());
         }
         let values = index.pattern.find_key_values(
             document,
@@ -244,31 +233,6 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 self.add_index_entry(Bytes::copy_from_slice(key), &document_key)
             })
         })
-    }
-
-    /// Deletes enough expired documents that their number shrinks while `inserted_count` documents are added.
-    #[inline]
-    pub fn reclaim_expired_documents(&self, inserted_count: usize) -> Result<()> {
-        self.delete_expired_documents(EXPIRED_DELETIONS_PER_INSERT * inserted_count)
-    }
-
-    /// Deletes up to `limit` expired documents for each TTL index.
-    pub fn delete_expired_documents(&self, limit: usize) -> Result<()> {
-        let keyspace = self.statement.keyspace;
-        for index in self.collection.get_secondary_indexes() {
-            let Some(threshold) = self.statement.get_expiry_threshold(index) else { continue };
-            let mut range = build_comparison_range(&index.prefix, (Comparison::LessOrEqual, threshold), index, 0);
-            let mut remaining = 1..limit;
-            keyspace.visit_rows(&mut range, false, limit, |_, document_key| {
-                // A document with several expired dates is already deleted at its second entry.
-                keyspace
-                    .get(&document_key)?
-                    .map(|document| self.delete_document(Document::new(&document)))
-                    .transpose()?;
-                Ok(remaining.next().is_some())
-            })?;
-        }
-        Ok(())
     }
 }
 

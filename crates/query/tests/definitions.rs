@@ -97,7 +97,7 @@ fn refuse_invalid_schemas() {
 }
 
 #[test]
-fn hide_and_reclaim_expired_documents() {
+fn forecast_and_delete_expired_documents() {
     let database = &mut Database::default();
     database.run_command(
         "{createIndexes: 'tokens', indexes: [{key: {at: -1}, expireAfterSeconds: 10}, {key: {code: 1}, unique: true}]}",
@@ -107,18 +107,34 @@ fn hide_and_reclaim_expired_documents() {
             "{{insert: 'tokens', documents: [{{_id: {id}, code: {id}, at: {{$date: '1970-01-01T00:00:0{id}Z'}}}}]}}"
         ));
     }
-    database.context.snapshot_time_ms = 16_000;
+    let forecast_expiry =
+        |database: &mut Database| hearthdb_query::forecast_expiry(&mut database.keyspace, &mut database.cache).unwrap();
+    assert_eq!(forecast_expiry(database).time_ms, Some(10_000));
+
+    // Only a maintenance step expires documents, and a clock that goes back does not restore them.
+    database.context.now_ms = 16_000;
+    assert_eq!(database.run_command("{count: 'tokens'}").get_i32("n").unwrap(), 8);
+    database.context.limits.max_step_bytes = 1000;
+    database.maintenance = Some(hearthdb_query::Maintenance::Continue);
+    assert_eq!(std::iter::from_fn(|| database.run_maintenance_step().then_some(())).count(), 4);
+    database.context.now_ms = 0;
     let find_all = "{find: 'tokens', projection: {_id: 1}}";
     database.check_results(find_all, "[{_id: 7}]");
-    assert_eq!(database.run_command("{count: 'tokens', query: {code: 0}}").get_i32("n").unwrap(), 0);
+    assert_eq!(database.keyspace.rows.len(), 1 + 3);
 
-    // The insert reclaims two documents, and also those that hold its keys.
-    database.run_command("{insert: 'tokens', documents: [{_id: 0, code: 1, at: 'never'}]}");
-    assert_eq!(database.run_command("{collStats: 'tokens'}").get_i32("count").unwrap(), 5);
-    database.run_command("{collMod: 'tokens', index: {keyPattern: {at: -1}, expireAfterSeconds: 100}}");
-    database.context.snapshot_time_ms = 50_000;
-    database.check_results(find_all, "[{_id: 0}, {_id: 7}]");
-    assert_eq!(database.keyspace.rows.len(), 1 + 2 * 3);
+    for (command, is_invalidated, expected_time_ms) in [
+        ("{insert: 'tokens', documents: [{_id: 0, code: 0, at: 'never'}]}", false, 17_000),
+        ("{insert: 'tokens', documents: [{_id: 1, code: 1, at: {$date: '1970-01-01T00:00:09Z'}}]}", false, 17_000),
+        ("{insert: 'tokens', documents: [{_id: 2, code: 2, at: {$date: '1969-12-31T23:59:59Z'}}]}", true, 9_000),
+        ("{collMod: 'tokens', index: {keyPattern: {at: -1}, expireAfterSeconds: 100}}", true, 99_000),
+    ] {
+        let forecast = forecast_expiry(database);
+        database.run_command(command);
+        let keys = &database.keyspace.undo_log;
+        let has_write = |start: &[u8], end: &[u8]| keys.iter().any(|(key, _)| (start..end).contains(&&key[..]));
+        assert_eq!(forecast.is_invalidated(has_write), is_invalidated, "{command}");
+        assert_eq!(forecast_expiry(database).time_ms, Some(expected_time_ms), "{command}");
+    }
 }
 
 #[test]

@@ -39,8 +39,6 @@ pub(crate) struct Program {
     pub command: Bytes,
     pub cursor_id: i64,
     pub now_ms: i64,
-    /// The `now_ms` of the transaction's first statement.
-    pub snapshot_time_ms: i64,
     pub random_seed: u64,
     pub in_transaction: bool,
     pub is_retryable_write: bool,
@@ -133,7 +131,6 @@ impl<'a> Access<'a> {
         let context = StatementContext {
             database_name: name,
             now_ms: program.now_ms,
-            snapshot_time_ms: program.snapshot_time_ms,
             random_seed: program.random_seed,
             in_transaction: program.in_transaction,
             is_retryable_write: program.is_retryable_write,

@@ -34,6 +34,10 @@ impl<'a> Update<'a> {
         }))
     }
 
+    pub fn has_operators(&self) -> bool {
+        matches!(self.0, UpdateKind::Operators(_))
+    }
+
     pub fn is_replacement(&self) -> bool {
         matches!(self.0, UpdateKind::Replacement(_))
     }

@@ -11,6 +11,8 @@ use crate::{ArrayWriter, CowValue, Document, Filter, OwnedValue, Result, Scope, 
 pub(super) enum Operation<'a> {
     Set(Value<'a>),
     SetOnInsert(Value<'a>),
+    /// `$currentDate` with the type `timestamp`, which gives each field of each document another value.
+    SetTimestamp,
     Unset,
     /// The source of `$rename`.
     RenameSource,
@@ -103,14 +105,13 @@ fn require_number(operand: Value<'_>) -> Result<Value<'_>> {
 
 fn parse_current_date<'a>(operand: Value<'a>, scope: &Scope<'_>) -> Result<Operation<'a>> {
     scope.environment.record_clock_dependency();
-    let now_ms = scope.environment.now_ms;
-    Ok(Operation::Set(match (operand, operand.as_document().and_then(Document::get_only_field)) {
-        (Value::Boolean(_), _) | (_, Some(("$type", Value::String(b"date")))) => Value::Date(now_ms),
-        (_, Some(("$type", Value::String(b"timestamp")))) => {
-            Value::Timestamp((((now_ms / 1000) << 32) + now_ms % 1000 + 1) as u64)
+    Ok(match (operand, operand.as_document().and_then(Document::get_only_field)) {
+        (Value::Boolean(_), _) | (_, Some(("$type", Value::String(b"date")))) => {
+            Operation::Set(Value::Date(scope.environment.now_ms))
         }
+        (_, Some(("$type", Value::String(b"timestamp")))) => Operation::SetTimestamp,
         _ => fail!(BadValue, "$currentDate needs true, {{$type: 'date'}} or {{$type: 'timestamp'}}, but got {operand}"),
-    }))
+    })
 }
 
 fn parse_bitwise(operand: Value<'_>) -> Result<Operation<'_>> {
@@ -170,6 +171,7 @@ impl Operation<'_> {
         };
         Ok(CowValue::Borrowed(match *self {
             Self::Set(value) | Self::SetOnInsert(value) => value,
+            Self::SetTimestamp => scope.environment.generate_timestamp()?,
             Self::Unset | Self::RenameSource => Value::Missing,
             Self::RenameDestination(source) => crate::path::get_nested_field(root, source),
             Self::Arithmetic(Arithmetic::Add, operand) | Self::SetIfOrdered(_, operand) if current.is_missing() => {

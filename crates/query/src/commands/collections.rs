@@ -188,3 +188,11 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
     }
     open_list_cursor(statement, command, "$cmd.listCollections", results)
 }
+
+/// Covers the whole database, so the named collection need not exist: it may just have been dropped.
+pub(super) fn compact_database(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    parse_collection_name(command)?;
+    // `force` allows MongoDB to block a primary, and this command blocks nothing.
+    check_option_names(command, &["force"])?;
+    statement.run_compaction_step()
+}

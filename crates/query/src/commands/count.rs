@@ -35,7 +35,7 @@ pub(super) fn count_documents(statement: &Statement<'_>, command: Document<'_>) 
     let query = parse_query(command)?;
     let count = query.with_source(statement, |source| {
         let selection = query.parse_selection(&source.scope)?;
-        if let Some(collection) = source.collection.filter(|collection| !collection.has_ttl_index)
+        if let Some(collection) = source.collection
             && query.filter.is_empty()
             && (query.skip, query.limit, query.hint) == (0, 0, Value::Missing)
         {
@@ -80,7 +80,7 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
 
 /// Returns an index that has one entry for each document with `path`, ordered by that field, which may repeat.
 fn find_distinct_index<'s>(source: &Source<'s, '_>, path: &str) -> Option<&'s Index<'s>> {
-    source.collection.filter(|collection| !collection.has_ttl_index)?.indexes.iter().find(|index| {
+    source.collection?.indexes.iter().find(|index| {
         index.pattern.fields[0].path == path.as_bytes()
             && !index.is_multikey_field(0)
             && (!index.is_unique || index.pattern.fields.len() > 1)

@@ -45,6 +45,7 @@ pub(crate) fn find_command(name: &[u8]) -> Option<Command> {
         b"findAndModify" | b"findandmodify" => (Write, true, write::find_and_modify),
         b"create" => (Write, true, collections::create_collection),
         b"collMod" => (Admin, false, collections::modify_collection),
+        b"compact" => (Admin, false, collections::compact_database),
         b"drop" => (WriteExisting, false, collections::drop_collection),
         b"renameCollection" => (WriteExisting, false, collections::rename_collection),
         b"listCollections" => (Read, true, collections::list_collections),

@@ -5,7 +5,7 @@ use hearthdb_document::{Document, Result, Selection, Update, Value};
 
 use super::iter_options;
 use crate::query::{Query, Source};
-use crate::writer::CollectionWriter;
+use crate::writer::{Bypasses, CollectionWriter};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Modification<'a> {
@@ -15,7 +15,7 @@ pub(super) struct Modification<'a> {
     pub update: Value<'a>,
     array_filters: Document<'a>,
     is_upsert: bool,
-    pub bypasses_validation: bool,
+    pub bypasses: Bypasses,
 }
 
 #[derive(Default)]
@@ -98,8 +98,10 @@ impl<'a> Modification<'a> {
                 b"remove" => is_removal = value.require_flag(name)?,
                 b"new" => returns_new = value.require_flag(name)?,
                 b"fields" => projection = value.require_document(name)?,
-                b"bypassDocumentValidation" => modification.bypasses_validation = value.require_flag(name)?,
-                b"bypassEmptyTsReplacement" => {}
+                b"bypassDocumentValidation" => modification.bypasses.validation = value.require_flag(name)?,
+                b"bypassEmptyTsReplacement" => {
+                    modification.bypasses.timestamp_replacement = value.require_flag(name)?
+                }
                 _ => modification.set_update_option(command, name, value)?,
             }
         }
@@ -125,7 +127,7 @@ impl<'a> Modification<'a> {
         }
         let mut outcome = Outcome::default();
         if let Some(collection) = source.collection {
-            let writer = CollectionWriter { statement, collection, bypasses_validation: self.bypasses_validation };
+            let writer = CollectionWriter { statement, collection, bypasses: self.bypasses };
             let mut scan = source.start_scan(selection)?;
             // An update can move a document's index entry into the part of the range that is still to be read.
             let primary_prefix = &collection.get_primary_index().prefix;
@@ -134,7 +136,10 @@ impl<'a> Modification<'a> {
                 && !scan.plan.ranges.iter().all(|range| range.start.starts_with(primary_prefix));
             scan.run(source, selection, usize::MAX, &mut |previous| {
                 if let Some(update) = &update {
-                    let current = Bytes::from(update.apply(Document::new(&previous), &selection.filter, scope)?);
+                    let mut current = Bytes::from(update.apply(Document::new(&previous), &selection.filter, scope)?);
+                    if !update.has_operators() {
+                        current = writer.replace_empty_timestamps(current)?;
+                    }
                     if current != previous {
                         writer.replace_document(Document::new(&previous), &current)?;
                         outcome.modified_count += 1;
@@ -150,11 +155,10 @@ impl<'a> Modification<'a> {
         }
         if let Some(update) = update.as_ref().filter(|_| self.is_upsert && outcome.matched_count == 0) {
             let document = update.build_upserted_document(&selection.filter, scope)?;
-            outcome.current =
-                Some(statement.with_writer(self.query.collection_name, self.bypasses_validation, |writer| {
-                    writer.reclaim_expired_documents(1)?;
-                    writer.insert_document(Document::new(&document))
-                })?);
+            let timestamp_replacement = self.bypasses.timestamp_replacement || update.has_operators();
+            let bypasses = Bypasses { timestamp_replacement, ..self.bypasses };
+            let insert_document = |writer: &CollectionWriter<'_, '_>| writer.insert_document(Document::new(&document));
+            outcome.current = Some(statement.with_writer(self.query.collection_name, bypasses, insert_document)?);
         }
         Ok(outcome)
     }

@@ -16,7 +16,6 @@ pub(super) struct WriteBatch<'a> {
     /// The options that apply to all entries.
     pub template: Modification<'a>,
     pub entries: Document<'a>,
-    entry_count: usize,
     is_ordered: bool,
 }
 
@@ -29,9 +28,9 @@ impl<'a> WriteBatch<'a> {
             match name {
                 _ if name == entries_name.as_bytes() => entries = value,
                 b"ordered" => is_ordered = value.require_flag(name)?,
-                b"bypassDocumentValidation" => template.bypasses_validation = value.require_flag(name)?,
+                b"bypassDocumentValidation" => template.bypasses.validation = value.require_flag(name)?,
                 b"let" => template.query.variables = value.require_document(name)?,
-                b"bypassEmptyTsReplacement" => {}
+                b"bypassEmptyTsReplacement" => template.bypasses.timestamp_replacement = value.require_flag(name)?,
                 _ => refuse_option(command, name)?,
             }
         }
@@ -43,7 +42,7 @@ impl<'a> WriteBatch<'a> {
                 "'{entries_name}' must have 1 to {MAX_WRITE_BATCH_SIZE} entries, but has {entry_count}"
             );
         }
-        Ok(Self { template, entries, entry_count, is_ordered })
+        Ok(Self { template, entries, is_ordered })
     }
 
     /// Runs each entry, and returns the failures with their indexes. The outer error of `run_entry` fails the command.
@@ -125,13 +124,11 @@ fn start_reply(affected_count: usize) -> Writer {
 pub(super) fn insert_documents(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let batch = WriteBatch::parse(command, "documents")?;
     let mut inserted_count = 0;
-    let errors =
-        statement.with_writer(batch.template.query.collection_name, batch.template.bypasses_validation, |writer| {
-            writer.reclaim_expired_documents(batch.entry_count)?;
-            batch.run_entries(statement, |_, entry| {
-                Ok(writer.insert_document(entry.require_document("documents")?).map(|_| inserted_count += 1))
-            })
-        })?;
+    let errors = statement.with_writer(batch.template.query.collection_name, batch.template.bypasses, |writer| {
+        batch.run_entries(statement, |_, entry| {
+            Ok(writer.insert_document(entry.require_document("documents")?).map(|_| inserted_count += 1))
+        })
+    })?;
     Ok(build_output(start_reply(inserted_count), &errors))
 }
 

@@ -16,7 +16,6 @@ pub(crate) struct Collection<'a> {
     pub indexes: Vec<Index<'a>>,
     /// The indexes that are being built.
     pub unfinished_indexes: Vec<Index<'a>>,
-    pub has_ttl_index: bool,
     validator: Filter<'a>,
     /// An update of a document that is already invalid is not validated.
     is_validation_moderate: bool,
@@ -70,7 +69,6 @@ impl<'a> Collection<'a> {
         Ok(Self {
             record,
             collation,
-            has_ttl_index: indexes.iter().any(|index| index.expire_after_ms.is_some()),
             indexes,
             unfinished_indexes,
             validator: if level == "off" || action == "warn" { Filter::default() } else { validator },

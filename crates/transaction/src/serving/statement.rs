@@ -43,7 +43,6 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         command: command.clone(),
         cursor_id,
         now_ms,
-        snapshot_time_ms: now_ms,
         random_seed: shard.context.generate_random(),
         in_transaction: false,
         is_retryable_write: false,

@@ -54,7 +54,6 @@ pub(super) struct Transaction {
     /// A job runs the next statement, and has the footprint.
     pub is_running: bool,
     pub started_at: Instant,
-    snapshot_time_ms: Option<i64>,
     pub memory: Charge,
     _count: Charge,
 }
@@ -160,7 +159,6 @@ impl ServingCopy {
             cursor_bytes: 0,
             is_running: false,
             started_at: shard.now,
-            snapshot_time_ms: None,
             memory: shard.resources.transaction_bytes.add_charge(0),
             _count: shard.resources.open_transactions.add_charge(1),
         });
@@ -204,8 +202,7 @@ impl ServingCopy {
                 let cursor = open.cursors.get(&statement.cursor_id).filter(|_| is_get_more);
                 let kind = cursor.map_or(ProgramKind::Command, |cursor| ProgramKind::GetMore(cursor.clone().into()));
                 let program = build_program(shard, kind, &statement.command, statement.cursor_id);
-                let snapshot_time_ms = *open.snapshot_time_ms.get_or_insert(program.now_ms);
-                let program = Program { in_transaction: true, snapshot_time_ms, ..program };
+                let program = Program { in_transaction: true, ..program };
                 let output = if is_get_more && cursor.is_none() {
                     build_error_output(&build_cursor_not_found_error(statement.cursor_id))
                 } else {

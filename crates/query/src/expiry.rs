@@ -1,0 +1,94 @@
+//! Deletes the documents that TTL indexes have expired.
+//!
+//! A deletion is an ordinary write in a maintenance step, so expiry has one position in the serial order, conflicts
+//! with the transactions that read the document, and is permanent. No read consults the clock: if it did, two
+//! transactions could disagree about a document without any conflict between them.
+
+use hearthdb_document::{Comparison, Document, Result, Value};
+
+use crate::keyspace::{KeyRange, METADATA_KEY, StepBudget};
+use crate::metadata::{Collection, Index};
+use crate::planner::build_comparison_range;
+use crate::statement::Statement;
+use crate::writer::CollectionWriter;
+
+/// When the next document of a database expires, unless a write changes that.
+#[derive(Clone, Debug)]
+pub struct ExpiryForecast {
+    /// Milliseconds since the Unix epoch. `None` if no document will expire.
+    pub time_ms: Option<i64>,
+    /// The part of each TTL index up to its oldest date.
+    index_ranges: Vec<KeyRange>,
+}
+
+impl ExpiryForecast {
+    pub(crate) const NEVER: Self = Self { time_ms: None, index_ranges: Vec::new() };
+
+    pub fn is_due(&self, now_ms: i64) -> bool {
+        self.time_ms.is_some_and(|time_ms| time_ms <= now_ms)
+    }
+
+    /// Returns whether a commit may change the forecast. `has_write` tells whether it writes a key in `start..end`.
+    pub fn is_invalidated(&self, has_write: impl Fn(&[u8], &[u8]) -> bool) -> bool {
+        has_write(METADATA_KEY, &[METADATA_KEY[0], 0])
+            || self.index_ranges.iter().any(|range| has_write(&range.start, range.end.as_deref().unwrap_or_default()))
+    }
+}
+
+/// Returns each TTL index of `collections` with its collection and its lifetime in milliseconds.
+fn iter_ttl_indexes<'s, 'a>(
+    collections: &'s [Collection<'a>],
+) -> impl Iterator<Item = (&'s Collection<'a>, &'s Index<'a>, i64)> {
+    collections.iter().flat_map(|collection| {
+        let indexes = collection.get_secondary_indexes().iter();
+        indexes.filter_map(move |index| Some((collection, index, index.expire_after_ms?)))
+    })
+}
+
+/// Returns the entries of a TTL index whose dates are at most `max_date_ms`.
+fn build_date_range(index: &Index<'_>, max_date_ms: i64) -> KeyRange {
+    build_comparison_range(&index.prefix, (Comparison::LessOrEqual, Value::Date(max_date_ms)), index, 0)
+}
+
+impl Statement<'_> {
+    /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.
+    pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
+        let metadata = self.get_metadata();
+        for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
+            let writer = CollectionWriter::new(self, collection);
+            let mut range = build_date_range(index, self.context.now_ms.saturating_sub(lifetime_ms));
+            let is_reverse = index.pattern.fields[0].is_descending;
+            self.keyspace.visit_rows(&mut range, is_reverse, usize::MAX, |key, document_key| {
+                if budget.is_exhausted() {
+                    return Ok(false);
+                }
+                // A document with several expired dates is already deleted at its second entry.
+                if let Some(document) = self.keyspace.get(&document_key)? {
+                    collection.indexes.iter().for_each(|_| budget.charge_write(key.len()));
+                    budget.charge_read(document.len());
+                    writer.delete_document(Document::new(&document))?;
+                }
+                Ok(true)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Reads the oldest entry of each TTL index.
+    pub fn forecast_expiry(&self) -> Result<ExpiryForecast> {
+        let mut forecast = ExpiryForecast::NEVER;
+        for (_, index, lifetime_ms) in iter_ttl_indexes(self.borrow_metadata().get_collections()) {
+            let is_descending = index.pattern.fields[0].is_descending;
+            let mut oldest_date_ms = None;
+            self.keyspace.visit_rows(&mut build_date_range(index, i64::MAX), is_descending, 1, |key, _| {
+                oldest_date_ms =
+                    hearthdb_document::key_encoding::decode_date(&key[index.prefix.len()..], is_descending);
+                Ok(false)
+            })?;
+            let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms));
+            forecast.time_ms = forecast.time_ms.into_iter().chain(expiry_ms).min();
+            forecast.index_ranges.push(build_date_range(index, oldest_date_ms.unwrap_or(i64::MAX)));
+        }
+        Ok(forecast)
+    }
+}

@@ -1,0 +1,38 @@
+//! Generates the BSON timestamps of `$currentDate`, and those that replace a top-level `Timestamp(0, 0)`.
+//!
+//! The latest one is a row that each generating statement reads and writes. Such statements therefore conflict with
+//! each other, so the timestamps of a database are unique and increase in commit order, whatever the clocks do.
+
+use bytes::Bytes;
+use hearthdb_document::{Document, Result, Value, Writer};
+
+use crate::keyspace::{Keyspace, TIMESTAMP_KEY};
+use crate::statement::Statement;
+
+/// Returns seconds in the upper 32 bits, and a counter from 1 in the lower ones.
+pub(crate) fn generate_timestamp(keyspace: &Keyspace<'_>, now_ms: i64) -> Result<u64> {
+    let latest = keyspace.get(TIMESTAMP_KEY)?.and_then(|value| value.first_chunk().copied());
+    let second = u64::from((now_ms / 1000) as u32) << 32;
+    let timestamp = latest.map_or(0, u64::from_be_bytes).max(second).saturating_add(1);
+    keyspace.put(Bytes::from_static(TIMESTAMP_KEY), Bytes::copy_from_slice(&timestamp.to_be_bytes()))?;
+    Ok(timestamp)
+}
+
+impl Statement<'_> {
+    /// Returns `document` with a new timestamp in each top-level field, except `_id`, that holds an empty one.
+    #[inline]
+    pub fn replace_empty_timestamps(&self, document: Bytes) -> Result<Bytes> {
+        let is_replaced = |(name, value): (&[u8], Value<'_>)| matches!(value, Value::Timestamp(0)) && name != b"_id";
+        if !Document::new(&document).iter().any(is_replaced) {
+            return Ok(document);
+        }
+        let mut writer = Writer::with_capacity(document.len());
+        for (name, value) in Document::new(&document).iter() {
+            match is_replaced((name, value)) {
+                true => writer.append(name, self.environment.generate_timestamp()?),
+                false => writer.append(name, value),
+            }
+        }
+        Ok(writer.into_bytes().into())
+    }
+}
