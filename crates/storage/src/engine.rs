@@ -56,6 +56,9 @@ pub struct FormatError(pub String);
 pub trait ShardExport: Send + Sync {
     fn get_checkpoint(&self) -> Checkpoint;
 
+    /// Blocks. May include empty keyspaces. The snapshots are valid while this export exists.
+    fn list_keyspaces(&self) -> Result<Vec<(KeyspaceId, Arc<dyn Snapshot>)>, ReadError>;
+
     /// Blocks. Starts at `position: None`. A call may be repeated.
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError>;
 }

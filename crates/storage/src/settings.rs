@@ -3,6 +3,7 @@
 use hearthdb_base::file_system::FileSystem;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The settings of a whole node. Its workers get equal shares of the memory and the open files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,19 @@ impl Default for StorageSettings {
             purge_period_seconds: 24 * 60 * 60,
             erasure_deadline_seconds: 5 * 60,
         }
+    }
+}
+
+impl StorageSettings {
+    /// Every interval of the erasure is a fraction of this. A short purge period shortens it, because the periodic
+    /// purge ends with an erasure.
+    pub(crate) fn get_erasure_deadline(&self) -> Duration {
+        Duration::from_secs(self.erasure_deadline_seconds).min(Duration::from_secs(self.purge_period_seconds) / 4)
+    }
+
+    /// Returns how long the Raft log may keep an entry. The rest of the deadline is for its checkpoint and deletion.
+    pub fn get_max_log_age(&self) -> Duration {
+        self.get_erasure_deadline() / 10 * 7
     }
 }
 

@@ -56,6 +56,17 @@ impl ShardExport for ReplicaExport {
         self.checkpoint.clone()
     }
 
+    fn list_keyspaces(&self) -> Result<Vec<(KeyspaceId, Arc<dyn Snapshot>)>, ReadError> {
+        let (mut keyspaces, mut start) = (Vec::<(_, Arc<dyn Snapshot>)>::new(), Some(0));
+        while let Some(id) = start
+            && let Some((keyspace, _)) = self.find_keyspace(KeyspaceId(id))?
+        {
+            keyspaces.push((keyspace, Arc::new(self.get_snapshot(keyspace))));
+            start = keyspace.0.checked_add(1);
+        }
+        Ok(keyspaces)
+    }
+
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
         let mut next_position: Option<Position> = match position {
             Some(position) => Some(decode_record(&position).map_err(|error| ReadError::Damaged(error.0))?),

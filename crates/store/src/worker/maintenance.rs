@@ -6,6 +6,9 @@ use crate::status::{explain_unready_replica, has_recovering_follower, is_catchin
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
+use hearthdb_replication::GroupStatus;
+use hearthdb_storage::ShardExport;
+use std::sync::Arc;
 use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,6 +26,17 @@ pub(super) struct Shutdown {
 }
 
 impl StoreWorker {
+    /// Returns the applied state of an intact replica, for checks that compare replicas.
+    pub fn export_replica(&mut self, shard: ShardId) -> Option<Arc<dyn ShardExport>> {
+        let is_intact = self.host.replicas.get(&shard).is_some_and(|replica| !replica.is_damaged);
+        is_intact.then(|| self.host.engine.export_shard(shard))
+    }
+
+    pub fn list_group_statuses(&self) -> Vec<(ShardId, GroupStatus)> {
+        let get_status = |shard: &ShardId| Some((*shard, self.host.replication.get_status(*shard)?));
+        self.host.replicas.keys().filter_map(get_status).collect()
+    }
+
     pub(super) fn start_shutdown(&mut self, now: Instant) {
         self.shutdown.get_or_insert(Shutdown { start_time: now, last_drain_time: None });
         self.placement_client.request_heartbeat();
