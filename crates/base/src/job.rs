@@ -3,7 +3,10 @@
 //! The runtime runs a job on a thread pool. The simulator runs it to completion on its only thread, so a job must
 //! never wait for another job or for a worker. Jobs may complete in any order.
 
+use crate::{DatabaseId, Instant};
 use std::any::Any;
+use std::cell::OnceCell;
+use std::time::Duration;
 
 /// Selects the thread pool, so that slow work never queues ahead of urgent work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,15 +30,48 @@ pub type JobOutput = Box<dyn Any + Send>;
 
 pub struct Job {
     pub class: JobClass,
+    /// The database that the job works for. A pool shares its threads equally between owners.
+    pub owner: Option<DatabaseId>,
     closure: Box<dyn FnOnce() -> JobOutput + Send>,
 }
 
 impl Job {
     pub fn new<T: Any + Send>(class: JobClass, closure: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self { class, closure: Box::new(move || Box::new(closure())) }
+        Self { class, owner: None, closure: Box::new(move || Box::new(closure())) }
+    }
+
+    pub fn with_owner(self, database: DatabaseId) -> Self {
+        Self { owner: Some(database), ..self }
     }
 
     pub fn run(self) -> JobOutput {
         (self.closure)()
     }
+}
+
+/// Measures work while it runs, on any thread. The simulator has none, and counts estimates of work instead.
+#[derive(Clone, Copy)]
+pub struct WorkClock {
+    /// Reads the worker's monotonic clock, in tens of nanoseconds.
+    pub get_time: fn() -> Instant,
+    /// Reads the CPU time of the calling thread, which takes a system call.
+    pub get_thread_cpu_time: fn() -> Duration,
+}
+
+type DropHandler = Box<dyn Fn(Box<dyn Send>)>;
+
+thread_local! {
+    static DROP_HANDLER: OnceCell<DropHandler> = const { OnceCell::new() };
+}
+
+/// Makes `drop_in_background` pass the calling thread's values to `handler`. Only the first call has an effect.
+pub fn set_drop_handler(handler: impl Fn(Box<dyn Send>) + 'static) {
+    DROP_HANDLER.with(|cell| drop(cell.set(Box::new(handler))));
+}
+
+/// Frees a structure of many allocations without stalling an event loop. On any other thread, and in the simulator,
+/// this is `drop`. No logic may depend on when `value` is dropped.
+pub fn drop_in_background(value: impl Send + 'static) {
+    // While the thread exits, the handler may be gone, and `value` is dropped with the closure.
+    let _ = DROP_HANDLER.try_with(|cell| cell.get().map(|handler| handler(Box::new(value))));
 }

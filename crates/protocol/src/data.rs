@@ -1,5 +1,6 @@
 //! Requests from a front to the leader of a database's shard. All may be resent, to any leader and after redirects.
 
+use crate::catalog::UserId;
 use crate::message::CallId;
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, ShardId};
@@ -41,6 +42,12 @@ pub struct Statement {
     pub command: Bytes,
     /// The random, non-zero id of the cursor if the command opens one. For `getMore`, the cursor to continue.
     pub cursor_id: i64,
+}
+
+impl Statement {
+    pub fn new(command: Bytes, cursor_id: i64, _user: UserId, _origin: Bytes) -> Self {
+        Self { command, cursor_id }
+    }
 }
 
 /// A random value that names a cursor's next batch, so that a resent request neither skips nor repeats documents.
@@ -87,6 +94,19 @@ pub enum DataOperation {
     KillCursor { cursor_id: i64 },
     /// Interrupts the statement of the sender's `call`, if a job runs it. Has no response.
     Cancel { call: CallId },
+}
+
+impl DataOperation {
+    pub fn get_statement(&self) -> Option<&Statement> {
+        match self {
+            Self::Read { statement, .. }
+            | Self::GetMore { statement, .. }
+            | Self::Write { statement, .. }
+            | Self::Begin { statement, .. }
+            | Self::Continue { statement, .. } => Some(statement),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

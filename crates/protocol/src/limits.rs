@@ -19,6 +19,10 @@ pub struct Limits {
     pub enable_repair: bool,
     /// Gives retries on a contended key their snapshots one at a time.
     pub enable_retry_scheduling: bool,
+    /// A larger write set is encoded by a job and enters the log in parts, as does one with very many rows.
+    /// Only tests and the simulator change it.
+    #[serde(skip)]
+    pub max_inline_write_set_bytes: usize,
 }
 
 impl Default for Limits {
@@ -34,6 +38,7 @@ impl Default for Limits {
             max_worker_transaction_bytes: 1 << 30,
             enable_repair: true,
             enable_retry_scheduling: true,
+            max_inline_write_set_bytes: 1 << 20,
         }
     }
 }

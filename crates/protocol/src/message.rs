@@ -2,6 +2,7 @@
 //!
 //! Delivery is unreliable: a message may be lost, delayed, duplicated or reordered. Every request is idempotent.
 
+use crate::activity::{ActivityRequest, ActivityResponse, RequestTrace};
 use crate::catalog::{CatalogRequest, CatalogResponse, DirectoryRequest, DirectoryResponse};
 use crate::data::{DataRequest, DataResponse};
 use crate::lifecycle::{LifecycleRequest, LifecycleResponse};
@@ -71,6 +72,8 @@ pub enum Request {
     Placement(PlacementRequest),
     /// Asks a data shard for its databases with the most recent conflicts.
     ListContention,
+    /// For a data shard.
+    Activity(ActivityRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +85,12 @@ pub enum Response {
     Directory(DirectoryResponse),
     Placement(PlacementResponse),
     Contention(Vec<crate::data::DatabaseContention>),
+    Activity(ActivityResponse),
+    /// Replaces `Data` for a request that spent at least `MIN_TRACED_DURATION` at the leader.
+    TracedData(DataResponse, Box<RequestTrace>),
+    /// Not a response but an unreliable notice: the statement has used so much time or memory that it must not be
+    /// sent to another leader if this one is lost. Repeated for each resend.
+    LongRunning,
 }
 
 /// Each channel has connections of its own, so bulk data never delays transactions.

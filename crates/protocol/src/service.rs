@@ -11,7 +11,7 @@
 use crate::message::{CallId, Request, Response};
 use crate::topology::Topology;
 use crate::worker::Environment;
-use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, ShardId};
+use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, ShardId, WorkClock};
 use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,6 +57,11 @@ pub trait LeaderContext: Environment {
 
     /// Returns the log entry under construction. What one call adds is atomic, and may share the entry with other calls.
     fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch);
+
+    /// Returns `None` where work takes no real time.
+    fn get_work_clock(&self) -> Option<WorkClock> {
+        None
+    }
 
     /// Sends a response that is true whoever leads now: one backed by an applied proposal, or a permanent fact.
     fn send_response(&mut self, caller: Caller, response: Response);

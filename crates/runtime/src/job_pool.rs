@@ -3,17 +3,34 @@
 //! Threads start on demand and block on a condition variable. Channel libraries spin before they block, which costs
 //! more CPU time than a short job does. The code that spawns jobs bounds how many are in flight.
 
+mod queue;
+
+use crate::clock;
 use crate::inbox::{Command, Inbox};
+
 use crate::settings::RuntimeSettings;
-use hearthdb_base::{Job, JobClass, JobId};
-use std::collections::VecDeque;
+use hearthdb_base::{DatabaseId, Job, JobClass, JobId, WorkClock};
+use queue::JobQueue;
+use rustix::time::{ClockId, clock_gettime};
 use std::num::NonZeroU16;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
 /// Workers and jobs evaluate nested documents and expressions recursively. Untouched stack pages cost no memory.
 pub const THREAD_STACK_BYTES: usize = 8 << 20;
-const QUERY_NICE_INCREMENT: i32 = 5;
+/// Beside a worker or log thread on the same CPU, a query thread gets a tenth of the time.
+const QUERY_NICE_INCREMENT: i32 = 10;
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
+/// The query pool grows to this multiple of `query_threads` for databases that have no running job. The kernel then
+/// shares the CPUs between them, so a short statement does not wait for the long statements of other databases.
+const QUERY_OVERFLOW_FACTOR: usize = 8;
+
+#[allow(dead_code)]
+pub const WORK_CLOCK: WorkClock = WorkClock { get_time: clock::get_time, get_thread_cpu_time };
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
 
 /// The pools of one worker. The log thread is its own; the other pools belong to the node.
 pub struct JobPools {
@@ -21,20 +38,31 @@ pub struct JobPools {
     read: Arc<JobPool>,
     query: Arc<JobPool>,
     background: Arc<JobPool>,
+    /// Frees memory, so it must not queue behind other work.
+    drop: Arc<JobPool>,
 }
 
 impl JobPools {
     /// Returns an unbounded sequence with one item per worker.
     pub fn create_for_workers(settings: &RuntimeSettings) -> impl Iterator<Item = Self> + use<> {
-        let read = JobPool::new("read", settings.read_threads, 0);
-        let query = JobPool::new("query", settings.query_threads, QUERY_NICE_INCREMENT);
-        let background = JobPool::new("background", settings.background_threads, BACKGROUND_NICE_INCREMENT);
+        let read = JobPool::new("read", settings.read_threads, 1, 0);
+        let query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, QUERY_NICE_INCREMENT);
+        let background = JobPool::new("background", settings.background_threads, 1, BACKGROUND_NICE_INCREMENT);
+        let drop = JobPool::new("drop", settings.background_threads, 1, BACKGROUND_NICE_INCREMENT);
         std::iter::repeat_with(move || Self {
-            log: JobPool::new("log", NonZeroU16::MIN, 0),
+            log: JobPool::new("log", NonZeroU16::MIN, 1, 0),
             read: read.clone(),
             query: query.clone(),
             background: background.clone(),
+            drop: drop.clone(),
         })
+    }
+
+    /// Must be called on the worker's thread, for `drop_in_background`.
+    #[allow(dead_code)]
+    pub fn attach_worker_thread(&self) {
+        let pool = self.drop.clone();
+        hearthdb_base::set_drop_handler(move |value| pool.submit_job(None, QueuedJob::Drop(value)));
     }
 
     pub fn submit_job(&self, id: JobId, job: Job, inbox: Arc<Inbox>) {
@@ -44,26 +72,22 @@ impl JobPools {
             JobClass::Query => &self.query,
             JobClass::Background => &self.background,
         };
-        pool.submit_job(QueuedJob { id, job, inbox });
+        pool.submit_job(job.owner, QueuedJob::Run { id, job, inbox });
     }
 }
 
-struct QueuedJob {
-    id: JobId,
-    job: Job,
-    inbox: Arc<Inbox>,
+enum QueuedJob {
+    Run { id: JobId, job: Job, inbox: Arc<Inbox> },
+    Drop(Box<dyn Send>),
 }
 
-#[derive(Default)]
 struct State {
-    queue: VecDeque<QueuedJob>,
-    thread_count: u16,
-    idle_thread_count: usize,
+    queue: JobQueue<QueuedJob>,
+    thread_count: usize,
 }
 
 struct JobPool {
     name: &'static str,
-    max_thread_count: NonZeroU16,
     nice_increment: i32,
     state: Mutex<State>,
     job_available: Condvar,
@@ -72,32 +96,33 @@ struct JobPool {
 }
 
 impl JobPool {
-    fn new(name: &'static str, max_thread_count: NonZeroU16, nice_increment: i32) -> Arc<Self> {
+    fn new(name: &'static str, thread_count: NonZeroU16, overflow_factor: usize, nice_increment: i32) -> Arc<Self> {
+        let thread_count = usize::from(thread_count.get());
+        let queue = JobQueue::new(thread_count, thread_count * overflow_factor);
         Arc::new(Self {
             name,
-            max_thread_count,
             nice_increment,
-            state: Mutex::default(),
+            state: Mutex::new(State { queue, thread_count: 0 }),
             job_available: Condvar::new(),
             job_counter: metrics::counter!("hearthdb_jobs_total", "class" => name),
             queue_length_gauge: metrics::gauge!("hearthdb_jobs_queued", "class" => name),
         })
     }
 
-    fn submit_job(self: &Arc<Self>, job: QueuedJob) {
+    fn submit_job(self: &Arc<Self>, owner: Option<DatabaseId>, job: QueuedJob) {
         self.job_counter.increment(1);
         let mut state = self.lock_state();
-        state.queue.push_back(job);
-        self.queue_length_gauge.set(state.queue.len() as f64);
-        if state.queue.len() <= state.idle_thread_count {
-            drop(state);
-            self.job_available.notify_one();
-        } else if state.thread_count < self.max_thread_count.get() {
+        let is_admitted = state.queue.push_job(owner, job);
+        self.queue_length_gauge.set(state.queue.get_length() as f64);
+        if state.thread_count < state.queue.get_admitted_count() {
             state.thread_count += 1;
             drop(state);
             let pool = self.clone();
             let builder = std::thread::Builder::new().name(self.name.to_owned()).stack_size(THREAD_STACK_BYTES);
             builder.spawn(move || pool.run_jobs()).expect("cannot start a job thread");
+        } else if is_admitted {
+            drop(state);
+            self.job_available.notify_one();
         }
     }
 
@@ -106,22 +131,22 @@ impl JobPool {
         if let Err(error) = rustix::process::nice(self.nice_increment) {
             tracing::warn!(pool = self.name, %error, "cannot lower the priority of a job thread");
         }
-        loop {
-            let QueuedJob { id, job, inbox } = self.wait_for_job();
-            inbox.send_command(Command::CompleteJob { job: id, output: job.run() });
-        }
-    }
-
-    fn wait_for_job(&self) -> QueuedJob {
         let mut state = self.lock_state();
         loop {
-            if let Some(job) = state.queue.pop_front() {
-                self.queue_length_gauge.set(state.queue.len() as f64);
-                return job;
+            let Some((owner, job)) = state.queue.pop_admitted_job() else {
+                state = self.job_available.wait(state).expect("a panic ends the process");
+                continue;
+            };
+            self.queue_length_gauge.set(state.queue.get_length() as f64);
+            drop(state);
+            match job {
+                QueuedJob::Run { id, job, inbox } => {
+                    inbox.send_command(Command::CompleteJob { job: id, output: job.run() })
+                }
+                QueuedJob::Drop(value) => drop(value),
             }
-            state.idle_thread_count += 1;
-            state = self.job_available.wait(state).expect("a panic ends the process");
-            state.idle_thread_count -= 1;
+            state = self.lock_state();
+            state.queue.finish_job(owner);
         }
     }
 

@@ -228,7 +228,7 @@ impl Database {
         }
         match self.dispatch_task(shard, &mut task) {
             Ok(()) => {}
-            Err(Blocked::Wait) => self.add_waiting_task(task, shard.now),
+            Err(Blocked::Wait | Blocked::WaitUntil(_)) => self.add_waiting_task(task, shard.now),
             Err(Blocked::Prefetch(job)) => shard.spawn_job(job, JobContinuation::Prefetch(task)),
             Err(Blocked::Execute(execution, reservation)) => {
                 shard.resources.background_statements.increment(1);
@@ -246,6 +246,15 @@ impl Database {
                     shard.send_response(replaced, Response::Data(response), Validity::Permanent);
                 }
             }
+        }
+    }
+
+    /// Interrupts the tasks that used `previous`, so that they run again and find the new state.
+    #[allow(dead_code)]
+    pub fn handle_copy_replaced(&mut self, shard: &Shard<'_>, previous: ServingCopy) {
+        self.running_requests.cancel_all_requests();
+        for task in previous.retry_queues.into_tasks() {
+            self.add_waiting_task(task, shard.now);
         }
     }
 

@@ -164,7 +164,7 @@ impl<'a> Access<'a> {
     fn record_read_error(&mut self, error: &ReadError) -> Interrupt {
         self.interruption = Some(match error {
             ReadError::WouldBlock => Interruption::WouldBlock,
-            ReadError::Damaged(_) => Interruption::Damaged,
+            _ => Interruption::Damaged,
         });
         Interrupt
     }

@@ -73,6 +73,9 @@ pub(crate) struct Reservation {
 pub(crate) enum Blocked {
     /// Until the state of the database changes.
     Wait,
+    /// Like `Wait`, but at most until this time.
+    #[allow(dead_code)]
+    WaitUntil(hearthdb_base::Instant),
     /// Until a job has brought data into the cache.
     Prefetch(Job),
     /// Until a job has run the statement.
@@ -92,6 +95,6 @@ pub(crate) fn read_or_prefetch<S: Clone + Send + 'static, T: Send + 'static>(
             Blocked::Prefetch(Job::new(JobClass::Read, move || read(&source, ReadMode::Blocking).ok()))
         }
         // The store ends this term and rebuilds the replica; the caller then resends to the next leader.
-        ReadError::Damaged(_) => Blocked::Wait,
+        _ => Blocked::Wait,
     })
 }
