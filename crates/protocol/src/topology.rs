@@ -52,4 +52,14 @@ impl Topology {
     pub fn find_region(&self, name: &str) -> Option<&RegionDescriptor> {
         self.regions.iter().find(|region| region.name == name)
     }
+
+    /// Returns the region that has the id of `other` and another name, or its name and another id.
+    pub fn find_conflicting_region(&self, other: &RegionDescriptor) -> Option<&RegionDescriptor> {
+        self.regions.iter().find(|region| (region.id == other.id) != (region.name == other.name))
+    }
+
+    /// Returns whether the two topologies disagree on the id of a region, so that they cannot describe one cluster.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        other.regions.iter().any(|region| self.find_conflicting_region(region).is_some())
+    }
 }

@@ -1,5 +1,6 @@
 //! The state of one call.
 
+use crate::route::Route;
 use hearthdb_base::{Address, Instant, NodeId};
 use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Channel, Message, Request, Response};
@@ -33,6 +34,10 @@ pub struct Completion<T> {
     pub result: Result<Response, CallError>,
     /// The request was sent more than once, so a delivery other than the answered one may have taken effect.
     pub was_resent: bool,
+    /// The leaders that were replaced while they held the request, without any answer to it.
+    pub lost_leader_count: u8,
+    /// The call failed because `lost_leader_count` reached the value of `Router::limit_leader_losses`.
+    pub was_withheld: bool,
     /// The request, for a caller that follows a redirect.
     pub request: Request,
 }
@@ -55,6 +60,11 @@ pub(crate) struct Call<T> {
     pub unconfirmed: Option<UnconfirmedResponse>,
     /// `NotLeader` hints followed since the last tick.
     pub redirect_count: u8,
+    /// The term in which the last recipient is known to have led, until it answers.
+    pub holder_term: Option<u64>,
+    pub max_lost_leader_count: Option<u8>,
+    pub is_withheld: bool,
+    lost_leader_count: u8,
     send_count: u32,
     last_send_time: Instant,
 }
@@ -70,17 +80,45 @@ impl<T> Call<T> {
             recipient: None,
             unconfirmed: None,
             redirect_count: 0,
+            holder_term: None,
+            max_lost_leader_count: None,
+            is_withheld: false,
+            lost_leader_count: 0,
             send_count: 0,
             last_send_time: now,
         }
     }
 
-    pub fn send_request(&mut self, context: &mut dyn Context, to: Address, now: Instant) {
-        context.send_message(to, &self.message);
-        self.recipient = Some(to.node);
+    pub fn send_request(&mut self, context: &mut dyn Context, route: &Route, node: NodeId, now: Instant) {
+        context.send_message(route.get_address(node), &self.message);
+        self.recipient = Some(node);
         self.unconfirmed = None;
         self.send_count += 1;
         self.last_send_time = now;
+        self.update_holder_term(route);
+    }
+
+    pub fn hold_response(&mut self, response: UnconfirmedResponse) {
+        (self.unconfirmed, self.holder_term) = (Some(response), None);
+    }
+
+    /// The first recipient is a guess, which a probe may show to be the leader only after the request was sent.
+    pub fn update_holder_term(&mut self, route: &Route) {
+        if let Some((term, leader)) = route.last_known_leadership
+            && self.recipient == Some(leader)
+            && self.unconfirmed.is_none()
+        {
+            self.holder_term.get_or_insert(term);
+        }
+    }
+
+    /// Called before a resend. Sets `is_withheld` if the request must not reach another leader.
+    pub fn count_lost_leader(&mut self, route: &Route) {
+        let known_term = route.last_known_leadership.map_or(0, |(term, _)| term);
+        if self.holder_term.take_if(|term| *term < known_term).is_some() {
+            self.lost_leader_count = self.lost_leader_count.saturating_add(1);
+            self.is_withheld = self.max_lost_leader_count.is_some_and(|max_count| self.lost_leader_count >= max_count);
+        }
     }
 
     /// Tells the node that holds a data request to stop working on it.
@@ -112,6 +150,15 @@ impl<T> Call<T> {
 
     pub fn into_completion(self, result: Result<Response, CallError>) -> Completion<T> {
         let Message::Request { call, request, .. } = self.message else { unreachable!("a call holds a request") };
-        Completion { call, token: self.token, result, was_resent: self.send_count > 1, request }
+        assert!(result.is_err() || self.send_count > 0, "call {call:?} has a response, but was never sent");
+        Completion {
+            call,
+            token: self.token,
+            result,
+            was_resent: self.send_count > 1,
+            lost_leader_count: self.lost_leader_count,
+            was_withheld: self.is_withheld,
+            request,
+        }
     }
 }

@@ -40,6 +40,10 @@ impl Region {
         }
     }
 
+    pub fn forget_nodes(&mut self) {
+        *self = Self::new(self.id);
+    }
+
     /// Returns the nodes that may hold a replica of `shard`, the most probable leader first.
     pub fn list_candidates(&self, shard: ShardId) -> NodeList {
         self.map.get_shard(shard).map_or_else(|| self.sample_nodes(SAMPLE_SIZE), |record| record.list_nodes())

@@ -42,6 +42,8 @@ pub(crate) struct Route {
     last_probe_id: u64,
     last_probed_nodes: NodeList,
     max_observed_term: u64,
+    /// The highest term whose leader any replica has named, and that leader.
+    pub last_known_leadership: Option<(u64, NodeId)>,
     observations: SmallVec<[Observation; 5]>,
 }
 
@@ -59,6 +61,7 @@ impl Route {
             last_probe_id: 0,
             last_probed_nodes: NodeList::new(),
             max_observed_term: 0,
+            last_known_leadership: None,
             observations: SmallVec::new(),
         }
     }
@@ -96,6 +99,13 @@ impl Route {
             (self.leader, self.leader_term) = (Some(responder), claim.term);
         }
         self.max_observed_term = self.max_observed_term.max(claim.term);
+        self.record_leadership(claim.term, responder);
+    }
+
+    fn record_leadership(&mut self, term: u64, leader: NodeId) {
+        if self.last_known_leadership.is_none_or(|(known_term, _)| term >= known_term) {
+            self.last_known_leadership = Some((term, leader));
+        }
     }
 
     pub fn record_answer(&mut self, node: NodeId, probe_id: u64, answer: Option<ProbeAnswer>) {
@@ -122,6 +132,9 @@ impl Route {
             self.leader = answer.leader;
         }
         self.max_observed_term = self.max_observed_term.max(answer.term);
+        if let Some(leader) = answer.leader {
+            self.record_leadership(answer.term, leader);
+        }
     }
 
     /// Returns whether a quorum of `claim.voters` had no higher term at some time after `call` began. Calls and probes

@@ -10,10 +10,11 @@
 use crate::call::{Call, CallOptions, Completion, UnconfirmedResponse};
 use crate::region::Region;
 use crate::route::{ProbeScope, Route};
+use crate::topology::{TopologyVerdict, judge_topology};
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
-use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta};
+use hearthdb_protocol::region_map::{NodeList, RegionMap, RegionMapDelta};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::Topology;
@@ -39,6 +40,8 @@ const MAX_REDIRECTS_PER_TICK: u8 = 3;
 /// `T` is a value that the caller attaches to a call and gets back with its completion.
 pub struct Router<T> {
     topology: Topology,
+    own_region: Option<RegionId>,
+    failure: Option<String>,
     /// The first id of this router's calls and probes; 0 until the first use.
     first_id: u64,
     next_id: u64,
@@ -61,6 +64,8 @@ impl<T> Router<T> {
     pub fn new(topology: Topology) -> Self {
         Self {
             topology,
+            own_region: None,
+            failure: None,
             first_id: 0,
             next_id: 0,
             calls: FxHashMap::default(),
@@ -76,6 +81,16 @@ impl<T> Router<T> {
             next_region_check_time: Instant::default(),
             last_topology_exchange_time: None,
         }
+    }
+
+    /// Makes `get_failure` report a topology from the catalog in which the node's region has another id.
+    pub fn set_own_region(&mut self, region: RegionId) {
+        self.own_region = Some(region);
+    }
+
+    /// Returns the reason if the node's configuration contradicts the cluster, in which case the process must exit.
+    pub fn get_failure(&self) -> Option<&str> {
+        self.failure.as_deref()
     }
 
     /// Sends `request` to the leader of `shard`. In an unreachable region the call fails at once with `NotSent`.
@@ -98,7 +113,7 @@ impl<T> Router<T> {
             return id;
         }
         if let Some(leader) = route.leader {
-            call.send_request(context, route.get_address(leader), now);
+            call.send_request(context, route, leader, now);
             self.next_tick_time.get_or_insert_with(|| now + TICK_INTERVAL);
             if options.expects_claim {
                 self.schedule_probe(route_index, ProbeScope::Followers);
@@ -106,8 +121,13 @@ impl<T> Router<T> {
         } else {
             self.schedule_tick(now + URGENT_TICK_INTERVAL);
         }
-        self.calls.insert(id, call);
+        assert!(self.calls.insert(id, call).is_none(), "two calls have the id {id:?}");
         id
+    }
+
+    /// Fails `call` instead of sending it again once `max_count` leaders have been replaced while they held it.
+    pub fn limit_leader_losses(&mut self, call: CallId, max_count: u8) {
+        self.calls.entry(call).and_modify(|call| call.max_lost_leader_count = Some(max_count));
     }
 
     /// Sends a request that has no response, once, to the presumed leader of `shard`. It may be lost.
@@ -149,12 +169,7 @@ impl<T> Router<T> {
                 let region_index = self.resolve_region(region);
                 self.regions[region_index].record_answer();
             }
-            // The configuration of a new region's nodes lists that region before the catalog does.
-            Message::Store(StoreMessage::Topology(topology))
-                if topology.regions.len() >= self.topology.regions.len() =>
-            {
-                self.update_topology(context, &topology)
-            }
+            Message::Store(StoreMessage::Topology(topology)) => self.update_topology(context, &topology),
             other => return Some(other),
         }
         None
@@ -186,7 +201,7 @@ impl<T> Router<T> {
         if now >= self.next_region_check_time {
             self.next_region_check_time = now + REGION_CHECK_INTERVAL;
             self.exchange_topology(context, now);
-            for region in self.regions.iter_mut().filter(|region| region.id != ShardId::CATALOG.region) {
+            for region in self.regions.iter_mut().filter(|region| self.topology.get_region(region.id).is_some()) {
                 region.check_reachability(context, now);
             }
         }
@@ -204,13 +219,17 @@ impl<T> Router<T> {
         &self.topology
     }
 
-    /// Adopts `topology` if its version is higher, and registers its nodes as peers.
+    /// Adopts `topology` if it is newer and keeps the ids of the regions, and registers its nodes as peers.
     pub fn update_topology(&mut self, context: &mut dyn Context, topology: &Topology) {
         self.initialize(context);
-        if topology.version > self.topology.version {
-            self.topology = topology.clone();
-            self.register_topology(context);
+        match judge_topology(&self.topology, self.own_region, topology) {
+            TopologyVerdict::Ignore => return,
+            TopologyVerdict::Fail(reason) => return self.failure = Some(reason),
+            TopologyVerdict::Replace => self.forget_regions(topology),
+            TopologyVerdict::Adopt => {}
         }
+        self.topology = topology.clone();
+        self.register_topology(context);
     }
 
     /// Returns false from the detection of an outage until `region` answers again. The catalog is region 0.
@@ -251,6 +270,18 @@ impl<T> Router<T> {
         }
     }
 
+    /// Forgets the nodes of each configured region whose id belongs to another region, or to none, in `topology`.
+    fn forget_regions(&mut self, topology: &Topology) {
+        for configured in &self.topology.regions {
+            if topology.get_region(configured.id).is_none_or(|region| region.name != configured.name) {
+                self.regions.iter_mut().filter(|region| region.id == configured.id).for_each(Region::forget_nodes);
+                for route in self.routes.iter_mut().filter(|route| route.shard.region == configured.id) {
+                    *route = Route::new(route.shard, route.region_index, NodeList::new());
+                }
+            }
+        }
+    }
+
     fn register_topology(&mut self, context: &mut dyn Context) {
         let Topology { catalog_nodes, regions, .. } = self.topology.clone();
         let store_lists = regions.into_iter().map(|region| (region.id, region.stores));
@@ -270,7 +301,7 @@ impl<T> Router<T> {
     /// Offers the topology to one node of the catalog and of each region, which answers if it knows a newer one. That
     /// finds a region whose known stores have all been replaced.
     fn exchange_topology(&mut self, context: &mut dyn Context, now: Instant) {
-        let mut data_regions = self.regions.iter().filter(|region| region.id != ShardId::CATALOG.region);
+        let mut data_regions = self.regions.iter().filter(|region| self.topology.get_region(region.id).is_some());
         let is_urgent = data_regions.any(|region| !region.is_reachable() || region.map.version == 0);
         let interval = if is_urgent { URGENT_TOPOLOGY_EXCHANGE_INTERVAL } else { TOPOLOGY_EXCHANGE_INTERVAL };
         if now - *self.last_topology_exchange_time.get_or_insert(now) < interval {
@@ -367,9 +398,7 @@ impl<T> Router<T> {
         };
         let is_probed = route.is_probed_since(id, responder, &claim);
         route.unconfirmed_calls.push(id);
-        self.calls
-            .entry(id)
-            .and_modify(|call| call.unconfirmed = Some(UnconfirmedResponse { responder, response, claim }));
+        self.calls.entry(id).and_modify(|call| call.hold_response(UnconfirmedResponse { responder, response, claim }));
         if !is_probed {
             self.schedule_probe(route_index, ProbeScope::Followers);
         }
@@ -377,7 +406,7 @@ impl<T> Router<T> {
 
     fn handle_not_leader(&mut self, context: &mut dyn Context, node: NodeId, id: CallId, hint: Option<NodeId>) {
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.recipient == Some(node)) else { return };
-        call.recipient = None;
+        (call.recipient, call.holder_term) = (None, None);
         call.redirect_count = call.redirect_count.saturating_add(1);
         let route_index = call.route_index;
         self.update_route(context, route_index, |route| {
@@ -390,6 +419,7 @@ impl<T> Router<T> {
     }
 
     fn handle_probe_reply(&mut self, context: &mut dyn Context, node: NodeId, shards: &[ShardId], reply: ProbeReply) {
+        // This also keeps an answer to an earlier start of the process from confirming a call.
         if !(self.first_id..self.next_id).contains(&reply.id) {
             return;
         }
@@ -453,8 +483,9 @@ impl<T> Router<T> {
     fn resend_calls(&mut self, context: &mut dyn Context, now: Instant) {
         self.has_new_leader = false;
         let mut resends = Vec::new();
-        for (id, call) in self.calls.iter().filter(|(_, call)| call.redirect_count <= MAX_REDIRECTS_PER_TICK) {
+        for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.redirect_count <= MAX_REDIRECTS_PER_TICK) {
             let route = &self.routes[call.route_index];
+            call.update_holder_term(route);
             let accepts_follower = call.is_answerable_without_leader() && now - call.start_time >= SLOW_CALL_AGE;
             let Some(node) = route.leader.or_else(|| route.find_responsive_replica().filter(|_| accepts_follower))
             else {
@@ -462,12 +493,19 @@ impl<T> Router<T> {
             };
             let has_stale_claim = call.unconfirmed.as_ref().is_some_and(|held| held.claim.term < route.leader_term);
             if call.recipient != Some(node) || has_stale_claim || call.is_resend_due(now) {
-                resends.push((*id, route.get_address(node)));
+                resends.push((*id, node));
             }
         }
         resends.sort_unstable();
-        for (id, address) in resends {
-            self.calls.entry(id).and_modify(|call| call.send_request(context, address, now));
+        for (id, node) in resends {
+            let call = self.calls.get_mut(&id).expect("a call is removed only at its completion");
+            let route = &self.routes[call.route_index];
+            call.count_lost_leader(route);
+            if call.is_withheld {
+                self.complete_call(id, Err(CallError::OutcomeUnknown));
+            } else {
+                call.send_request(context, route, node, now);
+            }
         }
     }
 

@@ -309,3 +309,36 @@ fn probe_a_reported_leader_that_becomes_known_later() {
     fixture.advance_time(300);
     assert!(fixture.context.probes.iter().any(|(node, _)| *node == leader));
 }
+
+#[test]
+fn withhold_a_request_after_the_allowed_number_of_lost_leaders() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(false);
+    fixture.router.limit_leader_losses(call, 2);
+    for (term, leader) in [(1, "a"), (2, "b"), (3, "c")] {
+        assert!(fixture.router.poll_completion().is_none());
+        fixture.advance_time(300);
+        let probe_id = fixture.flush_probes();
+        fixture.deliver_answer(leader, probe_id, term, leader, true);
+    }
+    fixture.assert_recipients(call, &["a", "b"]);
+    let completion = fixture.router.poll_completion().unwrap();
+    assert_eq!((completion.lost_leader_count, completion.was_withheld), (2, true));
+    assert_eq!(completion.result.unwrap_err(), CallError::OutcomeUnknown);
+}
+
+#[test]
+fn count_no_loss_for_a_wrong_guess_or_a_leader_that_redirects() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(false);
+    fixture.router.limit_leader_losses(call, 1);
+    fixture.advance_time(300);
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_answer("b", probe_id, 1, "b", true);
+    fixture.deliver_message("b", Message::NotLeader { call, leader: None });
+    fixture.advance_time(100);
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_answer("c", probe_id, 2, "c", true);
+    fixture.assert_recipients(call, &["a", "b", "c"]);
+    assert!(fixture.router.poll_completion().is_none());
+}

@@ -1,0 +1,105 @@
+//! Decides which topology a node follows.
+//!
+//! A configuration numbers the regions by their order, so it can be wrong. Only the catalog assigns region ids, and
+//! every topology above version 0 comes from it.
+//!
+//! # Invariants
+//! - The id of the node's own region never changes, because its shards and their data are named by that id.
+//! - Once the node follows a topology from the catalog, no region's id changes.
+
+use hearthdb_base::RegionId;
+use hearthdb_protocol::topology::Topology;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum TopologyVerdict {
+    Ignore,
+    Adopt,
+    /// Adopt it, and forget the regions of the configuration, which gives some of them the wrong id.
+    Replace,
+    /// The node's configuration is wrong about its own region.
+    Fail(String),
+}
+
+pub(crate) fn judge_topology(
+    current: &Topology,
+    own_region: Option<RegionId>,
+    candidate: &Topology,
+) -> TopologyVerdict {
+    if candidate.version == 0 {
+        return TopologyVerdict::Ignore;
+    }
+    if !candidate.conflicts_with(current) {
+        // The configuration of a new region's nodes lists that region before the catalog does.
+        let is_newer = candidate.version > current.version && candidate.regions.len() >= current.regions.len();
+        return if is_newer { TopologyVerdict::Adopt } else { TopologyVerdict::Ignore };
+    }
+    let order = format_region_order(candidate);
+    if current.version > 0 {
+        let expected = format_region_order(current);
+        tracing::error!(order, expected, "ignoring a topology whose regions have other ids than this cluster's");
+        return TopologyVerdict::Ignore;
+    }
+    match own_region.and_then(|id| current.get_region(id)) {
+        Some(own) if candidate.find_conflicting_region(own).is_some() => TopologyVerdict::Fail(format!(
+            "the configuration lists region {:?} at position {} of `regions`, but the cluster's regions are [{order}]; \
+             list them in that order",
+            own.name, own.id.0
+        )),
+        // The catalog has not added the node's region yet, so its id cannot be checked.
+        Some(own) if candidate.get_region(own.id).is_none() => TopologyVerdict::Fail(format!(
+            "`regions` must begin with the cluster's regions, in the order [{order}], followed by region {:?}",
+            own.name
+        )),
+        _ => {
+            tracing::warn!(order, "`regions` in the configuration differs from the cluster's regions, which apply");
+            TopologyVerdict::Replace
+        }
+    }
+}
+
+fn format_region_order(topology: &Topology) -> String {
+    topology.regions.iter().map(|region| region.name.as_str()).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hearthdb_protocol::topology::RegionDescriptor;
+
+    /// Each character of `names` is a region.
+    fn build_topology(version: u64, names: &str) -> Topology {
+        let regions = (1..).zip(names.chars());
+        let regions =
+            regions.map(|(id, name)| RegionDescriptor { id: RegionId(id), name: name.into(), stores: vec![] });
+        Topology { version, catalog_nodes: Vec::new(), regions: regions.collect() }
+    }
+
+    fn judge_configuration(names: &str, own_name: &str) -> TopologyVerdict {
+        let configured = build_topology(0, names);
+        judge_topology(&configured, configured.find_region(own_name).map(|own| own.id), &build_topology(7, "abc"))
+    }
+
+    #[test]
+    fn fail_if_the_own_region_is_reordered_renamed_or_shifted() {
+        for (names, own_name) in [("bac", "a"), ("axc", "x"), ("axbc", "b"), ("ac", "c"), ("abd", "d"), ("bacd", "d")] {
+            let verdict = judge_configuration(names, own_name);
+            assert!(matches!(&verdict, TopologyVerdict::Fail(reason) if reason.contains("[a, b, c]")), "{verdict:?}");
+        }
+    }
+
+    #[test]
+    fn follow_the_catalog_if_only_other_regions_differ() {
+        for (names, own_name) in [("acb", "a"), ("axbc", "a"), ("xb", "b"), ("cba", "none")] {
+            assert_eq!(judge_configuration(names, own_name), TopologyVerdict::Replace, "names={names}");
+        }
+        assert_eq!(judge_configuration("ab", "a"), TopologyVerdict::Adopt);
+        assert_eq!(judge_configuration("abcd", "d"), TopologyVerdict::Ignore);
+    }
+
+    #[test]
+    fn keep_the_region_ids_of_the_catalog() {
+        for candidate in [build_topology(9, "bac"), build_topology(0, "abcd"), build_topology(7, "abc")] {
+            assert_eq!(judge_topology(&build_topology(7, "abc"), None, &candidate), TopologyVerdict::Ignore);
+        }
+    }
+}
