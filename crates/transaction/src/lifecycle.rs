@@ -3,8 +3,14 @@
 //! A handler that changes the record blocks its task. When the change is applied the task runs again, finds nothing
 //! left to change, and responds. Repeated and delayed requests take the same path.
 
+mod ownership;
+mod sweep;
+
+pub(crate) use ownership::{OwnershipCheck, build_absence_response};
+pub use sweep::OverriddenDataService;
+
 use crate::database::Database;
-use crate::record::{ActivatedCopy, DatabaseRecord, RECORD_KEYSPACE, Residence, decode_value, encode_value};
+use crate::record::{ActivatedCopy, DatabaseRecord, RECORD_KEYSPACE, Residence};
 use crate::serving::ServingCopy;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, read_or_prefetch};
@@ -16,7 +22,8 @@ impl Database {
     pub fn load_record(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
         let key = DatabaseRecord::build_key(shard.database);
         let snapshot = shard.context.get_snapshot(RECORD_KEYSPACE);
-        self.record = decode_value(read_or_prefetch(&snapshot, move |snapshot, mode| snapshot.get(&key, mode))?);
+        let value = read_or_prefetch(&snapshot, move |snapshot, mode| snapshot.get(&key, mode))?;
+        self.record = DatabaseRecord::decode_record(value.as_deref());
         self.is_loaded = true;
         self.replace_copy(shard);
         Ok(())
@@ -27,7 +34,7 @@ impl Database {
         let previous = std::mem::replace(&mut self.record, record);
         let key = DatabaseRecord::build_key(shard.database);
         self.record_proposal = Some(shard.propose(|batch| {
-            batch.put(RECORD_KEYSPACE, &key, &encode_value(&self.record));
+            batch.put(RECORD_KEYSPACE, &key, &self.record.encode_record());
             for keyspace in previous.list_keyspaces() {
                 if !self.record.list_keyspaces().any(|kept| kept == keyspace) {
                     batch.drop_keyspace(keyspace);

@@ -3,21 +3,23 @@
 //! A record is never deleted. After a move or a drop it stays as a tombstone, which redirects stale routes and makes
 //! a delayed `Create` or transfer harmless.
 
+mod stored;
+
 use bytes::Bytes;
 use hearthdb_base::DatabaseId;
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::transfer::AttemptId;
 use hearthdb_storage::KeyspaceId;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-/// The first byte of every value that this crate stores. The remainder is postcard.
+/// The first byte of a value from `encode_value`. The remainder is postcard.
 const FORMAT_VERSION: u8 = 1;
 
 pub(crate) const RECORD_KEYSPACE: KeyspaceId = KeyspaceId(0);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Residence {
     #[default]
     Absent,
@@ -27,7 +29,7 @@ pub(crate) enum Residence {
 }
 
 /// The copy that serves, or served, one epoch of a database.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ActivatedCopy {
     pub epoch: u64,
     pub keyspace: KeyspaceId,
@@ -36,16 +38,16 @@ pub(crate) struct ActivatedCopy {
 }
 
 /// A copy that a move is writing to this shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct IncomingCopy {
     pub keyspace: KeyspaceId,
     /// Set once the copy is complete: the epoch at which it will serve if the source decides so.
     pub prepared_epoch: Option<u64>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DatabaseRecord {
-    /// Empty in a tombstone.
+    /// Empty while the shard holds no copy.
     pub name: String,
     pub residence: Residence,
     /// The copy that served before the latest move away, until the catalog releases it.
@@ -56,6 +58,10 @@ pub(crate) struct DatabaseRecord {
     pub last_attempt: Option<AttemptId>,
     /// Moves up to this one, from or to this shard, make no further progress.
     pub last_cancelled_move: MoveId,
+    /// The last attempt to move the database from this shard that froze writes and then resumed them.
+    pub last_abandoned_attempt: Option<AttemptId>,
+    /// The term of the last quorum override after which the record was compared with the catalog, or 0.
+    pub checked_override_term: u64,
 }
 
 impl DatabaseRecord {
@@ -78,7 +84,12 @@ impl DatabaseRecord {
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
-    let buffer = postcard::to_extend(&(FORMAT_VERSION, value), Vec::with_capacity(256));
+    encode_with_version(FORMAT_VERSION, value)
+}
+
+/// Returns the byte `version` followed by the postcard encoding of `value`.
+pub(crate) fn encode_with_version(version: u8, value: &impl Serialize) -> Bytes {
+    let buffer = postcard::to_extend(&(version, value), Vec::with_capacity(256));
     buffer.expect("postcard encodes every stored type").into()
 }
 

@@ -1,0 +1,3 @@
+//! Checks every database of an overridden shard in the background.
+
+pub struct OverriddenDataService;

@@ -1,0 +1,190 @@
+//! The stored format of a database record: a version byte, and then postcard.
+//!
+//! | Version | Contents |
+//! | --- | --- |
+//! | 1 | `StoredRecord` |
+//! | 2 | `StoredRecord`, `StoredRecovery` |
+
+use super::{ActivatedCopy, DatabaseRecord, IncomingCopy, Residence, encode_with_version};
+use bytes::Bytes;
+use hearthdb_base::{RegionId, ShardId};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::MoveId;
+use hearthdb_protocol::transfer::AttemptId;
+use hearthdb_storage::KeyspaceId;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 2;
+
+#[derive(Serialize, Deserialize)]
+struct StoredRecord<'a> {
+    name: &'a str,
+    residence: StoredResidence,
+    retired: Option<StoredCopy>,
+    incoming: Option<StoredIncomingCopy>,
+    last_attempt: Option<StoredAttempt>,
+    last_cancelled_move: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredRecovery {
+    last_abandoned_attempt: Option<StoredAttempt>,
+    checked_override_term: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredResidence {
+    Absent,
+    Serving(StoredCopy),
+    Moved { region: u16, shard_index: u32, worker: u8, epoch: u64 },
+    Dropped,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredCopy {
+    epoch: u64,
+    keyspace: u64,
+    start_index: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredIncomingCopy {
+    keyspace: u64,
+    prepared_epoch: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredAttempt {
+    move_id: u64,
+    source_term: u64,
+    serial: u64,
+}
+
+impl From<ActivatedCopy> for StoredCopy {
+    fn from(ActivatedCopy { epoch, keyspace, start_index }: ActivatedCopy) -> Self {
+        Self { epoch, keyspace: keyspace.0, start_index }
+    }
+}
+
+impl From<StoredCopy> for ActivatedCopy {
+    fn from(StoredCopy { epoch, keyspace, start_index }: StoredCopy) -> Self {
+        Self { epoch, keyspace: KeyspaceId(keyspace), start_index }
+    }
+}
+
+impl From<AttemptId> for StoredAttempt {
+    fn from(AttemptId { move_id, source_term, serial }: AttemptId) -> Self {
+        Self { move_id: move_id.0, source_term, serial }
+    }
+}
+
+impl From<StoredAttempt> for AttemptId {
+    fn from(StoredAttempt { move_id, source_term, serial }: StoredAttempt) -> Self {
+        Self { move_id: MoveId(move_id), source_term, serial }
+    }
+}
+
+impl DatabaseRecord {
+    pub fn encode_record(&self) -> Bytes {
+        let record = StoredRecord {
+            name: &self.name,
+            residence: match self.residence {
+                Residence::Absent => StoredResidence::Absent,
+                Residence::Serving(copy) => StoredResidence::Serving(copy.into()),
+                Residence::Moved(Home { shard: ShardId { region, index, worker }, epoch }) => {
+                    StoredResidence::Moved { region: region.0, shard_index: index, worker, epoch }
+                }
+                Residence::Dropped => StoredResidence::Dropped,
+            },
+            retired: self.retired.map(Into::into),
+            incoming: (self.incoming)
+                .map(|copy| StoredIncomingCopy { keyspace: copy.keyspace.0, prepared_epoch: copy.prepared_epoch }),
+            last_attempt: self.last_attempt.map(Into::into),
+            last_cancelled_move: self.last_cancelled_move.0,
+        };
+        let recovery = StoredRecovery {
+            last_abandoned_attempt: self.last_abandoned_attempt.map(Into::into),
+            checked_override_term: self.checked_override_term,
+        };
+        encode_with_version(FORMAT_VERSION, &(record, recovery))
+    }
+
+    /// Returns the default for a missing value. Storage has verified the checksum, so a failure is a bug.
+    pub fn decode_record(value: Option<&[u8]>) -> Self {
+        value.map_or_else(Self::default, |value| {
+            decode_stored_record(value)
+                .unwrap_or_else(|| panic!("cannot decode a database record of format version {:?}", value.first()))
+        })
+    }
+}
+
+fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
+    let (record, recovery): (StoredRecord<'_>, StoredRecovery) = match value.split_first()? {
+        (1, body) => (postcard::from_bytes(body).ok()?, StoredRecovery::default()),
+        (&FORMAT_VERSION, body) => postcard::from_bytes(body).ok()?,
+        _ => return None,
+    };
+    Some(DatabaseRecord {
+        name: record.name.to_owned(),
+        residence: match record.residence {
+            StoredResidence::Absent => Residence::Absent,
+            StoredResidence::Serving(copy) => Residence::Serving(copy.into()),
+            StoredResidence::Moved { region, shard_index, worker, epoch } => Residence::Moved(Home {
+                shard: ShardId { region: RegionId(region), index: shard_index, worker },
+                epoch,
+            }),
+            StoredResidence::Dropped => Residence::Dropped,
+        },
+        retired: record.retired.map(Into::into),
+        incoming: (record.incoming)
+            .map(|copy| IncomingCopy { keyspace: KeyspaceId(copy.keyspace), prepared_epoch: copy.prepared_epoch }),
+        last_attempt: record.last_attempt.map(Into::into),
+        last_cancelled_move: MoveId(record.last_cancelled_move),
+        last_abandoned_attempt: recovery.last_abandoned_attempt.map(Into::into),
+        checked_override_term: recovery.checked_override_term,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each residence with its encoding.
+    fn list_residences() -> [(Residence, &'static [u8]); 4] {
+        let copy = ActivatedCopy { epoch: 3, keyspace: KeyspaceId(300), start_index: 4 };
+        let home = Home { shard: ShardId { region: RegionId(2), index: 130, worker: 200 }, epoch: 4 };
+        [
+            (Residence::Absent, &[0]),
+            (Residence::Serving(copy), &[1, 3, 0xac, 2, 4]),
+            (Residence::Moved(home), &[2, 2, 0x82, 1, 200, 4]),
+            (Residence::Dropped, &[3]),
+        ]
+    }
+
+    fn build_record(residence: Residence) -> DatabaseRecord {
+        DatabaseRecord {
+            name: "db".to_owned(),
+            residence,
+            retired: Some(ActivatedCopy { epoch: 5, keyspace: KeyspaceId(6), start_index: 7 }),
+            incoming: Some(IncomingCopy { keyspace: KeyspaceId(8), prepared_epoch: Some(9) }),
+            last_attempt: Some(AttemptId { move_id: MoveId(10), source_term: 11, serial: 12 }),
+            last_cancelled_move: MoveId(13),
+            ..DatabaseRecord::default()
+        }
+    }
+
+    #[test]
+    fn match_the_golden_bytes_of_each_version() {
+        for (residence, residence_bytes) in list_residences() {
+            let body = [b"\x02db", residence_bytes, &[1, 5, 6, 7, 1, 8, 1, 9, 1, 10, 11, 12, 13]].concat();
+            assert_eq!(decode_stored_record(&[&[1], &body[..]].concat()), Some(build_record(residence)));
+
+            let last_abandoned_attempt = Some(AttemptId { move_id: MoveId(14), source_term: 15, serial: 16 });
+            let record =
+                DatabaseRecord { last_abandoned_attempt, checked_override_term: 17, ..build_record(residence) };
+            let expected = [&[2], &body[..], &[1, 14, 15, 16, 17]].concat();
+            assert_eq!(record.encode_record(), expected);
+            assert_eq!(decode_stored_record(&expected), Some(record));
+        }
+    }
+}
