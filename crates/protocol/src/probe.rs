@@ -29,7 +29,7 @@ pub struct ProbeReply {
     pub answers: Vec<Option<ProbeAnswer>>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ProbeAnswer {
     pub term: u64,
     pub is_recovered: bool,

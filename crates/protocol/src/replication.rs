@@ -12,6 +12,15 @@ pub struct LogPosition {
     pub index: u64,
 }
 
+/// An election that an operator allowed without a quorum. The group may have lost commits in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuorumOverride {
+    /// The term of that election, which is above every term of the lost replicas.
+    pub term: u64,
+    /// The term of the last entry that survived. Every lost entry has this term or a later one.
+    pub surviving_term: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     /// The entry that introduced this membership. Zero for the initial one.

@@ -25,6 +25,8 @@ pub struct ReplicationConfig {
     pub checkpoint_log_bytes: u64,
     /// The log size up to which entries are retained for lagging replicas. Beyond it, those replicas get a snapshot.
     pub max_retained_log_bytes: u64,
+    /// Entries leave the log's files after this long, even if a replica lacks them. That replica then gets a snapshot.
+    pub max_log_age: Duration,
     /// The longest interval by which a busy worker spaces its log writes so that more entries share one sync.
     pub max_sync_interval: Duration,
 }
@@ -44,6 +46,7 @@ impl ReplicationConfig {
             max_segment_bytes: 16 << 20,
             checkpoint_log_bytes: 256 << 20,
             max_retained_log_bytes: 1 << 30,
+            max_log_age: Duration::from_secs(210),
             max_sync_interval: Duration::from_millis(2),
         }
     }

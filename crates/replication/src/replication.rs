@@ -21,9 +21,9 @@ use std::sync::Arc;
 /// The worker passes in its events, drains `poll_event` and applies committed entries, proposes, calls `flush`, and
 /// drains `poll_event` again. Nothing is sent or written before `flush`.
 pub struct Replication {
-    host: Host,
+    pub(crate) host: Host,
     /// Includes replicas without data and tombstones.
-    groups: Groups,
+    pub(crate) groups: Groups,
     catch_up_reader: CatchUpReader,
     heartbeat_time: Instant,
 }

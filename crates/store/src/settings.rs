@@ -52,6 +52,7 @@ impl StoreSettings {
             max_sync_interval: self.log.max_sync_interval_us.map_or(defaults.max_sync_interval, Duration::from_micros),
             min_segment_bytes: defaults.min_segment_bytes.min(max_segment_bytes),
             max_segment_bytes,
+            max_log_age: self.storage.get_max_log_age(),
             ..defaults
         }
     }

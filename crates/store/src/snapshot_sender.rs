@@ -61,6 +61,11 @@ impl SnapshotSender {
         self.queued_transfers.push_back((shard, node));
     }
 
+    /// Returns the shard and the snapshot's log index of each running transfer.
+    pub fn iterate_transfers(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.active_transfers.iter().map(|transfer| (transfer.shard, transfer.metadata.position.index))
+    }
+
     /// Starts transfers and export jobs. Returns when the rate limit allows the next job, if one is waiting.
     pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) -> Option<Instant> {
         while self.active_transfers.len() < MAX_ACTIVE_TRANSFER_COUNT
