@@ -13,11 +13,10 @@ use hearthdb_base::Instant;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
+use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use sha2::{Digest, Sha256};
 use std::sync::Arc;
 use std::time::Duration;
-
-pub const SESSION_TIMEOUT_MINUTES: u64 = 30;
 
 pub type SessionMap = ShardedMap<(UserId, SessionId), Session>;
 
@@ -48,6 +47,8 @@ pub struct Transaction {
     /// `None` until the first statement has run, and while the transaction reads a missing database as empty.
     pub store: Option<StoreTransaction>,
     pub start_time: Instant,
+    /// The start of the latest statement before any write. `max_transaction_duration_ms` counts from here.
+    timeout_start_time: Instant,
     revocation_count: u64,
 }
 
@@ -147,6 +148,7 @@ impl SessionTable {
                 database_name,
                 store: None,
                 start_time: now,
+                timeout_start_time: now,
                 revocation_count: user.revocation_count,
             });
             Ok(session.id)
@@ -165,6 +167,9 @@ impl SessionTable {
             let transaction = session.transaction.as_mut()?;
             Some(check_usable(transaction, now, user, max_duration, releases).map(|()| {
                 transaction.phase = Phase::Executing;
+                if transaction.store.as_ref().is_none_or(|store| !store.has_writes) {
+                    (transaction.timeout_start_time, session.last_use_time) = (now, now);
+                }
                 transaction.clone()
             }))
         });
@@ -343,7 +348,7 @@ fn check_usable(
         Phase::Aborted => String::new(),
         Phase::Executing => ": its previous statement had not finished".into(),
         Phase::Idle if transaction.revocation_count != user.revocation_count => ": its credential was revoked".into(),
-        Phase::Idle if now - transaction.start_time > max_duration => {
+        Phase::Idle if now - transaction.timeout_start_time > max_duration => {
             format!(": it exceeded max_transaction_duration_ms of {}", max_duration.as_millis())
         }
         Phase::Idle => return Ok(()),

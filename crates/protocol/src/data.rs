@@ -79,7 +79,10 @@ pub enum DataOperation {
     GetMore { statement: Statement, position: CursorPosition },
     /// A write outside a transaction, applied at most once per `id`. Without a `txnNumber` from the driver, the front
     /// takes `id` from a session of its own, which has one write in flight at a time.
-    Write { id: TransactionId, has_driver_id: bool, statement: Statement, schema: SchemaHint },
+    ///
+    /// A full disk cannot record a rejection, so only the rejecting leader remembers it. The leader of any other term
+    /// than `term` therefore answers `StaleTerm`. `term` is 0 until the front has learned one.
+    Write { id: TransactionId, has_driver_id: bool, statement: Statement, schema: SchemaHint, term: u64 },
     /// The first statement of a transaction.
     Begin { id: TransactionId, statement: Statement, schema: SchemaHint },
     /// A later statement, `getMore` included. The first statement has index 0.
@@ -138,6 +141,8 @@ pub enum DataResponse {
     SchemaRequired,
     /// This delivery of a `Read`, `Write` or `Begin` was not executed.
     Overloaded,
+    /// This delivery of a `Write` was not executed. Its claim names the leader's term.
+    StaleTerm,
 }
 
 /// The state of the transaction after a statement.

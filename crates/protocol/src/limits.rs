@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The `logicalSessionTimeoutMinutes` of `hello`. A driver may retry a write for this long.
+pub const SESSION_TIMEOUT_MINUTES: u64 = 30;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -23,6 +26,9 @@ pub struct Limits {
     /// Only tests and the simulator change it.
     #[serde(skip)]
     pub max_inline_write_set_bytes: usize,
+    /// Outcome records last at least this long. It is not configurable, because drivers rely on the default.
+    #[serde(skip)]
+    pub outcome_retention_ms: u64,
 }
 
 impl Default for Limits {
@@ -39,6 +45,8 @@ impl Default for Limits {
             enable_repair: true,
             enable_retry_scheduling: true,
             max_inline_write_set_bytes: 1 << 20,
+            // The margin covers a retry that is sent at the end of the session timeout, and then waits for a leader.
+            outcome_retention_ms: (SESSION_TIMEOUT_MINUTES + 5) * 60_000,
         }
     }
 }

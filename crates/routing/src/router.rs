@@ -215,6 +215,11 @@ impl<T> Router<T> {
         Duration::from_micros(delay_us.into())
     }
 
+    /// Returns the term in which the presumed leader of `shard` was last seen to lead, or 0.
+    pub fn get_leader_term(&self, shard: ShardId) -> u64 {
+        self.route_indexes.get(&shard).map_or(0, |index| self.routes[*index].leader_term)
+    }
+
     pub fn get_topology(&self) -> &Topology {
         &self.topology
     }

@@ -1,6 +1,7 @@
 //! Remembers the writes that were refused on a full disk, where no outcome record can be stored.
 //!
-//! Their clients were told that nothing was written, so a delayed duplicate must not run once space returns.
+//! Their clients were told that nothing was written, so a delayed duplicate must not run once space returns. The
+//! leaders of later terms need not know, because such a write names its term.
 
 use hearthdb_protocol::data::TransactionId;
 use rustc_hash::FxHashSet;

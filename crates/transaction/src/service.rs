@@ -104,7 +104,8 @@ impl DataService {
 
     fn run_maintenance(&mut self, context: &mut dyn LeaderContext, now: Instant) {
         self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
-        self.state.sample_applied_index(now, context.get_applied_index());
+        let retention = Duration::from_millis(self.resources.0.limits.outcome_retention_ms);
+        self.state.sample_applied_index(now, context.get_applied_index(), retention);
         if let Some(max_age) = self.resources.0.update_eviction_age(now) {
             let mean_bytes = self.resources.0.compute_mean_memory_bytes();
             self.dispatch_to_matching(

@@ -11,9 +11,8 @@ use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Outcome records last at least this long. Drivers stop retrying after 120 s.
-const OUTCOME_RETENTION: Duration = Duration::from_secs(600);
-const INDEX_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+/// The samples of the applied index per retention period of the outcome records.
+const INDEX_SAMPLE_COUNT: u32 = 128;
 /// A keyspace id is the term followed by a counter of this many bits, so no leader reuses another's ids.
 const KEYSPACE_SERIAL_BITS: u32 = 36;
 
@@ -48,16 +47,16 @@ pub(crate) struct ShardState {
     last_serial: u64,
     last_keyspace_serial: u64,
     index_samples: VecDeque<(Instant, u64)>,
-    /// An index that was already applied `OUTCOME_RETENTION` ago.
+    /// An index that was already applied `outcome_retention_ms` ago.
     pub expired_index: u64,
 }
 
 impl ShardState {
-    pub fn sample_applied_index(&mut self, now: Instant, applied_index: u64) {
-        if self.index_samples.back().is_none_or(|(time, _)| now - *time >= INDEX_SAMPLE_INTERVAL) {
+    pub fn sample_applied_index(&mut self, now: Instant, applied_index: u64, retention: Duration) {
+        if self.index_samples.back().is_none_or(|(time, _)| now - *time >= retention / INDEX_SAMPLE_COUNT) {
             self.index_samples.push_back((now, applied_index));
         }
-        while let Some((_, index)) = self.index_samples.pop_front_if(|(time, _)| now - *time >= OUTCOME_RETENTION) {
+        while let Some((_, index)) = self.index_samples.pop_front_if(|(time, _)| now - *time >= retention) {
             self.expired_index = index;
         }
     }

@@ -1,7 +1,7 @@
 //! Delivers an operation to the leader of its database's shard, across moves, elections and overload.
 //!
 //! # Invariants
-//! - Every delivery of an operation is the same request, which a store applies at most once.
+//! - Every delivery of an operation has the same id, and a store applies it at most once.
 //! - Routes come only from the directory and from stores' redirects, never from a client.
 //! - An operation that continues a transaction or cursor reaches only the database on which that began.
 
@@ -195,8 +195,14 @@ impl FrontWorker {
         if shard.region != self.shared.settings.region {
             self.metrics.remote_requests.increment(1);
         }
+        if let DataOperation::Write { term, .. } = &mut operation.action {
+            *term = self.router.get_leader_term(shard);
+        }
         // The other operations are normally answered from a log entry or from a snapshot that is already confirmed.
-        let expects_claim = matches!(operation.action, DataOperation::Read { .. } | DataOperation::Begin { .. });
+        let expects_claim = matches!(
+            operation.action,
+            DataOperation::Read { .. } | DataOperation::Begin { .. } | DataOperation::Write { term: 0, .. }
+        );
         self.record_request(&route);
         let request = build_request(&route, operation.action.clone());
         operation.route = Some(route);
@@ -213,7 +219,12 @@ impl FrontWorker {
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let has_other_delivery = operation.was_sent || was_resent;
-        operation.was_sent |= !matches!(result, Err(CallError::NotSent));
+        // No leader executes a write of term 0, however often it is delivered.
+        operation.was_sent |= !matches!(
+            (&result, &operation.action),
+            (Err(CallError::NotSent), _)
+                | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
+        );
         self.record_completion(&operation, &route, result.as_ref().ok());
         let Ok(Response::Data(response)) = result else {
             return self.handle_missing_response(context, operation, route);
@@ -235,6 +246,7 @@ impl FrontWorker {
                 operation.needs_schema_definition = true;
                 self.admit_operation(context, operation, route);
             }
+            DataResponse::StaleTerm => self.send_operation(context, operation, route),
             DataResponse::Overloaded => self.shed_operation(context, operation),
             // A refusal is not recorded, so it says nothing about the write's other deliveries.
             DataResponse::Refused { code, message }

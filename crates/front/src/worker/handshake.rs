@@ -8,12 +8,12 @@ use crate::arguments::Arguments;
 use crate::command::{Command, MAX_WRITE_BATCH_SIZE};
 use crate::failure::Failure;
 use crate::scram::{Challenge, ClientFirstMessage, MECHANISM};
-use crate::sessions::SESSION_TIMEOUT_MINUTES;
 use crate::wire::MAX_MESSAGE_BYTES;
 use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use bson::{DateTime, rawdoc};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::User;
+use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use hearthdb_protocol::worker::Context;
 use std::sync::Arc;
 

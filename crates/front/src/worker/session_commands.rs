@@ -5,13 +5,13 @@ use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::{Arguments, build_unsupported_error};
 use crate::command::{Command, SessionId, parse_session_id};
 use crate::cursors::Cursor;
-use crate::sessions::SESSION_TIMEOUT_MINUTES;
 use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf};
 use bson::spec::BinarySubtype;
 use bson::{Binary, rawdoc};
 use hearthdb_document::CommandError;
 use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::data::DataOperation;
+use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use hearthdb_protocol::worker::Context;
 use std::collections::BTreeSet;
 

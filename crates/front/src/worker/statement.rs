@@ -97,7 +97,7 @@ impl FrontWorker {
             _ if class == CommandClass::Read => (DataOperation::Read { statement, schema }, None),
             _ => {
                 let id = driver_id.unwrap_or_else(|| self.take_internal_session(context));
-                (DataOperation::Write { id, has_driver_id: driver_id.is_some(), statement, schema }, None)
+                (DataOperation::Write { id, has_driver_id: driver_id.is_some(), statement, schema, term: 0 }, None)
             }
         };
         let mut operation = Operation::new(request, user, database_name, action, &generic);

@@ -1,6 +1,7 @@
 //! Reclaims abandoned transactions and cursors, and aborts the oldest snapshots at the memory limits.
 
 use super::ServingCopy;
+use super::transaction::Transaction;
 use crate::shard::Shard;
 use hearthdb_base::Instant;
 use std::time::Duration;
@@ -26,13 +27,14 @@ impl ServingCopy {
         let cursor_idle_timeout = Duration::from_millis(limits.cursor_idle_timeout_ms);
         self.cursors.retain(|_, open| now - open.last_used_at < cursor_idle_timeout);
         self.retry_queues.remove_expired(now);
-        self.abort_transactions(shard, Duration::from_millis(limits.max_transaction_duration_ms));
+        let timeout = Duration::from_millis(limits.max_transaction_duration_ms);
+        self.abort_transactions(shard, |open| now - open.timeout_started_at >= timeout);
     }
 
     /// Ends the transactions and cursors that are at least `max_age` old.
     pub fn evict_snapshots(&mut self, shard: &Shard<'_>, max_age: Duration) {
         self.cursors.retain(|_, open| shard.now - open.opened_at < max_age);
-        self.abort_transactions(shard, max_age);
+        self.abort_transactions(shard, |open| shard.now - open.started_at >= max_age);
     }
 
     pub(super) fn enforce_version_limit(&mut self, shard: &Shard<'_>) {
@@ -51,8 +53,8 @@ impl ServingCopy {
         }
     }
 
-    fn abort_transactions(&mut self, shard: &Shard<'_>, max_age: Duration) {
-        let aborted_count = self.transactions.extract_if(|_, open| shard.now - open.started_at >= max_age).count();
+    fn abort_transactions(&mut self, shard: &Shard<'_>, is_expired: impl Fn(&Transaction) -> bool) {
+        let aborted_count = self.transactions.extract_if(|_, open| is_expired(open)).count();
         shard.resources.expired_snapshots.increment(aborted_count as u64);
         self.versions.prune_history();
     }

@@ -176,6 +176,9 @@ impl ServingCopy {
             DataOperation::GetMore { ref statement, position } => {
                 self.run_get_more(shard, statement, position, progress)
             }
+            DataOperation::Write { term, .. } if term != shard.context.get_term() => {
+                Ok(Answer::Now(DataResponse::StaleTerm, Validity::CurrentTerm))
+            }
             DataOperation::Write { id, has_driver_id, ref statement, .. } => {
                 self.run_write(shard, id, has_driver_id, statement, progress)
             }

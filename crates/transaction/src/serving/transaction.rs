@@ -54,6 +54,8 @@ pub(super) struct Transaction {
     /// A job runs the next statement, and has the footprint.
     pub is_running: bool,
     pub started_at: Instant,
+    /// The start of the latest statement before any write, so that a backup can read for as long as it needs.
+    pub timeout_started_at: Instant,
     pub memory: Charge,
     _count: Charge,
 }
@@ -159,6 +161,7 @@ impl ServingCopy {
             cursor_bytes: 0,
             is_running: false,
             started_at: shard.now,
+            timeout_started_at: shard.now,
             memory: shard.resources.transaction_bytes.add_charge(0),
             _count: shard.resources.open_transactions.add_charge(1),
         });
@@ -198,6 +201,9 @@ impl ServingCopy {
                 return Ok(Answer::Now(response, Validity::Permanent));
             }
             None => {
+                if open.footprint.writes.is_empty() {
+                    open.timeout_started_at = shard.now;
+                }
                 let is_get_more = get_command_name(&statement.command) == b"getMore";
                 let cursor = open.cursors.get(&statement.cursor_id).filter(|_| is_get_more);
                 let kind = cursor.map_or(ProgramKind::Command, |cursor| ProgramKind::GetMore(cursor.clone().into()));

@@ -228,7 +228,11 @@ impl TestShard {
         self.service.handle_request(&mut self.context, caller, request);
     }
 
-    fn build_request(&self, operation: DataOperation) -> Request {
+    /// Like a front, gives a write the current term unless it has one.
+    fn build_request(&self, mut operation: DataOperation) -> Request {
+        if let DataOperation::Write { term: term @ 0, .. } = &mut operation {
+            *term = self.context.term;
+        }
         Request::Data(DataRequest { database: self.database, epoch: self.route_epoch, operation })
     }
 

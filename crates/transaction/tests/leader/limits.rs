@@ -20,6 +20,19 @@ fn abort_a_transaction_at_its_time_limit() {
 }
 
 #[test]
+fn count_the_time_limit_from_the_last_statement_before_a_write() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    let find = build_find(doc! {"_id": 0});
+    session.begin_transaction(shard, &find);
+    let error_codes = [&find, &find, &build_increment(0), &find, &find].map(|command| {
+        shard.advance_time(Duration::from_secs(40));
+        get_error_code(&session.run_statement(shard, command))
+    });
+    assert_eq!(error_codes, [None, None, None, None, Some(251)]);
+}
+
+#[test]
 fn retain_one_version_per_key_up_to_the_limit() {
     let shard = &mut create_habits(Limits { max_database_version_bytes: 5000, ..Limits::default() }, 100);
     let (mut slow, mut writer) = (Session::new(1), Session::new(2));

@@ -2,8 +2,10 @@
 
 use crate::session::*;
 use bson::doc;
-use hearthdb_protocol::data::DataResponse;
-use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::limits::{Limits, SESSION_TIMEOUT_MINUTES};
+use hearthdb_protocol::service::{LeaderContext, WritePressure};
+use hearthdb_transaction::{DataService, WorkerResources};
 use std::time::Duration;
 
 #[test]
@@ -86,11 +88,11 @@ fn report_an_expired_outcome_as_unknown() {
     neighbour.id.session.0[0] = session.id.session.0[0];
     session.begin_transaction(shard, &build_increment(0));
     assert_eq!(session.commit_transaction(shard), None);
-    for minute in 0..15 {
+    for minute in 0..40 {
         neighbour.run_write(shard, &build_increment(0));
         match shard.run_operation(session.build_recover()) {
-            DataResponse::Committed => assert!(minute < 14),
-            DataResponse::OutcomeUnknown => assert!(minute >= 10),
+            DataResponse::Committed => assert!(minute < 39),
+            DataResponse::OutcomeUnknown => assert!(minute >= 30),
             other => panic!("minute={minute} response={other:?}"),
         }
         shard.advance_time(Duration::from_secs(60));
@@ -108,4 +110,33 @@ fn repeat_a_reply_that_is_too_large_for_the_cache() {
     let caller = shard.send_operation(write);
     shard.run_next_job();
     assert_eq!(shard.get_response(caller).as_ref().map(decode_reply), Some(expected));
+}
+
+#[test]
+fn reject_a_duplicate_of_a_rejected_write_after_a_restart() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut write = Session::new(1).build_write(&build_increment(0), Default::default());
+    let DataOperation::Write { term, .. } = &mut write else { unreachable!() };
+    *term = shard.context.get_term();
+    shard.context.pressure = WritePressure::DiskFull;
+    assert_eq!(get_error_code(&shard.run_operation(write.clone())), Some(14031));
+    shard.context.pressure = WritePressure::None;
+    shard.replace_leader();
+    *shard.service = DataService::new(WorkerResources::new(Limits::default()));
+    assert!(matches!(shard.run_operation(write), DataResponse::StaleTerm));
+    assert_eq!(read_count(shard, 0), 0);
+}
+
+#[test]
+fn repeat_the_reply_until_the_session_timeout() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let (mut session, mut neighbour) = (Session::new(1), Session::new(2));
+    neighbour.id.session.0[0] = session.id.session.0[0];
+    let write = session.build_write(&build_increment(0), Default::default());
+    for minute in 0..=SESSION_TIMEOUT_MINUTES as i32 {
+        assert_eq!(get_error_code(&shard.run_operation(write.clone())), None);
+        assert_eq!(read_count(shard, 0), 1 + minute);
+        shard.advance_time(Duration::from_secs(60));
+        neighbour.run_write(shard, &build_increment(0));
+    }
 }

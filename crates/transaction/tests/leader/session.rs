@@ -85,7 +85,7 @@ impl Session {
 
     pub fn build_write(&mut self, command: &Document, schema: SchemaHint) -> DataOperation {
         self.id.number += 1;
-        DataOperation::Write { id: self.id, has_driver_id: false, statement: build_statement(command), schema }
+        DataOperation::Write { id: self.id, has_driver_id: false, statement: build_statement(command), schema, term: 0 }
     }
 
     pub fn build_begin(&mut self, command: &Document) -> DataOperation {
