@@ -173,6 +173,8 @@ pub struct RunArguments {
     pub slow: SlowArguments,
     #[command(flatten)]
     pub event: EventArguments,
+    #[command(flatten)]
+    pub expensive: ExpensiveArguments,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -269,5 +271,62 @@ impl EventArguments {
     pub fn get_event_seconds(&self) -> Option<std::ops::Range<u32>> {
         let start = u32::from(self.event_at_seconds);
         (self.failover.is_some() || self.burst_rate.is_some()).then(|| start..start + u32::from(self.event_seconds))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum ExpensiveKind {
+    /// Regular expressions that backtrack, recurse or compile slowly
+    Patterns,
+    /// Aggregations with large intermediate results
+    Pipelines,
+    /// Queries with large filters, projections and sorts
+    Filters,
+    /// Updates of large arrays
+    Arrays,
+    /// Transactions that read past their own deletions
+    Deletions,
+    /// Reads and writes of documents of up to 15 MB
+    Documents,
+    /// Commits of up to 500,000 documents or 70 MB, and index builds
+    Commits,
+    /// Cursors and transactions that are never closed
+    Cursors,
+    /// Writes that a slow validator checks
+    Validators,
+}
+
+#[derive(Args, Clone)]
+#[command(next_help_heading = "Expensive tenants")]
+pub struct ExpensiveArguments {
+    /// Users with their own databases that run generated expensive statements and transactions in a closed loop
+    #[arg(long = "expensive-tenants", value_name = "COUNT", value_parser = parse_count(10_000))]
+    pub tenant_count: Option<usize>,
+    /// Concurrent operations per tenant; one operation may use up to 100 connections
+    #[arg(long = "expensive-clients", value_name = "COUNT", requires = "tenant_count", default_value_t = 2, value_parser = parse_count(1000))]
+    pub client_count: usize,
+    /// Seed of the tenants' data and of each client's sequence of operations
+    #[arg(long = "expensive-seed", requires = "tenant_count", default_value_t = 0)]
+    pub seed: u64,
+    /// Generate only these kinds of operation [default: all]
+    #[arg(long = "expensive-kinds", requires = "tenant_count", value_enum, value_delimiter = ',')]
+    pub kinds: Vec<ExpensiveKind>,
+    /// Repeat only the operation that has this number in --expensive-log
+    #[arg(long = "expensive-operation", value_name = "NUMBER", requires = "tenant_count", conflicts_with = "kinds")]
+    pub operation_seed: Option<u64>,
+    /// Scale the data and the operations; at 100, a tenant starts with 60 MB
+    #[arg(long = "expensive-size-percent", value_name = "PERCENT", requires = "tenant_count", default_value_t = 100, value_parser = parse_count(100))]
+    pub size_percent: usize,
+    /// The largest maxTimeMS of a statement
+    #[arg(long = "expensive-max-time-ms", value_name = "MS", requires = "tenant_count", default_value_t = 15_000, value_parser = value_parser!(u32).range(1..=3_600_000))]
+    pub max_time_ms: u32,
+    /// Write one line of JSON per operation and session: its number, time, commands and outcome
+    #[arg(long = "expensive-log", value_name = "FILE", requires = "tenant_count")]
+    pub log_file: Option<PathBuf>,
+}
+
+impl ExpensiveArguments {
+    pub fn scale_size(&self, size: usize) -> usize {
+        (size * self.size_percent).div_ceil(100)
     }
 }

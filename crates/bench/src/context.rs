@@ -3,7 +3,7 @@
 use crate::RunArguments;
 use crate::error::{Error, Result};
 use crate::histogram::add_counts;
-use crate::measurement::Measurement;
+use crate::measurement::{Measurement, Name};
 use crate::model_table::{Lease, ModelTable};
 use crate::target::Target;
 use crate::timer::Timer;
@@ -54,6 +54,11 @@ impl RunContext<'_> {
 
     pub fn get_window(&self) -> Range<Instant> {
         self.get_time(0)..self.get_time(self.arguments.seconds)
+    }
+
+    /// Returns the time at which an operation that was scheduled at `scheduled` is cancelled.
+    pub fn get_drain_deadline(&self, scheduled: Instant) -> Instant {
+        self.get_window().end.max(scheduled) + DRAIN_TIMEOUT
     }
 
     pub fn is_running(&self) -> bool {
@@ -121,7 +126,7 @@ impl ThreadContext<'_> {
         }
     }
 
-    pub fn add_count(&self, name: &'static str, count: u64) {
+    pub fn add_count(&self, name: impl Into<Name>, count: u64) {
         if !self.is_warming_up() {
             *self.measurement.borrow_mut().counters.entry(name.into()).or_default() += count;
         }
@@ -159,7 +164,7 @@ impl ThreadContext<'_> {
         session: &mut Session,
         operation: impl AsyncFnOnce(&mut Session) -> Result<()>,
     ) -> Result<bool> {
-        let deadline = self.run.get_window().end.max(scheduled) + DRAIN_TIMEOUT;
+        let deadline = self.run.get_drain_deadline(scheduled);
         let failure = match tokio::time::timeout_at(deadline.into(), operation(session)).await {
             Ok(Ok(())) => None,
             Ok(Err(Error::Request(error))) => Some(error.get_name().to_owned()),

@@ -23,7 +23,7 @@ fn build_indexes() -> [(&'static str, RawDocumentBuf); 2] {
 }
 
 /// Bulk work runs at the server's limit, so it outlasts the session's own retries, which include a backoff.
-async fn retry_on_overload(
+pub async fn retry_on_overload(
     mut send_request: impl AsyncFnMut() -> hearthdb_client::Result<RawDocumentBuf>,
 ) -> hearthdb_client::Result<RawDocumentBuf> {
     let start = Instant::now();
@@ -35,8 +35,13 @@ async fn retry_on_overload(
     }
 }
 
-/// Creates a database with the workload's indexes, which come from `schema` if it is given.
-pub async fn create_database(session: &mut Session, target: &Target, name: &str, schema: Option<&str>) -> Result<()> {
+/// Does nothing on MongoDB, whose databases exist implicitly.
+pub async fn create_empty_database(
+    session: &mut Session,
+    target: &Target,
+    name: &str,
+    schema: Option<&str>,
+) -> Result<()> {
     if let Some(region) = &target.region {
         let mut command = rawdoc! {"createDatabase": name, "region": region.as_str()};
         if let Some(schema) = schema {
@@ -44,6 +49,12 @@ pub async fn create_database(session: &mut Session, target: &Target, name: &str,
         }
         retry_on_overload(async || session.run_command("admin", &command).await).await?;
     }
+    Ok(())
+}
+
+/// Creates a database with the workload's indexes, which come from `schema` if it is given.
+pub async fn create_database(session: &mut Session, target: &Target, name: &str, schema: Option<&str>) -> Result<()> {
+    create_empty_database(session, target, name, schema).await?;
     if schema.is_none() {
         for (collection, index) in build_indexes() {
             let command = rawdoc! {"createIndexes": collection, "indexes": [index]};
@@ -95,8 +106,12 @@ pub fn load_databases(common: &CommonArguments, arguments: &LoadArguments) -> Re
     Ok(report)
 }
 
+pub fn generate_password() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), 24)
+}
+
 fn build_user(name: String) -> RawDocumentBuf {
-    let password = Alphanumeric.sample_string(&mut rand::rng(), 24);
+    let password = generate_password();
     rawdoc! {"user": name.as_str(), "pwd": password, "roles": [{"role": "readWrite", "db": name.as_str()}]}
 }
 

@@ -5,7 +5,7 @@ use crate::context::{RunContext, ThreadContext};
 use crate::cpu::{GENERATOR_ROLE, ProcessUsage, sample_process, subtract_samples};
 use crate::measurement::Measurement;
 use crate::model_table::ModelTable;
-use crate::scenario::{abuse, failover::Failover, family, migration, slow, steady};
+use crate::scenario::{abuse, expensive, failover::Failover, family, migration, slow, steady};
 use crate::target::{ClusterFile, Target};
 use crate::threads::{create_progress_bar, limit_poll_rate, run_threads};
 use crate::timer::Timer;
@@ -63,9 +63,11 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
     LazyLock::force(&crate::documents::CORPUS);
     let failover = arguments.event.failover.map(|fault| Failover::new(run, fault)).transpose()?;
     let journals = family::create_journals(target, &arguments.family)?;
-    let barrier = Barrier::new(target.thread_count + 1);
-    let measurements = run_threads(target.thread_count + 1, async |thread_index| {
-        if thread_index == target.thread_count {
+    let tenants = expensive::create_tenants(target, &arguments.expensive)?;
+    let client_thread_count = target.thread_count + expensive::count_threads(&arguments.expensive);
+    let barrier = Barrier::new(client_thread_count + 1);
+    let measurements = run_threads(client_thread_count + 1, async |thread_index| {
+        if thread_index == client_thread_count {
             wait_for_start(run, &barrier).await?;
             return monitor_run(run, failover.as_ref()).await;
         }
@@ -73,11 +75,15 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
         let context =
             ThreadContext { run, thread_index, client, timer: Timer::new()?, measurement: Default::default() };
         let mut tasks = FuturesUnordered::new();
-        tasks.extend(steady::create_tasks(&context, failover.as_ref()).await?);
-        tasks.extend(family::create_tasks(&context, &journals).await?);
-        tasks.extend(migration::create_tasks(&context).await?);
-        tasks.extend(abuse::create_tasks(&context).await?);
-        tasks.extend(slow::create_task(&context));
+        if let Some(expensive_thread_index) = thread_index.checked_sub(target.thread_count) {
+            tasks.extend(expensive::create_tasks(&context, &tenants, expensive_thread_index).await?);
+        } else {
+            tasks.extend(steady::create_tasks(&context, failover.as_ref()).await?);
+            tasks.extend(family::create_tasks(&context, &journals).await?);
+            tasks.extend(migration::create_tasks(&context).await?);
+            tasks.extend(abuse::create_tasks(&context).await?);
+            tasks.extend(slow::create_task(&context));
+        }
         wait_for_start(run, &barrier).await?;
         tokio::select! {
             biased;
@@ -88,6 +94,7 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
         Ok(context.measurement.take())
     })?;
     family::verify_and_drop_journals(target, &journals)?;
+    expensive::verify_and_drop_tenants(target, &arguments.expensive, &tenants)?;
 
     let mut total = Measurement {
         duration_seconds: arguments.seconds,

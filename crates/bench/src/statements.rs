@@ -3,7 +3,7 @@
 use crate::error::{Error, Result, check_range};
 use bson::{Document, RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use hearthdb_client::Session;
-use hearthdb_client::reply::{get_integer, parse_cursor_batch};
+use hearthdb_client::reply::{build_get_more, get_integer, parse_cursor_batch};
 
 const MAX_PRINTED_CHARACTERS: usize = 400;
 
@@ -44,11 +44,7 @@ impl Statements<'_> {
         loop {
             let batch = parse_cursor_batch(&reply)?;
             batch.documents.into_iter().try_for_each(&mut visit_document)?;
-            if batch.cursor_id == 0 {
-                return Ok(());
-            }
-            let collection = command.into_iter().flatten().next().and_then(|(_, value)| value.as_str());
-            let get_more = rawdoc! {"getMore": batch.cursor_id, "collection": collection.unwrap_or_default()};
+            let Some(get_more) = build_get_more(&reply)? else { return Ok(()) };
             reply = self.session.run_statement(self.database, &get_more).await?;
         }
     }

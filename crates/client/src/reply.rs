@@ -1,7 +1,7 @@
 //! Interprets command replies. Performs no I/O.
 
 use crate::{Error, Result, ServerError};
-use bson::{RawBsonRef, RawDocument};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
 
 fn convert_integer(value: RawBsonRef) -> Option<i64> {
     match value {
@@ -65,4 +65,18 @@ pub fn parse_cursor_batch(reply: &RawDocument) -> Result<CursorBatch<'_>> {
         value?.as_document().ok_or_else(|| Error::Protocol("a cursor batch element is not a document".into()))
     });
     Ok(CursorBatch { cursor_id: cursor.get_i64("id")?, documents: documents.collect::<Result<_>>()? })
+}
+
+/// Returns the command that fetches the next batch, or `None` if `reply` has no open cursor.
+pub fn build_get_more(reply: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+    let Some(cursor) = reply.get("cursor")?.and_then(RawBsonRef::as_document) else { return Ok(None) };
+    let cursor_id = cursor.get_i64("id")?;
+    if cursor_id == 0 {
+        return Ok(None);
+    }
+    let namespace = cursor.get_str("ns")?;
+    let (_, collection) = namespace
+        .split_once('.')
+        .ok_or_else(|| Error::Protocol(format!("the cursor's namespace {namespace:?} has no collection")))?;
+    Ok(Some(rawdoc! {"getMore": cursor_id, "collection": collection}))
 }
