@@ -2,6 +2,8 @@
 //!
 //! Without the `planted-bugs` feature, `is_planted` is the constant `false` and the bugs are not compiled in.
 
+use std::cell::Cell;
+
 macro_rules! define_planted_bugs {
     ($($(#[$documentation:meta])* $name:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,13 +44,27 @@ define_planted_bugs! {
     OutcomeExpiryWithoutTrace,
 }
 
-/// Returns whether the environment variable `HEARTHDB_PLANTED_BUG` names `bug`, for example `NoFsync`.
+impl std::str::FromStr for PlantedBug {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let bug = Self::ALL.iter().find(|bug| format!("{bug:?}") == name);
+        bug.copied().ok_or_else(|| format!("unknown planted bug {name:?}, expected one of {:?}", Self::ALL))
+    }
+}
+
+thread_local! {
+    static THREAD_BUG: Cell<Option<PlantedBug>> =
+        Cell::new(std::env::var("HEARTHDB_PLANTED_BUG").ok().map(|name| name.parse().unwrap()));
+}
+
+/// Selects the bug of the current thread. The default is the one that `HEARTHDB_PLANTED_BUG` names.
+pub fn set_planted_bug(bug: Option<PlantedBug>) {
+    assert!(cfg!(feature = "planted-bugs") || bug.is_none(), "{bug:?} needs the planted-bugs feature");
+    THREAD_BUG.set(bug);
+}
+
 #[inline]
 pub fn is_planted(bug: PlantedBug) -> bool {
-    static SELECTED_BUG: std::sync::LazyLock<Option<PlantedBug>> = std::sync::LazyLock::new(|| {
-        let name = std::env::var("HEARTHDB_PLANTED_BUG").ok()?;
-        let bug = PlantedBug::ALL.iter().find(|bug| format!("{bug:?}") == name);
-        Some(*bug.unwrap_or_else(|| panic!("HEARTHDB_PLANTED_BUG is {name:?}, expected one of {:?}", PlantedBug::ALL)))
-    });
-    cfg!(feature = "planted-bugs") && *SELECTED_BUG == Some(bug)
+    cfg!(feature = "planted-bugs") && THREAD_BUG.get() == Some(bug)
 }

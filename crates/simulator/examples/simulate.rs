@@ -1,6 +1,8 @@
 //! Runs many seeds, or replays one. `scripts/simulate` builds and starts it.
 
 use clap::Parser;
+use hearthdb_base::planted_bug::PlantedBug;
+use hearthdb_simulator::{Fault, RunOptions, run_seeds};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
@@ -12,19 +14,25 @@ struct Arguments {
     /// The number of consecutive seeds
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    /// Inject only these faults, for example Pause,SplitGroup
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Enable a deliberate bug, for example NoFsync
+    #[arg(long)]
+    planted_bug: Option<PlantedBug>,
     /// Log faults (warn), nodes (info), client requests (debug) or all messages (trace)
     #[arg(long)]
     log: Option<tracing::Level>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seeds, log } = Arguments::parse();
+    let Arguments { first_seed, seeds, faults, planted_bug, log } = Arguments::parse();
     match log {
         Some(level) => tracing_subscriber::fmt().with_max_level(level).without_time().with_ansi(false).init(),
         None => std::panic::set_hook(Box::new(|_| {})),
     }
     let (mut counts, mut failed_count) = (BTreeMap::<String, u64>::new(), 0);
-    hearthdb_simulator::run_seeds(first_seed..first_seed + seeds, |seed, result| match result {
+    run_seeds(first_seed..first_seed + seeds, &RunOptions { faults, planted_bug }, |seed, result| match result {
         Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
         Err(problem) => {
             failed_count += 1;

@@ -1,6 +1,6 @@
 //! Clients that send control commands during faults, and check the promises about names and credentials.
 
-use crate::driver::{Driver, Failure};
+use crate::driver::{Driver, Failure, get_integer};
 use crate::executor::Simulation;
 use crate::layout::{PASSWORD, REGION_NAMES, ROOT_USER};
 use crate::network::{MILLISECOND, SECOND};
@@ -41,12 +41,12 @@ pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u
             kind => doc! {"moveDatabase": &name, "toRegion": choose_home_region(&simulation), "wait": kind > 4},
         };
         if let Ok(reply) = driver.run_command("admin", &command).await
-            && let Some(epoch) = reply.get("epoch").and_then(|epoch| epoch.as_i64().or(epoch.as_i32().map(i64::from)))
+            && let Some(epoch) = get_integer(&reply, "epoch")
         {
             let home = (epoch, reply.get_str("region").unwrap().to_owned());
             assert!(home.0 > last_home.0 || home == last_home, "the home went from {last_home:?} to {home:?}");
             if home.0 > last_home.0.max(1) {
-                simulation.history.borrow_mut().count_event("Moved");
+                simulation.count_event("Moved");
             }
             last_home = home;
         }
@@ -61,7 +61,7 @@ pub async fn recreate_databases(simulation: Rc<Simulation>, end_time: u64) {
         let name = format!("temporary_{}", simulation.get_time());
         while simulation.get_time() < end_time && run_database_lifetime(&simulation, &mut drivers, &name).await.is_ok()
         {
-            simulation.history.borrow_mut().count_event("Recreated");
+            simulation.count_event("Recreated");
         }
         simulation.sleep_for(300 * MILLISECOND).await;
     }
@@ -108,6 +108,6 @@ pub async fn revoke_user(simulation: Rc<Simulation>, database: String) {
         for driver in &mut drivers {
             assert!(driver.run_command(&database, &find).await.is_err(), "revoked {user} is still served");
         }
-        simulation.history.borrow_mut().count_event("Revoked");
+        simulation.count_event("Revoked");
     }
 }

@@ -4,7 +4,7 @@ use crate::executor::Simulation;
 use crate::layout::PASSWORD;
 use crate::network::{MILLISECOND, NodeIndex, SECOND, WorkerEvent};
 use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
-use hearthdb_client::scram::{KeyCache, ScramClient};
+use hearthdb_client::scram::ScramClient;
 use hearthdb_client::{Credentials, wire};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::ConnectionId;
@@ -35,16 +35,19 @@ impl Failure {
 
     /// Returns whether the documented meaning of this failure allows the command to take effect.
     pub fn is_indeterminate(&self) -> bool {
-        matches!(self, Self::NoReply) || matches!(self.get_code(), Some(6 | 50 | 262))
+        matches!(self, Self::NoReply) || matches!(self.get_code(), Some(6 | 50 | 262 | 11601))
     }
+}
+
+pub fn get_integer(document: &Document, field: &str) -> Option<i64> {
+    document.get(field).and_then(|value| value.as_i64().or(value.as_i32().map(i64::from)))
 }
 
 pub struct Driver {
     pub simulation: Rc<Simulation>,
     pub socket_timeout: u64,
-    fronts: Vec<NodeIndex>,
+    pub fronts: Vec<NodeIndex>,
     credentials: Credentials,
-    key_cache: KeyCache,
     connection: Option<ConnectionId>,
 }
 
@@ -58,7 +61,6 @@ impl Driver {
             socket_timeout: 20 * SECOND,
             fronts,
             credentials: Credentials { user: user.into(), password: PASSWORD.into() },
-            key_cache: KeyCache::default(),
             connection: None,
         }
     }
@@ -87,7 +89,11 @@ impl Driver {
         let reply = Document::try_from(reply).expect("a reply is valid BSON");
         tracing::debug!("reply {:.600}", reply.to_string());
         assert!(!reply.contains_key("writeErrors"), "unexpected write error: {reply}");
-        if reply.get_f64("ok").is_ok_and(|ok| ok == 1.0) { Ok(reply) } else { Err(Failure::Reply(reply)) }
+        if reply.get_f64("ok").is_ok_and(|ok| ok == 1.0) {
+            return Ok(reply);
+        }
+        self.simulation.count_event(format!("Error{}", reply.get_i32("code").expect("an error has a code")));
+        Err(Failure::Reply(reply))
     }
 
     /// Repeats an idempotent command until `is_expected` accepts its reply. Panics after `RECOVERY_TIMEOUT`.
@@ -114,7 +120,10 @@ impl Driver {
         self.connection = self.simulation.get_world().open_connection(front, self.simulation.get_current_task());
         let mut scram = ScramClient::new(&self.credentials, self.simulation.draw_number(0..u64::MAX).to_string());
         let reply = self.exchange_message("admin", &scram.build_start_command()).await?;
-        let command = scram.handle_start_reply(&reply, &mut self.key_cache).ok()?;
+        let command = {
+            let mut key_caches = self.simulation.key_caches.borrow_mut();
+            scram.handle_start_reply(&reply, key_caches.entry(self.credentials.user.clone()).or_default()).ok()?
+        };
         scram.verify_final_reply(&self.exchange_message("admin", &command).await?).ok()
     }
 

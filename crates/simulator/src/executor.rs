@@ -1,12 +1,13 @@
 //! Runs clients and fault scripts as asynchronous tasks in virtual time.
 
-use crate::Random;
 use crate::history::History;
 use crate::layout::choose_value;
 use crate::network::SimulationEvent;
 use crate::world::World;
+use hearthdb_client::scram::KeyCache;
 use rand::Rng;
 use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -20,16 +21,19 @@ type Task = Pin<Box<dyn Future<Output = ()>>>;
 pub struct Simulation {
     world: RefCell<World>,
     pub history: RefCell<History>,
+    /// Shared by the drivers of each user, because key derivation is slow.
+    pub key_caches: RefCell<BTreeMap<String, KeyCache>>,
     new_tasks: RefCell<Vec<Task>>,
     current_task: Cell<usize>,
     unfinished_task_count: Cell<usize>,
 }
 
 impl Simulation {
-    pub fn new(random: Random) -> Rc<Self> {
+    pub fn new(world: World) -> Rc<Self> {
         Rc::new(Self {
-            world: RefCell::new(World::new(random)),
+            world: RefCell::new(world),
             history: RefCell::default(),
+            key_caches: RefCell::default(),
             new_tasks: RefCell::default(),
             current_task: Cell::new(0),
             unfinished_task_count: Cell::new(0),
@@ -76,6 +80,10 @@ impl Simulation {
 
     pub fn get_unfinished_task_count(&self) -> usize {
         self.unfinished_task_count.get()
+    }
+
+    pub fn count_event(&self, name: impl Into<String>) {
+        *self.history.borrow_mut().counts.entry(name.into()).or_default() += 1;
     }
 
     pub fn draw_number(&self, range: Range<u64>) -> u64 {

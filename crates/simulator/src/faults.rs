@@ -4,18 +4,23 @@
 //! may lose or corrupt synced data, because that is the limit of the durability promise.
 
 use crate::control::{choose_home_region, create_root_driver};
+use crate::driver::Driver;
 use crate::executor::Simulation;
-use crate::layout::REGION_NAMES;
+use crate::layout::{REGION_NAMES, ROOT_USER};
 use crate::network::{LinkFaults, MILLISECOND, NodeIndex, SECOND};
+use crate::workload::{Client, Profile};
 use bson::doc;
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use rand::seq::SliceRandom;
 use std::rc::Rc;
 use std::sync::Arc;
+use strum::{EnumString, VariantArray};
 
-#[derive(Clone, Copy, Debug)]
-enum Fault {
+const SPIKE_DATABASE_COUNT: usize = 48;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumString, VariantArray)]
+pub enum Fault {
     Crash,
     CrashGroup,
     GracefulRestart,
@@ -26,6 +31,8 @@ enum Fault {
     OneWayPartition,
     UnreliableLinks,
     ClockJump,
+    SlowCpu,
+    LoadSpike,
     SlowDisk,
     FullDisk,
     EmptyDisk,
@@ -37,32 +44,6 @@ enum Fault {
     DecommissionStore,
     ConfigureRegion,
 }
-
-const FAULTS: [Fault; 20] = {
-    use Fault::*;
-    [
-        Crash,
-        CrashGroup,
-        GracefulRestart,
-        Pause,
-        IsolateNode,
-        IsolateRegion,
-        SplitGroup,
-        OneWayPartition,
-        UnreliableLinks,
-        ClockJump,
-        SlowDisk,
-        FullDisk,
-        EmptyDisk,
-        RolledBackDisk,
-        FlippedBit,
-        FailedSync,
-        StaleMajority,
-        AddStore,
-        DecommissionStore,
-        ConfigureRegion,
-    ]
-};
 
 /// The stores of one region, or the catalog nodes.
 struct Group {
@@ -78,23 +59,31 @@ struct Injector {
     end_time: u64,
 }
 
-/// Starts faults until `end_time`. Each is undone by then, or shortly after.
-pub async fn inject_faults(simulation: Rc<Simulation>, end_time: u64) {
+/// Returns the databases that `Fault::LoadSpike` expects in the first region.
+pub fn list_spike_databases() -> impl Iterator<Item = String> + Clone {
+    (0..SPIKE_DATABASE_COUNT).map(|index| format!("spike_{index}"))
+}
+
+/// Returns a random subset of the faults, which reaches deeper states than all of them at once.
+pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
+    let share = simulation.choose_value(&[0.15, 0.4, 1.0]);
+    let mut faults: Vec<_> = Fault::VARIANTS.iter().copied().filter(|_| simulation.draw_bool(share)).collect();
+    faults.push(simulation.choose_value(Fault::VARIANTS));
+    faults
+}
+
+/// Starts random ones of `faults` until `end_time`. Each is undone by then, or shortly after.
+pub async fn inject_faults(simulation: Rc<Simulation>, faults: &[Fault], end_time: u64) {
     let groups =
         REGION_NAMES.map(Some).into_iter().chain([None]).map(|region| draw_group(&simulation, region)).collect();
     let injector = Rc::new(Injector { simulation: simulation.clone(), groups, end_time });
-    // A subset of the faults reaches deeper states than all of them at once.
-    let share = simulation.choose_value(&[0.15, 0.4, 1.0]);
-    let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| simulation.draw_bool(share)).collect();
-    faults.push(simulation.choose_value(&FAULTS));
     let max_interval = simulation.choose_value(&[SECOND, 2 * SECOND, 4 * SECOND]);
     loop {
         simulation.sleep_up_to(max_interval).await;
         if simulation.get_time() >= end_time {
             return;
         }
-        let (injector, fault) = (injector.clone(), simulation.choose_value(&faults));
-        simulation.history.borrow_mut().count_event(format!("{fault:?}"));
+        let (injector, fault) = (injector.clone(), simulation.choose_value(faults));
         simulation.spawn_task(async move { injector.run_fault(fault).await });
     }
 }
@@ -162,12 +151,14 @@ impl Injector {
             }
             Fault::ClockJump => {
                 let jump_ms = simulation.choose_value(&[1_000, 60_000, 86_400_000]) * simulation.choose_value(&[1, -1]);
-                simulation.get_world().nodes[node].clock_offset_ms += jump_ms;
+                simulation.get_world().nodes[node].machine.clock_offset_ms += jump_ms;
             }
+            Fault::SlowCpu => self.slow_down_cpus(&[node]).await,
+            Fault::LoadSpike => self.run_load_spike().await,
             Fault::SlowDisk => {
-                simulation.get_world().nodes[node].slowdown = simulation.choose_value(&[10, 100, 1000]);
+                simulation.get_world().nodes[node].machine.slowdown = simulation.choose_value(&[10, 100, 1000]);
                 self.wait_for_fault_duration().await;
-                simulation.get_world().nodes[node].slowdown = 1;
+                simulation.get_world().nodes[node].machine.slowdown = 1;
             }
             Fault::FullDisk => {
                 self.fill_disks(&if simulation.draw_bool(0.7) { vec![node] } else { group.nodes.clone() }).await
@@ -188,10 +179,13 @@ impl Injector {
             Fault::FailedSync => self.get_disk(bad_disk_node).fail_next_syncs(simulation.choose_value(&[1, 3, 10])),
             Fault::StaleMajority => self.form_stale_majority(group).await,
             Fault::AddStore | Fault::DecommissionStore | Fault::ConfigureRegion => {
-                self.change_membership(fault, region).await
+                if !self.change_membership(fault, region).await {
+                    return;
+                }
             }
         }
         tracing::warn!(?fault, "fault ends");
+        simulation.count_event(format!("{fault:?}"));
     }
 
     fn get_name(&self, node: NodeIndex) -> String {
@@ -241,6 +235,30 @@ impl Injector {
         self.simulation.get_world().network.blocked_links.retain(|link| !links.contains(link));
     }
 
+    async fn slow_down_cpus(&self, nodes: &[NodeIndex]) {
+        let work_unit = self.simulation.choose_value(&[100, 300, 600]);
+        nodes.iter().for_each(|node| self.simulation.get_world().nodes[*node].machine.work_unit = work_unit);
+        self.wait_for_fault_duration().await;
+        let world = &mut *self.simulation.get_world();
+        nodes.iter().for_each(|node| world.nodes[*node].machine.work_unit = world.layout.work_unit);
+    }
+
+    /// Sends more requests through one front than slow CPUs can serve, so that admission control queues and sheds them.
+    async fn run_load_spike(&self) {
+        let (simulation, region) = (&self.simulation, REGION_NAMES[0]);
+        let end_time = simulation.get_time() + simulation.draw_number(200 * MILLISECOND..SECOND);
+        let profile = Profile { max_idle_time: 20 * MILLISECOND, max_think_time: MILLISECOND, max_padding_bytes: 10 };
+        // Admission control has separate queues for databases with one client and for those with many.
+        let database_count = simulation.choose_value(&[2, SPIKE_DATABASE_COUNT, SPIKE_DATABASE_COUNT]);
+        for name in list_spike_databases().take(database_count).cycle().take(SPIKE_DATABASE_COUNT) {
+            let mut driver = Driver::new(simulation, region, ROOT_USER);
+            driver.fronts.truncate(1);
+            simulation.spawn_task(Client::new(driver, profile).run_until(vec![name], end_time.min(self.end_time)));
+        }
+        let nodes = simulation.get_world().find_nodes(|node| node.descriptor.region == region);
+        self.slow_down_cpus(&nodes).await;
+    }
+
     async fn fill_disks(&self, nodes: &[NodeIndex]) {
         for disk in nodes.iter().map(|node| self.get_disk(*node)) {
             disk.set_capacity_bytes(disk.get_used_bytes() + self.simulation.choose_value(&[0, 100 << 10, 400 << 10]));
@@ -271,8 +289,8 @@ impl Injector {
         self.pause_nodes(paused_nodes).await;
     }
 
-    /// The commands may fail; the cluster must end up healthy either way.
-    async fn change_membership(&self, fault: Fault, region: &str) {
+    /// Returns whether the command succeeded. The cluster must end up healthy either way.
+    async fn change_membership(&self, fault: Fault, region: &str) -> bool {
         let simulation = &self.simulation;
         let is_store = |node: &&NodeDescriptor| node.role == NodeRole::Store && node.region == region;
         let stores: Vec<_> = simulation
@@ -297,9 +315,9 @@ impl Injector {
             Fault::ConfigureRegion => {
                 doc! {"configureRegion": region, "minShards": simulation.draw_number(1..8) as i32}
             }
-            _ => return,
+            _ => return true,
         };
         simulation.sleep_up_to(2 * SECOND).await;
-        let _ = create_root_driver(simulation).run_command("admin", &command).await;
+        create_root_driver(simulation).run_command("admin", &command).await.is_ok()
     }
 }

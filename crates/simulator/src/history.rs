@@ -50,12 +50,6 @@ pub struct DatabaseHistory {
 #[derive(Default)]
 pub struct History {
     pub databases: BTreeMap<String, DatabaseHistory>,
-    /// How often each fault and each kind of success has occurred.
+    /// How often each fault and each kind of result has occurred.
     pub counts: BTreeMap<String, u64>,
-}
-
-impl History {
-    pub fn count_event(&mut self, name: impl Into<String>) {
-        *self.counts.entry(name.into()).or_default() += 1;
-    }
 }

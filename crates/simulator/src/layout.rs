@@ -25,6 +25,8 @@ pub struct Layout {
     pub home_region_count: usize,
     pub may_change_replica_count: bool,
     pub cache_miss_probability: f64,
+    /// The `Machine::work_unit` of a healthy node.
+    pub work_unit: u64,
     thread_count: u8,
     limits: Limits,
     storage: StorageSettings,
@@ -64,6 +66,7 @@ impl Layout {
             home_region_count: choose_value(random, &[1, 2, 2, 3]),
             may_change_replica_count: random.random_bool(0.3),
             cache_miss_probability: choose_value(random, &[0.0, 0.1, 0.7]),
+            work_unit: choose_value(random, &[0, 2, 20]),
             thread_count: choose_value(random, &[1, 1, 2]),
             limits: Limits {
                 enable_repair: random.random_bool(0.85),

@@ -109,6 +109,7 @@ impl Network {
     /// Returns the times at which copies of a message arrive. Without faults, a link keeps the order of its messages.
     pub fn draw_arrivals(
         &mut self,
+        send_time: u64,
         sender: NodeIndex,
         receiver: NodeIndex,
         link: (Address, Address, Channel),
@@ -117,7 +118,7 @@ impl Network {
         if self.blocked_links.contains(&(sender, receiver)) || self.random.random_bool(loss) {
             return Vec::new();
         }
-        let time = self.now + self.draw_delay(sender, receiver);
+        let time = send_time + self.draw_delay(sender, receiver);
         let draw_late_time = |random: &mut Random| time + (1 << random.random_range(6..24));
         let mut arrivals =
             Vec::from_iter(self.random.random_bool(duplication).then(|| draw_late_time(&mut self.random)));

@@ -7,23 +7,39 @@ use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Worker};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub const CLIENT_DELAY: u64 = 200;
 const UNIX_START_TIME_MS: i64 = 1_800_000_000_000;
+/// Handling an event costs as much CPU time as this many readings of the clock.
+const WORK_UNITS_PER_EVENT: u64 = 4;
 
 pub struct Node {
     pub descriptor: NodeDescriptor,
     pub disk: Arc<MemoryFileSystem>,
     pub process: Option<Process>,
-    pub start_count: u64,
+    pub machine: Machine,
     /// A machine without power does not reset connections.
     pub is_powered_off: bool,
+    pub last_exit_reason: String,
+}
+
+/// The clocks and the speed of a node. All its workers share one core.
+#[derive(Default)]
+pub struct Machine {
+    pub index: NodeIndex,
+    pub start_count: u64,
     pub clock_offset_ms: i64,
     /// Multiplies the duration of jobs.
     pub slowdown: u64,
-    pub last_exit_reason: String,
+    /// The CPU time, in microseconds, that each reading of the monotonic clock costs.
+    pub work_unit: u64,
+    /// When the core finishes the events that have arrived. They are handled on arrival, with the clock set to this
+    /// time, and their output is delayed accordingly.
+    pub busy_until: Cell<u64>,
 }
 
 pub struct Process {
@@ -37,6 +53,8 @@ pub struct WorkerState {
     /// Monotonic clocks start at an arbitrary value.
     pub clock_origin: u64,
     pub flush_time: Option<u64>,
+    /// The backlog of the core after each of the last two flushes.
+    pub queue_delays: [u64; 2],
     pub known_peers: FxHashSet<NodeId>,
     pub queued_jobs: BTreeMap<JobId, Job>,
     pub job_outputs: FxHashMap<JobId, JobOutput>,
@@ -48,20 +66,30 @@ pub struct NodeContext<'a> {
     pub node_indexes: &'a FxHashMap<NodeId, NodeIndex>,
     pub state: &'a mut WorkerState,
     pub address: Address,
-    pub start_count: u64,
-    pub clock_offset_ms: i64,
-    pub slowdown: u64,
+    pub machine: &'a Machine,
 }
 
 impl NodeContext<'_> {
+    pub fn get_local_time(&self) -> u64 {
+        self.machine.busy_until.get().max(self.network.now)
+    }
+
+    pub fn charge_event(&self) {
+        self.charge_work(WORK_UNITS_PER_EVENT);
+    }
+
+    fn charge_work(&self, unit_count: u64) {
+        self.machine.busy_until.set(self.get_local_time() + unit_count * self.machine.work_unit);
+    }
+
     pub fn schedule_event(&mut self, delay: u64, event: WorkerEvent) {
-        let (node, worker) = (self.node_indexes[&self.address.node], self.address.worker);
-        let event = SimulationEvent::Worker { node, start_count: self.start_count, worker, event };
-        self.network.schedule_event(self.network.now + delay, event);
+        let Machine { index: node, start_count, .. } = *self.machine;
+        let event = SimulationEvent::Worker { node, start_count, worker: self.address.worker, event };
+        self.network.schedule_event(self.get_local_time() + delay, event);
     }
 
     pub fn schedule_flush(&mut self, delay: u64) {
-        let time = self.network.now + delay;
+        let time = self.get_local_time() + delay;
         if self.state.flush_time.is_none_or(|scheduled| time < scheduled) {
             self.state.flush_time = Some(time);
             self.schedule_event(delay, WorkerEvent::Flush);
@@ -71,11 +99,12 @@ impl NodeContext<'_> {
 
 impl Environment for NodeContext<'_> {
     fn get_time(&self) -> Instant {
-        Instant::from_micros(self.state.clock_origin + self.network.now)
+        self.charge_work(1);
+        Instant::from_micros(self.state.clock_origin + self.get_local_time())
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        UNIX_START_TIME_MS + (self.network.now / MILLISECOND) as i64 + self.clock_offset_ms
+        UNIX_START_TIME_MS + (self.get_local_time() / MILLISECOND) as i64 + self.machine.clock_offset_ms
     }
 
     fn generate_random(&mut self) -> u64 {
@@ -88,19 +117,23 @@ impl Context for NodeContext<'_> {
         self.address
     }
 
+    fn get_queue_delay(&self) -> Duration {
+        Duration::from_micros(self.state.queue_delays[0].min(self.state.queue_delays[1]))
+    }
+
     fn register_peer(&mut self, node: &NodeDescriptor) {
         self.state.known_peers.insert(node.get_id());
     }
 
     fn send_message(&mut self, to: Address, message: &Message) {
-        let (from, sender) = (self.address, self.node_indexes[&self.address.node]);
+        let (from, sender) = (self.address, self.machine.index);
         if to.node != from.node && !self.state.known_peers.contains(&to.node) {
             return;
         }
         let node = self.node_indexes[&to.node];
         let encoded = postcard::to_stdvec(message).expect("postcard encodes every message");
         self.network.record_trace(&encoded);
-        for time in self.network.draw_arrivals(sender, node, (from, to, message.get_channel())) {
+        for time in self.network.draw_arrivals(self.get_local_time(), sender, node, (from, to, message.get_channel())) {
             let event = WorkerEvent::Message { from, sender, encoded: encoded.clone() };
             self.network
                 .schedule_event(time, SimulationEvent::Worker { node, start_count: 0, worker: to.worker, event });
@@ -114,7 +147,7 @@ impl Context for NodeContext<'_> {
             JobClass::Log | JobClass::Read => 2 * MILLISECOND,
             JobClass::Query | JobClass::Background => 30 * MILLISECOND,
         };
-        let delay = self.network.random.random_range(0..max_delay) * self.slowdown;
+        let delay = self.network.random.random_range(0..max_delay) * self.machine.slowdown;
         self.state.queued_jobs.insert(id, job);
         self.schedule_event(delay, WorkerEvent::RunJob(id));
         id
@@ -123,13 +156,14 @@ impl Context for NodeContext<'_> {
     fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]) {
         self.network.record_trace(data);
         let event = SimulationEvent::ClientReceive(connection, Some(data.to_vec()));
-        self.network.schedule_event(self.network.now + CLIENT_DELAY, event);
+        self.network.schedule_event(self.get_local_time() + CLIENT_DELAY, event);
     }
 
     /// Has no effect, because a simulated client sends nothing before its previous request is answered.
     fn set_client_paused(&mut self, _connection: ConnectionId, _is_paused: bool) {}
 
     fn close_client(&mut self, connection: ConnectionId) {
-        self.network.schedule_event(self.network.now + CLIENT_DELAY, SimulationEvent::ClientReceive(connection, None));
+        self.network
+            .schedule_event(self.get_local_time() + CLIENT_DELAY, SimulationEvent::ClientReceive(connection, None));
     }
 }

@@ -1,15 +1,19 @@
 //! The course of one seed: start the cluster, run load and faults, wait for recovery, check the history.
 
+use crate::Random;
 use crate::checker::check_history;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
-use crate::driver::{Driver, RECOVERY_TIMEOUT};
+use crate::counters::Counters;
+use crate::driver::{Driver, RECOVERY_TIMEOUT, get_integer};
 use crate::executor::Simulation;
+use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
 use crate::history::Lists;
 use crate::layout::{REGION_NAMES, ROOT_USER};
 use crate::network::{MILLISECOND, SECOND};
 use crate::workload::{COLLECTION, Client, Profile, parse_lists};
-use crate::{Random, faults};
+use crate::world::World;
 use bson::{Document, doc};
+use hearthdb_base::planted_bug::{PlantedBug, set_planted_bug};
 use rand::SeedableRng;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -22,18 +26,30 @@ const LOAD_DURATION: u64 = 15 * SECOND;
 pub struct Report {
     /// Covers every message and reply, and their times.
     pub trace_hash: u64,
-    /// How often each fault and each outcome occurred.
+    /// How often each fault and each result occurred, and the totals of some metrics.
     pub counts: BTreeMap<String, u64>,
 }
 
+/// What a run takes from its caller instead of its seed.
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// Empty lets the seed choose.
+    pub faults: Vec<Fault>,
+    pub planted_bug: Option<PlantedBug>,
+}
+
 /// Returns the violated promise, or the message of a node's panic.
-pub fn run_seed(seed: u64) -> Result<Report, String> {
+pub fn run_seed(seed: u64, options: &RunOptions) -> Result<Report, String> {
+    set_planted_bug(options.planted_bug);
     let run = || {
-        let simulation = Simulation::new(Random::seed_from_u64(seed));
-        simulation.spawn_task(run_scenario(simulation.clone()));
-        simulation.run_tasks();
+        let counters = Counters::default();
+        let simulation = Simulation::new(World::new(Random::seed_from_u64(seed), counters.clone()));
+        simulation.spawn_task(run_scenario(simulation.clone(), options.faults.clone()));
+        metrics::with_local_recorder(&counters, || simulation.run_tasks());
         let trace_hash = simulation.get_world().network.get_trace_hash();
-        Report { trace_hash, counts: simulation.history.take().counts }
+        let mut counts = simulation.history.take().counts;
+        counts.extend(counters.list_values());
+        Report { trace_hash, counts }
     };
     std::panic::catch_unwind(run).map_err(|payload| match payload.downcast::<String>() {
         Ok(message) => *message,
@@ -42,8 +58,10 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
 }
 
 /// Runs `seeds` on all cores, and calls `handle_result` for each as it ends.
+#[expect(clippy::disallowed_methods, reason = "each seed runs on one thread")]
 pub fn run_seeds(
     seeds: impl Iterator<Item = u64> + Send,
+    options: &RunOptions,
     handle_result: impl FnMut(u64, Result<Report, String>) + Send,
 ) {
     let (seeds, handle_result) = (Mutex::new(seeds), Mutex::new(handle_result));
@@ -52,7 +70,7 @@ pub fn run_seeds(
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let result = run_seed(seed);
+                    let result = run_seed(seed, options);
                     handle_result.lock().unwrap()(seed, result);
                 }
             });
@@ -60,8 +78,11 @@ pub fn run_seeds(
     });
 }
 
-async fn run_scenario(simulation: Rc<Simulation>) {
-    let names = start_cluster(&simulation).await;
+async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
+    if faults.is_empty() {
+        faults = draw_faults(&simulation);
+    }
+    let names = start_cluster(&simulation, &faults).await;
     let end_time = simulation.get_time() + LOAD_DURATION;
     let profile = Profile {
         max_idle_time: simulation.choose_value(&[50, 150, 400]) * MILLISECOND,
@@ -74,20 +95,23 @@ async fn run_scenario(simulation: Rc<Simulation>) {
         } else {
             simulation.choose_value(&REGION_NAMES)
         };
-        simulation.spawn_task(Client::new(Driver::new(&simulation, region, ROOT_USER), profile).run_until(end_time));
+        simulation.spawn_task(
+            Client::new(Driver::new(&simulation, region, ROOT_USER), profile).run_until(names.clone(), end_time),
+        );
     }
     for name in &names {
         simulation.spawn_task(control::move_database(simulation.clone(), name.clone(), end_time));
     }
     simulation.spawn_task(control::recreate_databases(simulation.clone(), end_time));
     simulation.spawn_task(control::revoke_user(simulation.clone(), names[0].clone()));
-    faults::inject_faults(simulation.clone(), end_time).await;
+    inject_faults(simulation.clone(), &faults, end_time).await;
     while simulation.get_unfinished_task_count() > 1 {
         simulation.sleep_for(100 * MILLISECOND).await;
     }
 
     let mut driver = create_root_driver(&simulation);
     wait_for_recovery(&mut driver).await;
+    let names = Vec::from_iter(simulation.history.borrow().databases.keys().cloned());
     for name in &names {
         driver.run_until(name, &doc! {"insert": "other", "documents": [{}]}, |_| true).await;
         let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
@@ -100,7 +124,7 @@ async fn run_scenario(simulation: Rc<Simulation>) {
 }
 
 /// Returns the names of the workload's databases.
-async fn start_cluster(simulation: &Rc<Simulation>) -> Vec<String> {
+async fn start_cluster(simulation: &Rc<Simulation>, faults: &[Fault]) -> Vec<String> {
     {
         let mut world = simulation.get_world();
         for index in 0..world.nodes.len() {
@@ -108,7 +132,7 @@ async fn start_cluster(simulation: &Rc<Simulation>) -> Vec<String> {
                 world.start_process(index);
             }
         }
-        simulation.history.borrow_mut().count_event(format!("RunsWith{}Replicas", world.layout.replica_count));
+        simulation.count_event(format!("RunsWith{}Replicas", world.layout.replica_count));
     }
     let mut driver = create_root_driver(simulation);
     wait_for_recovery(&mut driver).await;
@@ -119,6 +143,12 @@ async fn start_cluster(simulation: &Rc<Simulation>) -> Vec<String> {
         driver.run_until("admin", &command, |_| true).await;
         simulation.history.borrow_mut().databases.entry(name.clone()).or_default();
     }
+    if faults.contains(&Fault::LoadSpike) {
+        let names = Vec::from_iter(list_spike_databases());
+        let command = doc! {"createDatabases": &names, "region": REGION_NAMES[0], "schema": SCHEMA_NAME};
+        driver.run_until("admin", &command, |reply| list_documents(reply, "errors").next().is_none()).await;
+        simulation.history.borrow_mut().databases.extend(names.into_iter().map(|name| (name, Default::default())));
+    }
     // A fault right after a create may make the name unknown for some seconds, which the workload does not expect.
     simulation.sleep_for(500 * MILLISECOND).await;
     names
@@ -128,7 +158,7 @@ fn list_documents<'a>(document: &'a Document, field: &str) -> impl Iterator<Item
     document.get_array(field).into_iter().flatten().filter_map(|item| item.as_document())
 }
 
-/// Waits until every node is ready, every replica is healthy and every move has ended.
+/// Waits until every node is ready, every shard has the configured number of healthy replicas, and every move has ended.
 async fn wait_for_recovery(driver: &mut Driver) {
     let simulation = driver.simulation.clone();
     let deadline = simulation.get_time() + RECOVERY_TIMEOUT;
@@ -137,14 +167,22 @@ async fn wait_for_recovery(driver: &mut Driver) {
         assert!(simulation.get_time() < deadline, "no recovery: {problem}");
         simulation.sleep_for(200 * MILLISECOND).await;
     }
-    let is_shard_healthy = |shard: &Document| {
-        list_documents(shard, "replicas").count() >= 3
-            && list_documents(shard, "replicas")
-                .all(|replica| replica.get_str("state").is_ok_and(|state| state == "healthy"))
+    let fixed_replica_count = {
+        let layout = &simulation.get_world().layout;
+        (!layout.may_change_replica_count).then_some(layout.replica_count as usize)
+    };
+    let is_region_healthy = |reply: &Document| {
+        let replica_count = get_integer(reply, "replicaCount").expect("a region has a replica count") as usize;
+        let is_shard_healthy = |shard| {
+            let states = Vec::from_iter(list_documents(shard, "replicas").map(|replica| replica.get_str("state").ok()));
+            states == vec![Some("healthy"); replica_count]
+        };
+        fixed_replica_count.is_none_or(|count| count == replica_count)
+            && list_documents(reply, "shards").next().is_some()
+            && list_documents(reply, "shards").all(is_shard_healthy)
     };
     for region in REGION_NAMES {
-        let is_healthy = |reply: &Document| list_documents(reply, "shards").all(is_shard_healthy);
-        driver.run_until("admin", &doc! {"describeRegion": region}, is_healthy).await;
+        driver.run_until("admin", &doc! {"describeRegion": region}, is_region_healthy).await;
     }
     driver.run_until("admin", &doc! {"listMoves": 1}, |reply| list_documents(reply, "moves").next().is_none()).await;
 }

@@ -11,7 +11,7 @@ const KEY_WINDOW: u64 = 5;
 const APPENDS_PER_KEY: Value = 6;
 const MAX_RESEND_COUNT: u32 = 8;
 /// The failures that faults may cause. Any other code is a bug.
-const EXPECTED_CODES: [i32; 8] = [6, 43, 91, 112, 133, 251, 462, 14031];
+const EXPECTED_CODES: &[i32] = &[6, 43, 91, 112, 133, 251, 462, 11601, 14031];
 
 /// The shape of one seed's load.
 #[derive(Clone, Copy)]
@@ -49,9 +49,9 @@ impl Client {
         Self { driver, profile, database, session_id, transaction_number: 0, fields: doc! {}, recovery_token: None }
     }
 
-    pub async fn run_until(mut self, end_time: u64) {
+    /// Uses one of the databases `names` at a time.
+    pub async fn run_until(mut self, names: Vec<String>, end_time: u64) {
         let simulation = self.driver.simulation.clone();
-        let names: Vec<_> = simulation.history.borrow().databases.keys().cloned().collect();
         let mut is_retry = false;
         while simulation.get_time() < end_time {
             if !is_retry {
@@ -71,9 +71,8 @@ impl Client {
             };
             is_retry = outcome == Outcome::Aborted && simulation.draw_bool(0.6);
             let attempt = Attempt { start_time, end_time: simulation.get_time(), operations, outcome };
-            let mut history = simulation.history.borrow_mut();
-            history.count_event(format!("{outcome:?}"));
-            history.databases.get_mut(&self.database).unwrap().attempts.push(attempt);
+            simulation.count_event(format!("{outcome:?}"));
+            simulation.history.borrow_mut().databases.get_mut(&self.database).unwrap().attempts.push(attempt);
         }
     }
 

@@ -1,9 +1,10 @@
 //! Starts and ends the nodes' processes, and delivers events to their workers.
 
 use crate::Random;
+use crate::counters::Counters;
 use crate::layout::{Layout, REGION_NAMES};
 use crate::network::{MILLISECOND, Network, NodeIndex, SECOND, SimulationEvent, WorkerEvent};
-use crate::node::{CLIENT_DELAY, Node, NodeContext, Process, WorkerState};
+use crate::node::{CLIENT_DELAY, Machine, Node, NodeContext, Process, WorkerState};
 use hearthdb_base::{Address, MemoryFileSystem, NodeId};
 use hearthdb_front::{FrontWorker, SharedState};
 use hearthdb_protocol::topology::NodeRole;
@@ -32,21 +33,20 @@ pub struct World {
     pub network: Network,
     pub nodes: Vec<Node>,
     pub connections: BTreeMap<ConnectionId, Connection>,
+    counters: Counters,
     node_indexes: FxHashMap<NodeId, NodeIndex>,
     last_connection_id: u64,
 }
 
 impl World {
-    pub fn new(mut random: Random) -> Self {
+    pub fn new(mut random: Random, counters: Counters) -> Self {
         let layout = Layout::generate(&mut random);
-        let nodes = Vec::from_iter(layout.nodes.iter().map(|descriptor| Node {
+        let nodes = Vec::from_iter(layout.nodes.iter().enumerate().map(|(index, descriptor)| Node {
             descriptor: descriptor.clone(),
             disk: Arc::new(MemoryFileSystem::new(random.random())),
             process: None,
-            start_count: 0,
+            machine: Machine { index, slowdown: 1, work_unit: layout.work_unit, ..Machine::default() },
             is_powered_off: false,
-            clock_offset_ms: 0,
-            slowdown: 1,
             last_exit_reason: String::new(),
         }));
         let node_regions =
@@ -56,6 +56,7 @@ impl World {
             node_indexes: layout.nodes.iter().enumerate().map(|(index, node)| (node.get_id(), index)).collect(),
             connections: BTreeMap::new(),
             last_connection_id: 0,
+            counters,
             layout,
             nodes,
         }
@@ -64,13 +65,13 @@ impl World {
     /// Returns the nodes that have ever started and satisfy `is_match`.
     pub fn find_nodes(&self, is_match: impl Fn(&Node) -> bool) -> Vec<NodeIndex> {
         (0..self.nodes.len())
-            .filter(|index| self.nodes[*index].start_count > 0 && is_match(&self.nodes[*index]))
+            .filter(|index| self.nodes[*index].machine.start_count > 0 && is_match(&self.nodes[*index]))
             .collect()
     }
 
     /// Returns why some node is not ready.
     pub fn find_unready_node(&self) -> Option<String> {
-        self.nodes.iter().filter(|node| node.start_count > 0).find_map(|node| {
+        self.nodes.iter().filter(|node| node.machine.start_count > 0).find_map(|node| {
             let name = &node.descriptor.name;
             let Some(process) = &node.process else { return Some(format!("{name} exited: {}", node.last_exit_reason)) };
             let mut statuses = process.workers.iter().map(|(worker, _)| worker.get_status());
@@ -87,24 +88,17 @@ impl World {
         }
         let _span = tracing::error_span!("node", time = network.now, name = node.descriptor.name).entered();
         tracing::info!("process starts");
-        (node.start_count, node.is_powered_off) = (node.start_count + 1, false);
+        (node.machine.start_count, node.is_powered_off) = (node.machine.start_count + 1, false);
+        node.machine.busy_until.set(0);
         node.disk.set_cache_miss_probability(layout.cache_miss_probability);
-        let Node { ref descriptor, start_count, clock_offset_ms, slowdown, .. } = *node;
+        let Node { descriptor, machine, .. } = &*node;
         let front =
             (descriptor.role == NodeRole::Front).then(|| SharedState::new(layout.build_front_settings(descriptor)));
         let clock_origin = network.random.random_range(0..1000 * SECOND);
         let open_worker = |worker| {
             let (mut state, address) = (WorkerState::default(), Address { node: descriptor.get_id(), worker });
             state.clock_origin = clock_origin;
-            let context = &mut NodeContext {
-                network,
-                node_indexes,
-                state: &mut state,
-                address,
-                start_count,
-                clock_offset_ms,
-                slowdown,
-            };
+            let context = &mut NodeContext { network, node_indexes, state: &mut state, address, machine };
             context.schedule_flush(0);
             let worker: Box<dyn Worker> = match &front {
                 Some(shared) => Box::new(FrontWorker::new(shared.clone(), context)),
@@ -168,8 +162,10 @@ impl World {
         self.nodes[front].process.as_ref()?;
         self.last_connection_id += 1;
         let id = ConnectionId(self.last_connection_id);
-        self.connections
-            .insert(id, Connection { front, task, received: Vec::new(), start_count: self.nodes[front].start_count });
+        self.connections.insert(
+            id,
+            Connection { front, task, received: Vec::new(), start_count: self.nodes[front].machine.start_count },
+        );
         self.send_client_event(id, WorkerEvent::ClientConnected(id));
         Some(id)
     }
@@ -186,7 +182,8 @@ impl World {
     pub fn handle_next_event(&mut self) -> Option<usize> {
         match self.network.pop_event().expect("workers always have timers") {
             SimulationEvent::Worker { node, start_count, worker, event } => {
-                self.deliver_event(node, start_count, worker, event)
+                self.deliver_event(node, start_count, worker, event);
+                self.check_divergence(node);
             }
             SimulationEvent::Restart(node) => self.start_process(node),
             SimulationEvent::PollTask(task) => return Some(task),
@@ -200,8 +197,14 @@ impl World {
         None
     }
 
+    /// Panics if the node's last event revealed a conflict at a committed log index.
+    fn check_divergence(&self, index: NodeIndex) {
+        let name = &self.nodes[index].descriptor.name;
+        assert!(!self.counters.take_divergence(), "the leader's log lacks an entry that {name} has committed");
+    }
+
     fn schedule_for_worker(&mut self, delay: u64, node: NodeIndex, worker: u8, event: WorkerEvent) {
-        let event = SimulationEvent::Worker { node, start_count: self.nodes[node].start_count, worker, event };
+        let event = SimulationEvent::Worker { node, start_count: self.nodes[node].machine.start_count, worker, event };
         self.network.schedule_event(self.network.now + delay, event);
     }
 
@@ -222,13 +225,13 @@ impl World {
 
     fn deliver_event(&mut self, index: NodeIndex, event_start_count: u64, worker_index: u8, event: WorkerEvent) {
         let Self { network, node_indexes, nodes, layout, .. } = self;
-        let Node { ref descriptor, ref mut process, start_count, clock_offset_ms, slowdown, .. } = nodes[index];
+        let Node { ref descriptor, ref mut process, ref machine, .. } = nodes[index];
         let process = match (process, &event) {
             (None, &WorkerEvent::Message { from, sender, .. }) => {
                 return self.reset_peer_connection(index, sender, from.worker);
             }
             (Some(process), WorkerEvent::Message { .. }) => process,
-            (Some(process), _) if event_start_count == start_count => process,
+            (Some(process), _) if event_start_count == machine.start_count => process,
             _ => return,
         };
         if let Some(held_events) = &mut process.held_events {
@@ -237,8 +240,7 @@ impl World {
         let _span = tracing::error_span!("node", time = network.now, name = descriptor.name).entered();
         let (worker, state) = &mut process.workers[usize::from(worker_index)];
         let address = Address { node: descriptor.get_id(), worker: worker_index };
-        let context =
-            &mut NodeContext { network, node_indexes, state, address, start_count, clock_offset_ms, slowdown };
+        let context = &mut NodeContext { network, node_indexes, state, address, machine };
         let event = match &event {
             &WorkerEvent::Message { from, sender, ref encoded } => {
                 let message = postcard::from_bytes(encoded).expect("a message decodes");
@@ -249,7 +251,7 @@ impl World {
             &WorkerEvent::RunJob(id) => {
                 let output = context.state.queued_jobs.remove(&id).expect("a job runs once").run();
                 context.state.job_outputs.insert(id, output);
-                let delay = context.network.random.random_range(0..MILLISECOND) * slowdown;
+                let delay = context.network.random.random_range(0..MILLISECOND) * machine.slowdown;
                 return context.schedule_event(delay, WorkerEvent::CompleteJob(id));
             }
             &WorkerEvent::CompleteJob(job) => {
@@ -259,7 +261,10 @@ impl World {
                 if context.state.flush_time.take_if(|time| *time <= context.network.now).is_none() {
                     return;
                 }
+                context.charge_event();
                 let delay = worker.flush(context) - context.get_time();
+                context.state.queue_delays =
+                    [context.get_local_time() - context.network.now, context.state.queue_delays[0]];
                 context.schedule_flush((delay.as_micros() as u64).clamp(MAX_FLUSH_DELAY, 3600 * SECOND));
                 return match worker.get_status() {
                     WorkerStatus::Stopped => self.handle_exit(index, "stopped".into()),
@@ -273,6 +278,7 @@ impl World {
             WorkerEvent::ClientDisconnected(connection) => Event::ClientDisconnected(*connection),
             WorkerEvent::Shutdown => Event::ShutdownRequested,
         };
+        context.charge_event();
         worker.handle_event(context, event);
         let delay = context.network.random.random_range(0..MAX_FLUSH_DELAY);
         context.schedule_flush(delay);

@@ -1,21 +1,63 @@
 //! The fixed seeds that every test run covers.
 
-use hearthdb_simulator::{run_seed, run_seeds};
+use hearthdb_base::planted_bug::PlantedBug;
+use hearthdb_simulator::{COVERAGE_COUNTERS, Fault, RunOptions, run_seed, run_seeds};
+use std::collections::BTreeMap;
+use strum::VariantArray;
+
+/// Results that the faults and the workload must cause. 462 is overload, and 14031 a full disk.
+const EXPECTED_EVENTS: &[&str] = &[
+    "RunsWith3Replicas",
+    "RunsWith5Replicas",
+    "Aborted",
+    "Unknown",
+    "Moved",
+    "Recreated",
+    "Revoked",
+    "Error462",
+    "Error14031",
+];
+/// The search for a planted bug ends at the first failing seed, so this limit costs time only if the test fails.
+const MAX_SEARCH_SEED_COUNT: u64 = 300;
 
 #[test]
 fn keep_every_promise_on_fixed_seeds() {
-    let (mut failures, mut commit_count) = (Vec::new(), 0);
-    run_seeds(0..100, |seed, result| match result {
-        Ok(report) => commit_count += report.counts.get("Committed").unwrap_or(&0),
+    let (mut failures, mut counts) = (Vec::new(), BTreeMap::<String, u64>::new());
+    run_seeds(0..100, &RunOptions::default(), |seed, result| match result {
+        Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
         Err(problem) => failures.push((seed, problem)),
     });
     assert_eq!(failures, []);
-    assert!(commit_count > 10_000, "the faults starve the workload: commit_count={commit_count}");
+    assert!(counts["Committed"] > 10_000, "the faults starve the workload: {counts:?}");
+    let fault_names = Fault::VARIANTS.iter().map(|fault| format!("{fault:?}"));
+    for name in fault_names.chain(EXPECTED_EVENTS.iter().chain(COVERAGE_COUNTERS).map(ToString::to_string)) {
+        assert!(counts.get(&name).is_some_and(|count| *count > 0), "{name} never occurred: {counts:?}");
+    }
 }
 
 #[test]
 fn replay_a_seed_exactly() {
-    for seed in 100..104 {
-        assert_eq!(run_seed(seed).unwrap(), std::thread::spawn(move || run_seed(seed)).join().unwrap().unwrap());
+    let options = RunOptions::default();
+    run_seeds(100..104, &options, |seed, result| assert_eq!(Ok(result.unwrap()), run_seed(seed, &options)));
+}
+
+/// Returns the faults under which `bug` fails a large share of the seeds, so that no particular seed matters.
+fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
+    match bug {
+        PlantedBug::NoFsync => vec![Fault::CrashGroup],
+        PlantedBug::NoTermProbe => vec![Fault::SplitGroup],
+        PlantedBug::RecoveringReplicaVotes => vec![Fault::StaleMajority],
+        _ => vec![Fault::Pause],
+    }
+}
+
+#[test]
+fn detect_every_planted_bug() {
+    for &bug in &PlantedBug::ALL[..6] {
+        let options = RunOptions { faults: list_exposing_faults(bug), planted_bug: Some(bug) };
+        let seed = (0..MAX_SEARCH_SEED_COUNT).find(|seed| run_seed(*seed, &options).is_err());
+        let seed = seed.unwrap_or_else(|| panic!("{MAX_SEARCH_SEED_COUNT} seeds pass with {options:?}"));
+        let options = RunOptions { planted_bug: None, ..options };
+        assert_eq!(run_seed(seed, &options).err(), None, "seed {seed} also fails without {bug:?}: {options:?}");
     }
 }

@@ -1,0 +1,57 @@
+//! Records those metrics of the nodes that show what the faults have caused.
+
+use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const DIVERGENCES: &str = "hearthdb_replica_divergences_total";
+/// A set of seeds that leaves one of these at zero has missed a code path.
+pub const COVERAGE_COUNTERS: &[&str] = &[
+    "hearthdb_log_write_errors_total",
+    "hearthdb_repairs_total",
+    "hearthdb_store_damaged_replicas_total",
+    "hearthdb_store_snapshots_installed_total",
+];
+
+/// The sums over all nodes. Clones share the values.
+#[derive(Clone, Default)]
+pub struct Counters {
+    divergence_count: Arc<AtomicU64>,
+    coverage_counts: [Arc<AtomicU64>; COVERAGE_COUNTERS.len()],
+}
+
+impl Counters {
+    /// Returns whether a replica has found a conflict at a committed index since the last call.
+    pub fn take_divergence(&self) -> bool {
+        self.divergence_count.swap(0, Ordering::Relaxed) > 0
+    }
+
+    pub fn list_values(&self) -> impl Iterator<Item = (String, u64)> {
+        let values = self.coverage_counts.iter().map(|count| count.load(Ordering::Relaxed));
+        COVERAGE_COUNTERS.iter().map(ToString::to_string).zip(values)
+    }
+}
+
+impl Recorder for Counters {
+    fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
+        match COVERAGE_COUNTERS.iter().position(|name| *name == key.name()) {
+            Some(index) => Counter::from_arc(self.coverage_counts[index].clone()),
+            None if key.name() == DIVERGENCES => Counter::from_arc(self.divergence_count.clone()),
+            None => Counter::noop(),
+        }
+    }
+
+    fn register_gauge(&self, _: &Key, _: &Metadata<'_>) -> Gauge {
+        Gauge::noop()
+    }
+
+    fn register_histogram(&self, _: &Key, _: &Metadata<'_>) -> Histogram {
+        Histogram::noop()
+    }
+
+    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+
+    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+
+    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+}
