@@ -7,7 +7,7 @@
 use crate::message::Message;
 use crate::topology::NodeDescriptor;
 use bytes::Bytes;
-use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId};
+use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId, WorkClock};
 use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
@@ -79,6 +79,11 @@ pub trait Context: Environment {
     /// Returns how long events have recently waited because this worker was busy. Zero where work takes no time.
     fn get_queue_delay(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// Returns `None` where work takes no time.
+    fn get_work_clock(&self) -> Option<WorkClock> {
+        None
     }
 
     /// Makes `node` a valid destination. A worker that has sent a message can be answered without registration.

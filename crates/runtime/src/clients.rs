@@ -2,21 +2,28 @@
 //!
 //! # Invariants
 //! - A client is not read while it is paused, closing, or has more than `READ_SUSPENSION_BYTES` of unsent replies.
-//! - After `write_clients`, the output buffers of all clients total at most `max_output_bytes`.
+//! - After `write_clients`, the output buffers of all clients total at most `max_output_bytes`. That excludes the
+//!   parts from `send_parts`, for which the worker accounts.
 //! - Every removed client is reported by `pop_disconnected_client`, unless the worker closed it.
 
 use crate::clock;
 use crate::stream::{Stream, Token};
+use bytes::{Buf, Bytes};
 use hearthdb_base::Instant;
 use hearthdb_protocol::worker::ConnectionId;
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
+use std::collections::VecDeque;
+use std::io;
 use std::mem;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
 
 const READ_SUSPENSION_BYTES: usize = 64 << 10;
+/// The bytes of parts that one iteration writes, over all clients. Each client gets at least `MIN_WRITE_BYTES`.
+const PART_BYTES_PER_ITERATION: usize = 512 << 10;
+const MIN_WRITE_BYTES: usize = 16 << 10;
 /// The low bits of a `ConnectionId` are the client's index; the high bits are a serial number.
 const INDEX_BITS: u32 = 24;
 
@@ -29,6 +36,10 @@ pub struct ClientPermit {
 struct Client {
     id: ConnectionId,
     stream: Stream,
+    /// Output that follows the stream's own.
+    parts: VecDeque<Bytes>,
+    /// The bytes that `send_data` has copied to `parts` since it was last empty.
+    copied_part_bytes: usize,
     is_paused: bool,
     is_closing: bool,
     /// Whether the client is in `Clients::pending_indexes`.
@@ -42,7 +53,29 @@ struct Client {
 
 impl Client {
     fn is_readable(&self) -> bool {
-        !self.is_paused && !self.is_closing && self.stream.get_unsent_length() <= READ_SUSPENSION_BYTES
+        !self.is_paused
+            && !self.is_closing
+            && self.parts.is_empty()
+            && self.stream.get_unsent_length() <= READ_SUSPENSION_BYTES
+    }
+
+    fn get_buffered_length(&self) -> usize {
+        self.stream.get_buffered_length() + self.copied_part_bytes
+    }
+
+    fn write_output(&mut self, mut max_part_bytes: usize) -> io::Result<()> {
+        self.stream.write_output(0)?;
+        while let Some(part) = self.parts.front_mut() {
+            let length = self.stream.write_unbuffered(&part[..part.len().min(max_part_bytes)])?;
+            part.advance(length);
+            max_part_bytes -= length;
+            if !part.is_empty() {
+                return Ok(());
+            }
+            self.parts.pop_front();
+        }
+        self.copied_part_bytes = 0;
+        Ok(())
     }
 }
 
@@ -54,6 +87,8 @@ pub struct Clients {
     disconnected_ids: Vec<ConnectionId>,
     output_bytes: usize,
     max_output_bytes: usize,
+    /// The clients with parts in `pending_indexes`, or slightly more.
+    part_writer_count: usize,
 }
 
 impl Clients {
@@ -65,6 +100,7 @@ impl Clients {
             disconnected_ids: Vec::new(),
             output_bytes: 0,
             max_output_bytes,
+            part_writer_count: 0,
         }
     }
 
@@ -76,6 +112,8 @@ impl Clients {
         self.clients.insert(Client {
             id,
             stream,
+            parts: VecDeque::new(),
+            copied_part_bytes: 0,
             is_paused: false,
             is_closing: false,
             is_pending: false,
@@ -109,8 +147,21 @@ impl Clients {
 
     pub fn send_data(&mut self, id: ConnectionId, data: &[u8]) {
         if let Some(index) = self.find_open_client(id) {
-            self.clients[index].stream.get_output_buffer().extend_from_slice(data);
+            let client = &mut self.clients[index];
+            if client.parts.is_empty() {
+                client.stream.get_output_buffer().extend_from_slice(data);
+            } else {
+                client.parts.push_back(Bytes::copy_from_slice(data));
+                client.copied_part_bytes += data.len();
+            }
             self.output_bytes += data.len();
+            self.mark_pending(index);
+        }
+    }
+
+    pub fn send_parts(&mut self, id: ConnectionId, parts: &[Bytes]) {
+        if let Some(index) = self.find_open_client(id) {
+            self.clients[index].parts.extend(parts.iter().cloned());
             self.mark_pending(index);
         }
     }
@@ -131,6 +182,13 @@ impl Clients {
         }
     }
 
+    pub fn abort_client(&mut self, id: ConnectionId) {
+        if let Some(index) = self.find_open_client(id) {
+            self.clients[index].is_closing = true;
+            self.remove_client(index);
+        }
+    }
+
     pub fn has_disconnected_clients(&self) -> bool {
         !self.disconnected_ids.is_empty()
     }
@@ -142,16 +200,23 @@ impl Clients {
     /// Writes once to each client that has new output or has become writable.
     pub fn write_clients(&mut self, poller: &OwnedFd) {
         let mut indexes = mem::take(&mut self.pending_indexes);
+        let max_part_bytes =
+            (PART_BYTES_PER_ITERATION / mem::take(&mut self.part_writer_count).max(1)).max(MIN_WRITE_BYTES);
         for index in indexes.drain(..) {
             let Some(client) = self.clients.get_mut(index) else { continue };
             client.is_pending = false;
-            self.output_bytes -= client.stream.get_buffered_length();
-            let result = client.stream.write_output(0).and_then(|()| {
+            self.output_bytes -= client.get_buffered_length();
+            let result = client.write_output(max_part_bytes).and_then(|()| {
                 client.has_deferred_input &= !client.is_readable();
-                client.stream.update_interest(poller, Token::Client(index), !client.has_deferred_input)
+                client.stream.update_interest(
+                    poller,
+                    Token::Client(index),
+                    !client.has_deferred_input,
+                    !client.parts.is_empty(),
+                )
             });
-            self.output_bytes += client.stream.get_buffered_length();
-            let is_stalled = client.stream.has_unsent_output();
+            self.output_bytes += client.get_buffered_length();
+            let is_stalled = client.stream.has_unsent_output() || !client.parts.is_empty();
             client.stalled_since = is_stalled.then(|| client.stalled_since.unwrap_or_else(clock::get_time));
             if result.is_err() || (client.is_closing && !is_stalled) {
                 self.remove_client(index);
@@ -159,8 +224,8 @@ impl Clients {
         }
         self.pending_indexes = indexes;
         while self.output_bytes > self.max_output_bytes {
-            let stalled_clients =
-                self.clients.iter().filter_map(|(index, client)| Some((client.stalled_since?, index)));
+            let buffering_clients = self.clients.iter().filter(|(_, client)| client.get_buffered_length() > 0);
+            let stalled_clients = buffering_clients.filter_map(|(index, client)| Some((client.stalled_since?, index)));
             let (_, index) = stalled_clients.min().expect("unsent output belongs to a stalled client");
             metrics::counter!("hearthdb_client_evictions_total").increment(1);
             self.remove_client(index);
@@ -173,14 +238,16 @@ impl Clients {
     }
 
     fn mark_pending(&mut self, index: usize) {
-        if !mem::replace(&mut self.clients[index].is_pending, true) {
+        let client = &mut self.clients[index];
+        self.part_writer_count += usize::from(!client.parts.is_empty());
+        if !mem::replace(&mut client.is_pending, true) {
             self.pending_indexes.push(index);
         }
     }
 
     fn remove_client(&mut self, index: usize) {
         let client = self.clients.remove(index);
-        self.output_bytes -= client.stream.get_buffered_length();
+        self.output_bytes -= client.get_buffered_length();
         if !client.is_closing {
             self.disconnected_ids.push(client.id);
         }

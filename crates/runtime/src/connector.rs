@@ -20,7 +20,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds a whole attempt: name resolution, connection and handshakes.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is replaced before its retransmission backoff grows beyond this time.
-const PEER_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub const PEER_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Failures are logged at powers of two from this count on. A few are normal while a cluster starts.

@@ -3,9 +3,10 @@
 use crate::clients::Clients;
 use crate::clock;
 use crate::inbox::{Command, Inbox};
-use crate::job_pool::JobPools;
+use crate::job_pool::{JobPools, WORK_CLOCK};
 use crate::peers::Peers;
-use hearthdb_base::{Address, Instant, Job, JobId};
+use bytes::Bytes;
+use hearthdb_base::{Address, Instant, Job, JobId, WorkClock};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
@@ -22,6 +23,7 @@ pub struct LoopContext {
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub job_pools: JobPools,
     pub last_job_id: JobId,
+    pub max_client_count: usize,
     pub random_generator: ThreadRng,
     /// The busy time of the latest iterations, newest first.
     pub iteration_durations: [Duration; 2],
@@ -57,6 +59,10 @@ impl Context for LoopContext {
         self.iteration_durations[0].min(self.iteration_durations[1])
     }
 
+    fn get_work_clock(&self) -> Option<WorkClock> {
+        Some(WORK_CLOCK)
+    }
+
     fn register_peer(&mut self, node: &NodeDescriptor) {
         self.peers.register_peer(node);
     }
@@ -79,11 +85,23 @@ impl Context for LoopContext {
         self.clients.send_data(connection, data);
     }
 
+    fn send_parts_to_client(&mut self, connection: ConnectionId, parts: &[Bytes]) {
+        self.clients.send_parts(connection, parts);
+    }
+
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
         self.clients.set_paused(connection, is_paused);
     }
 
     fn close_client(&mut self, connection: ConnectionId) {
         self.clients.close_client(connection);
+    }
+
+    fn abort_client(&mut self, connection: ConnectionId) {
+        self.clients.abort_client(connection);
+    }
+
+    fn get_max_client_count(&self) -> usize {
+        self.max_client_count
     }
 }

@@ -21,6 +21,10 @@ use std::time::Duration;
 /// Bounds the time between the first read of an iteration and its writes.
 const MAX_EVENTS_PER_ITERATION: usize = 512;
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
+/// In an iteration with more events than this, a read from a client takes at most `SHORT_READ_BYTES`, so that many
+/// uploads at once do not make the iteration long.
+const MAX_EVENTS_FOR_FULL_READS: usize = 4;
+const SHORT_READ_BYTES: usize = 16 << 10;
 /// `Worker::get_status` may be expensive, so outside a shutdown it is called at most this often.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the time for which a failed worker without timers goes unnoticed.
@@ -32,6 +36,8 @@ pub struct EventLoop {
     poller: OwnedFd,
     /// Shared by all connections, so that it stays in the CPU cache.
     input: Vec<u8>,
+    short_input: Vec<u8>,
+    uses_short_reads: bool,
     pacer: Pacer,
     is_shutting_down: bool,
 }
@@ -45,6 +51,8 @@ impl EventLoop {
             context,
             poller,
             input: Vec::with_capacity(INPUT_BUFFER_BYTES),
+            short_input: Vec::with_capacity(SHORT_READ_BYTES),
+            uses_short_reads: false,
             pacer,
             is_shutting_down: false,
         })
@@ -61,6 +69,7 @@ impl EventLoop {
         loop {
             let start_time = clock::get_time();
             self.context.get_inbox().take_commands(&mut commands);
+            self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
             for epoll::Event { data, flags, .. } in events.drain(..) {
                 self.handle_readiness(data.into(), flags);
@@ -68,6 +77,7 @@ impl EventLoop {
             for command in commands.drain(..) {
                 self.handle_command(command);
             }
+            self.context.peers.close_stalled_connections(start_time);
             self.context.peers.deliveries.release_due_events(start_time);
             self.deliver_peer_events();
             while let Some(connection) = self.context.clients.pop_disconnected_client() {
@@ -107,16 +117,18 @@ impl EventLoop {
     }
 
     fn handle_readiness(&mut self, token: Token, flags: EventFlags) {
-        self.input.clear();
         match token {
             Token::Inbox => {}
             Token::Client(index) => {
-                if let Some(connection) = self.context.clients.handle_readiness(index, flags, &mut self.input) {
+                let input = if self.uses_short_reads { &mut self.short_input } else { &mut self.input };
+                input.clear();
+                if let Some(connection) = self.context.clients.handle_readiness(index, flags, input) {
                     self.pacer.count_event();
-                    self.worker.handle_event(&mut self.context, Event::ClientData { connection, data: &self.input });
+                    self.worker.handle_event(&mut self.context, Event::ClientData { connection, data: input });
                 }
             }
             Token::Peer(index) => {
+                self.input.clear();
                 self.context.peers.handle_readiness(index, flags, &mut self.input);
                 self.deliver_peer_events();
                 self.context.peers.write_connection(index, &self.poller);

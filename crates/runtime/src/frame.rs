@@ -1,21 +1,47 @@
 //! The framing of messages between nodes. The handshake carries the format's version.
 //!
 //! ```text
-//! payload length: u32 LE | CRC-32C of the payload: u32 LE | payload: one postcard-encoded `Message`
+//! payload length: u32 LE | CRC-32C of the payload: u32 LE | payload: one postcard-encoded `Frame`
 //! ```
 
 use anyhow::{Context, ensure};
 use hearthdb_protocol::message::Message;
+use serde::{Deserialize, Serialize, Serializer};
 
 const HEADER_BYTES: usize = 8;
-/// Well above the largest transaction (64 MiB by default). A receiver allocates only for bytes that have arrived.
+/// Well above the largest message without segments, such as a region's map. A receiver allocates only for bytes that have arrived.
 const MAX_PAYLOAD_BYTES: usize = 1 << 30;
 
-/// Appends the frame of `message` to `output`, which is unchanged on failure.
-pub fn encode_frame(message: &Message, output: &mut Vec<u8>) -> anyhow::Result<()> {
+/// `M` is a `Message` or a reference to one. All variants but the first belong to `segmentation`.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Frame<'a, M> {
+    Message(M),
+    Start {
+        id: u64,
+        envelope: M,
+        payload_lengths: Vec<usize>,
+    },
+    Segment {
+        id: u64,
+        #[serde(serialize_with = "serialize_bytes")]
+        data: &'a [u8],
+    },
+    /// This many further bytes of segments have arrived.
+    Acknowledgement {
+        byte_count: usize,
+    },
+}
+
+/// Serde would otherwise serialize a slice one byte at a time.
+fn serialize_bytes<S: Serializer>(data: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(data)
+}
+
+/// Appends `frame` to `output`, which is unchanged on failure.
+pub fn encode_frame(frame: &Frame<'_, &Message>, output: &mut Vec<u8>) -> anyhow::Result<()> {
     let frame_offset = output.len();
     output.extend_from_slice(&[0; HEADER_BYTES]);
-    postcard::to_io(message, &mut *output).expect("every message is serializable");
+    postcard::to_io(frame, &mut *output).expect("every message is serializable");
     let (header, payload) = output[frame_offset..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());
@@ -23,7 +49,7 @@ pub fn encode_frame(message: &Message, output: &mut Vec<u8>) -> anyhow::Result<(
 }
 
 /// Decodes the frame at the start of `input` and advances `input` past it. Returns `None` for an incomplete frame.
-pub fn decode_frame(input: &mut &[u8]) -> anyhow::Result<Option<Message>> {
+pub fn decode_frame<'a>(input: &mut &'a [u8]) -> anyhow::Result<Option<Frame<'a, Message>>> {
     let Some((header, remainder)) = input.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let header = u64::from_le_bytes(*header);
     let (length, expected_checksum) = (header as u32 as usize, (header >> 32) as u32);
@@ -47,7 +73,7 @@ mod tests {
 
     fn encode_sample() -> Vec<u8> {
         let mut frame = Vec::new();
-        encode_frame(&Message::NotLeader { call: CallId(7), leader: None }, &mut frame).unwrap();
+        encode_frame(&Frame::Message(&Message::NotLeader { call: CallId(7), leader: None }), &mut frame).unwrap();
         frame
     }
 
@@ -61,7 +87,10 @@ mod tests {
         }
         let frames = frame.repeat(2);
         let mut input = &frames[..];
-        assert!(matches!(decode_frame(&mut input), Ok(Some(Message::NotLeader { call: CallId(7), leader: None }))));
+        assert!(matches!(
+            decode_frame(&mut input),
+            Ok(Some(Frame::Message(Message::NotLeader { call: CallId(7), leader: None })))
+        ));
         assert_eq!(input, frame);
     }
 

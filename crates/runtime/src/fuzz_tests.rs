@@ -1,6 +1,7 @@
-use crate::frame::{decode_frame, encode_frame};
+use crate::frame::{Frame, decode_frame, encode_frame};
 use crate::handshake::{Authenticator, NodeIdentity};
 use crate::secret::Secret;
+use crate::segmentation::Reassembly;
 use hearthdb_base::{Address, NodeId, RegionId, ShardId};
 use hearthdb_fuzz::run_target;
 use hearthdb_protocol::data::DataResponse;
@@ -14,14 +15,30 @@ fn fuzz_peer_frames() {
         Message::Response { call, response: Response::Data(DataResponse::Committed), claim: None, queue_delay_us: 0 },
     ];
     // The padding supplies the fields of a longer message when a mutation changes a variant.
-    let seeds = messages.map(|message| [postcard::to_stdvec(&message).unwrap(), vec![1; 60]].concat());
+    let [request, response] = messages;
+    let frames = [
+        Frame::Message(request),
+        Frame::Message(response.clone()),
+        Frame::Start { id: 1, envelope: response, payload_lengths: vec![] },
+    ];
+    let seeds = frames.map(|frame| [postcard::to_stdvec(&frame).unwrap(), vec![1; 60]].concat());
     run_target(seeds, |payload| {
         drop(decode_frame(&mut &*payload));
         let header = [payload.len() as u32, crc32c::crc32c(payload)].map(u32::to_le_bytes);
-        let Ok(Some(message)) = decode_frame(&mut &[header.as_flattened(), payload].concat()[..]) else { return false };
-        let mut encoded = Vec::new();
-        encode_frame(&message, &mut encoded).unwrap();
-        assert_eq!(format!("{:?}", decode_frame(&mut &encoded[..]).unwrap().unwrap()), format!("{message:?}"));
+        let input = [header.as_flattened(), payload].concat();
+        let message = match decode_frame(&mut &input[..]) {
+            Ok(Some(Frame::Message(message))) => message,
+            Ok(Some(Frame::Start { id, envelope, mut payload_lengths })) => {
+                payload_lengths.iter_mut().for_each(|length| *length %= 1 << 16);
+                let mut reassembly = Reassembly::default();
+                return reassembly.start_message(id, envelope, payload_lengths).is_ok()
+                    | reassembly.add_segment(id, payload).is_ok();
+            }
+            _ => return false,
+        };
+        let (frame, mut encoded) = (Frame::Message(&message), Vec::new());
+        encode_frame(&frame, &mut encoded).unwrap();
+        assert_eq!(format!("{:?}", decode_frame(&mut &encoded[..]).unwrap().unwrap()), format!("{frame:?}"));
         true
     });
 }

@@ -19,6 +19,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that acknowledges nothing, or leaves its receive window closed, is disconnected after this time.
 const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// Bounds the kernel memory of a client that does not read, which would otherwise be 4 MiB.
+const MAX_UNSENT_KERNEL_BYTES: u32 = 256 << 10;
 
 pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -90,6 +92,7 @@ pub async fn accept_clients(
         let tls_acceptor = tls_acceptor.clone();
         async move {
             configure_socket(&socket, CLIENT_STALL_TIMEOUT)?;
+            socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
             let stream = match tls_acceptor {
                 Some(acceptor) => Stream::from_tls(acceptor.accept(socket).await?.into())?,
                 None => Stream::from_tcp(socket)?,

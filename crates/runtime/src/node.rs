@@ -62,7 +62,7 @@ pub struct NodeOptions {
 
 /// A node whose ports are bound. The Tokio runtime on which it is used becomes its control thread.
 pub struct Node {
-    options: Arc<NodeOptions>,
+    options: NodeOptions,
     listener: TcpListener,
     metrics_listener: TcpListener,
 }
@@ -72,7 +72,7 @@ impl Node {
         Ok(Self {
             listener: bind_listener(options.listen_address)?,
             metrics_listener: bind_listener(options.metrics_address)?,
-            options: Arc::new(options),
+            options,
         })
     }
 
@@ -86,8 +86,13 @@ impl Node {
 
     /// Runs the workers until all have stopped or one has failed. `shutdown_request` starts a graceful shutdown.
     pub async fn run_workers(self, factory: WorkerFactory, shutdown_request: impl Future) -> anyhow::Result<()> {
-        let Self { options, listener, metrics_listener } = self;
+        let Self { mut options, listener, metrics_listener } = self;
         let descriptor_limit = reserve_descriptors(&listener)?;
+        let max_connection_count = (options.max_client_connections as u64)
+            .min(descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR)
+            as usize;
+        options.max_client_connections = max_connection_count;
+        let options = Arc::new(options);
         let connector = Arc::new(create_connector(&options)?);
         let inboxes = connector.inboxes.clone();
         let mut workers = pin!(start_workers(&options, &connector, &factory)?);
@@ -98,10 +103,8 @@ impl Node {
         let metrics_acceptor = client_acceptor.clone().filter(|_| !options.metrics_address.ip().is_loopback());
         tasks.spawn(serve_http(metrics_listener, metrics_acceptor, inboxes.clone()));
         let client_task = if options.descriptor.role == NodeRole::Front {
-            let max_connection_count = (options.max_client_connections as u64)
-                .min(descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR);
             tracing::info!(max_connection_count, descriptor_limit, "accepting clients");
-            Some(tasks.spawn(accept_clients(listener, max_connection_count as usize, client_acceptor, inboxes.clone())))
+            Some(tasks.spawn(accept_clients(listener, max_connection_count, client_acceptor, inboxes.clone())))
         } else {
             tasks.spawn(connector.accept_peers(listener));
             None
@@ -194,6 +197,7 @@ fn create_context(
     let address = Address { node: options.descriptor.get_id(), worker: worker_index };
     let conditions_file = options.network_conditions_file.as_deref();
     let conditions = conditions_file.map(|path| ConditionsReader::open(path, &options.descriptor.name)).transpose()?;
+    job_pools.attach_worker_thread();
     Ok(LoopContext {
         address,
         clients: Clients::new(options.settings.max_client_output_bytes),
@@ -201,6 +205,7 @@ fn create_context(
         peers: Peers::new(address, connector, DeliveryQueue::new(conditions)),
         job_pools,
         last_job_id: JobId(0),
+        max_client_count: options.max_client_connections,
         random_generator: rand::rng(),
         iteration_durations: Default::default(),
     })

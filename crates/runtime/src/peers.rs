@@ -4,15 +4,17 @@
 //! and no connection, and both sides send over it. If both connect simultaneously, both send over the connection that
 //! the lower address opened, so that TCP acknowledgements travel with replies.
 //!
-//! Messages are dropped if the link's queue is full, its connection breaks, or a connection attempt fails. The last
-//! two cases produce `PeerDisconnected`.
+//! Messages are dropped if the link's connection breaks or stalls, or a connection attempt fails. All of these produce
+//! `PeerDisconnected`. Large messages wait in a `SendQueue`, so only a flood of small ones reaches `MAX_QUEUED_BYTES`.
 
-use crate::connector::Connector;
+use crate::clock;
+use crate::connector::{Connector, PEER_STALL_TIMEOUT};
 use crate::delivery_queue::DeliveryQueue;
-use crate::frame::{decode_frame, encode_frame};
+use crate::frame::{Frame, decode_frame, encode_frame};
 use crate::handshake::{Hello, NodeIdentity};
+use crate::segmentation::{Reassembly, SendQueue};
 use crate::stream::{Stream, Token};
-use hearthdb_base::{Address, NodeId};
+use hearthdb_base::{Address, Instant, NodeId};
 use hearthdb_protocol::message::{Channel, Message};
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Event;
@@ -23,10 +25,19 @@ use slab::Slab;
 use std::mem;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Duration;
 
-/// A message is dropped if its link already has more unsent bytes than this.
+/// A message is dropped if its link already has more unsent bytes of encoded frames than this.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
-const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
+const RETAINED_OUTPUT_BYTES: usize = 512 << 10;
+/// An incomplete frame up to this size is moved to the shared input buffer before the next read.
+const MAX_MOVED_FRAME_BYTES: usize = 128 << 10;
+const MIN_READ_BYTES: usize = 128 << 10;
+/// The window for segments on the interactive channel inside a region. It takes 4 ms at 1 Gbit/s.
+const SMALL_WINDOW_BYTES: usize = 512 << 10;
+/// The window on other links. It allows 80 MB/s at a round trip of 100 ms.
+const LARGE_WINDOW_BYTES: usize = 8 << 20;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct LinkKey {
@@ -40,6 +51,7 @@ struct Link {
     connection_indexes: [Option<usize>; 2],
     /// Frames that wait for a connection. Empty while one exists.
     queued_frames: Vec<u8>,
+    queued_large_messages: SendQueue,
     is_connecting: bool,
     /// Consecutive failed connection attempts.
     failure_count: u32,
@@ -57,6 +69,9 @@ struct Connection {
     stream: Stream,
     /// The received part of an incomplete frame.
     partial_frame: Vec<u8>,
+    large_messages: SendQueue,
+    window_bytes: usize,
+    reassembly: Reassembly,
     /// Whether the connection is in `Peers::pending_indexes`.
     is_pending: bool,
     /// The socket's send buffer is full. Writes resume when epoll reports space.
@@ -96,6 +111,7 @@ pub struct Peers {
     connections: Slab<Connection>,
     /// Connections to write to at the end of this iteration.
     pending_indexes: Vec<usize>,
+    next_stall_check_time: Instant,
     metrics: PeerMetrics,
 }
 
@@ -109,6 +125,7 @@ impl Peers {
             links: FxHashMap::default(),
             connections: Slab::new(),
             pending_indexes: Vec::new(),
+            next_stall_check_time: Instant::default(),
             metrics: PeerMetrics::new(local_address.worker),
         }
     }
@@ -122,7 +139,7 @@ impl Peers {
 
     pub fn send_message(&mut self, to: Address, message: &Message) {
         let key = LinkKey { address: to, channel: message.get_channel() };
-        match self.prepare_output(key).map(|output| encode_frame(message, output)) {
+        match self.prepare_output(key).map(|(output, large_messages)| large_messages.add_message(message, output)) {
             Some(Ok(())) => return self.metrics.sent_messages.increment(1),
             Some(Err(error)) => tracing::error!(%error, "cannot send a message"),
             None => {}
@@ -130,22 +147,24 @@ impl Peers {
         self.metrics.dropped_messages.increment(1);
     }
 
-    /// Returns the buffer for the link's next frame and schedules its transmission, or `None` to drop the message.
-    fn prepare_output(&mut self, key: LinkKey) -> Option<&mut Vec<u8>> {
+    /// Returns the link's queues and schedules their transmission, or `None` to drop the message.
+    fn prepare_output(&mut self, key: LinkKey) -> Option<(&mut Vec<u8>, &mut SendQueue)> {
         if self.deliveries.is_isolated_from(key.address.node) {
             return None;
         }
         if let Some(index) = self.links.get(&key).and_then(Link::get_sending_index) {
             self.mark_pending(index);
-            let stream = &mut self.connections[index].stream;
-            return (stream.get_unsent_length() <= MAX_QUEUED_BYTES).then(|| stream.get_output_buffer());
+            let Connection { stream, large_messages, .. } = &mut self.connections[index];
+            return (stream.get_unsent_length() <= MAX_QUEUED_BYTES)
+                .then(|| (stream.get_output_buffer(), large_messages));
         }
         let socket_address = self.socket_addresses.get(&key.address.node)?;
         let link = self.links.entry(key).or_default();
         if !mem::replace(&mut link.is_connecting, true) {
             self.connector.start_connection(self.local_address.worker, key, socket_address.clone(), link.failure_count);
         }
-        (link.queued_frames.len() <= MAX_QUEUED_BYTES).then_some(&mut link.queued_frames)
+        (link.queued_frames.len() <= MAX_QUEUED_BYTES)
+            .then_some((&mut link.queued_frames, &mut link.queued_large_messages))
     }
 
     /// Returns the index of the new connection.
@@ -164,11 +183,16 @@ impl Peers {
         link.is_connecting &= !is_outbound;
         link.failure_count = 0;
         *stream.get_output_buffer() = mem::take(&mut link.queued_frames);
+        let is_latency_critical =
+            key.channel == Channel::Interactive && remote.node.region == self.connector.authenticator.identity.region;
         let index = self.connections.insert(Connection {
             link: key,
             remote: remote.node,
             stream,
             partial_frame: Vec::new(),
+            large_messages: mem::take(&mut link.queued_large_messages),
+            window_bytes: if is_latency_critical { SMALL_WINDOW_BYTES } else { LARGE_WINDOW_BYTES },
+            reassembly: Reassembly::default(),
             is_pending: false,
             is_blocked: false,
         });
@@ -183,7 +207,7 @@ impl Peers {
         link.is_connecting = false;
         if link.get_sending_index().is_none() {
             link.failure_count = link.failure_count.saturating_add(1);
-            link.queued_frames = Vec::new();
+            (link.queued_frames, link.queued_large_messages) = Default::default();
             self.deliveries.push_event(key.address.node, Event::PeerDisconnected(key.address.node));
         }
     }
@@ -203,20 +227,62 @@ impl Peers {
     }
 
     fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
-        let Connection { link, stream, partial_frame, .. } = &mut self.connections[index];
-        // The rest of an incomplete frame is received in place, so a large message is not copied between buffers.
-        let is_continuation = !partial_frame.is_empty();
-        let input = if is_continuation { &mut *partial_frame } else { shared_input };
+        let Connection { link, stream, partial_frame, large_messages, window_bytes, reassembly, .. } =
+            &mut self.connections[index];
+        // The rest of a long frame is received in place, so that it is not copied for every read.
+        let is_in_place = partial_frame.len() > MAX_MOVED_FRAME_BYTES;
+        let input = if is_in_place {
+            &mut *partial_frame
+        } else {
+            shared_input.append(partial_frame);
+            shared_input
+        };
+        input.reserve(MIN_READ_BYTES);
         stream.read_input(input)?;
         self.metrics.reads.increment(1);
-        let mut remainder = &input[..];
-        while let Some(message) = decode_frame(&mut remainder)? {
-            self.deliveries.push_event(link.address.node, Event::Message { from: link.address, message });
+        let (mut remainder, mut segment_bytes) = (&input[..], 0);
+        while let Some(frame) = decode_frame(&mut remainder)? {
+            let message = match frame {
+                Frame::Message(message) => Some(message),
+                Frame::Start { id, envelope, payload_lengths } => {
+                    reassembly.start_message(id, envelope, payload_lengths)?
+                }
+                Frame::Segment { id, data } => {
+                    segment_bytes += data.len();
+                    reassembly.add_segment(id, data)?
+                }
+                Frame::Acknowledgement { byte_count } => {
+                    large_messages.handle_acknowledgement(clock::get_time(), byte_count)?;
+                    None
+                }
+            };
+            if let Some(message) = message.filter(|message| !large_messages.absorb_request(message)) {
+                self.deliveries.push_event(link.address.node, Event::Message { from: link.address, message });
+            }
         }
-        if !is_continuation || remainder.len() < input.len() {
+        if !is_in_place || remainder.len() < input.len() {
             *partial_frame = remainder.to_vec();
         }
+        if segment_bytes > 0 {
+            encode_frame(&Frame::Acknowledgement { byte_count: segment_bytes }, stream.get_output_buffer())?;
+        }
+        if segment_bytes > 0 || large_messages.can_encode_segments(*window_bytes) {
+            self.mark_pending(index);
+        }
         Ok(())
+    }
+
+    /// A window fits in the socket buffers, so the kernel does not notice that the peer has stopped reading it.
+    pub fn close_stalled_connections(&mut self, now: Instant) {
+        if now < self.next_stall_check_time {
+            return;
+        }
+        self.next_stall_check_time = now + STALL_CHECK_INTERVAL;
+        let is_stalled =
+            |connection: &Connection| connection.large_messages.get_stall_duration(now) > PEER_STALL_TIMEOUT;
+        while let Some((index, _)) = self.connections.iter().find(|(_, connection)| is_stalled(connection)) {
+            self.remove_connection(index, "the peer does not acknowledge segments");
+        }
     }
 
     /// Writes once to each connection that has new output or has become writable.
@@ -230,17 +296,27 @@ impl Peers {
 
     /// Writes once to the connection at `index`, if it has new output or has become writable.
     pub fn write_connection(&mut self, index: usize, poller: &OwnedFd) {
-        let Some(Connection { stream, is_pending: is_pending @ true, is_blocked, .. }) =
-            self.connections.get_mut(index)
+        let Some(Connection {
+            stream, is_pending: is_pending @ true, is_blocked, large_messages, window_bytes, ..
+        }) = self.connections.get_mut(index)
         else {
             return;
         };
+        if large_messages.can_encode_segments(*window_bytes)
+            && let Err(error) =
+                large_messages.encode_segments(clock::get_time(), *window_bytes, stream.get_output_buffer())
+        {
+            return self.remove_connection(index, &error.to_string());
+        }
+        let has_more_output = large_messages.can_encode_segments(*window_bytes);
         let unsent_length = stream.get_unsent_length();
         let result = stream.write_output(RETAINED_OUTPUT_BYTES);
         (*is_pending, *is_blocked) = (false, stream.has_unsent_output());
         self.metrics.writes.increment(1);
         self.metrics.sent_bytes.increment((unsent_length - stream.get_unsent_length()) as u64);
-        if let Err(error) = result.and_then(|()| stream.update_interest(poller, Token::Peer(index), true)) {
+        if let Err(error) =
+            result.and_then(|()| stream.update_interest(poller, Token::Peer(index), true, has_more_output))
+        {
             self.remove_connection(index, &error.to_string());
         }
     }

@@ -10,8 +10,8 @@ use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use tokio_rustls::TlsStream;
 
-/// The minimum buffer space that a read offers to the kernel.
-const READ_BYTES: usize = 64 << 10;
+/// The most ciphertext that one read takes.
+const MAX_TLS_READ_BYTES: usize = 64 << 10;
 
 /// Identifies the source of an epoll event.
 #[derive(Clone, Copy)]
@@ -89,12 +89,18 @@ impl Stream {
         self.get_unsent_length() > 0 || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
     }
 
-    /// Requests level-triggered events: for input if `should_read`, and for buffer space while output is unsent.
-    /// Makes a system call only if that changes the registration.
-    pub fn update_interest(&mut self, poller: &OwnedFd, token: Token, should_read: bool) -> io::Result<()> {
+    /// Requests level-triggered events: for input if `should_read`, and for buffer space while output is unsent or
+    /// the caller `has_more_output`. Makes a system call only if that changes the registration.
+    pub fn update_interest(
+        &mut self,
+        poller: &OwnedFd,
+        token: Token,
+        should_read: bool,
+        has_more_output: bool,
+    ) -> io::Result<()> {
         let mut interest = EventFlags::empty();
         interest.set(EventFlags::IN, should_read);
-        interest.set(EventFlags::OUT, self.has_unsent_output());
+        interest.set(EventFlags::OUT, has_more_output || self.has_unsent_output());
         match self.interest.replace(interest) {
             None => epoll::add(poller, &self.socket, token.into(), interest)?,
             Some(previous) if previous != interest => epoll::modify(poller, &self.socket, token.into(), interest)?,
@@ -103,23 +109,18 @@ impl Stream {
         Ok(())
     }
 
-    /// Appends the plaintext that one `recv` yields, which may be none, to `input`. The end of the stream is an error.
+    /// Appends the plaintext that one `recv` yields, which may be none, to `input`. The spare capacity of `input` must
+    /// not be zero, and bounds the read. The end of the stream is an error.
     pub fn read_input(&mut self, input: &mut Vec<u8>) -> io::Result<()> {
         match &mut self.tls {
-            None => {
-                input.reserve(READ_BYTES);
-                get_received_data(recv(&self.socket, spare_capacity(input), RecvFlags::empty())).map(drop)
-            }
+            None => get_received_data(recv(&self.socket, spare_capacity(input), RecvFlags::empty())).map(drop),
             Some(tls) => read_tls_input(&self.socket, tls, input),
         }
     }
 
     /// Sends as much output as the socket accepts. An emptied buffer keeps at most `retained_capacity` bytes.
     pub fn write_output(&mut self, retained_capacity: usize) -> io::Result<()> {
-        match self.send_output() {
-            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-            _ => {}
-        }
+        self.output_offset += send_data(&self.socket, self.tls.as_deref_mut(), &self.output[self.output_offset..])?;
         // Compacting only after half of the buffer has been sent keeps the total cost linear.
         if self.output_offset >= self.get_unsent_length() {
             self.output.drain(..self.output_offset);
@@ -131,20 +132,33 @@ impl Stream {
         Ok(())
     }
 
-    fn send_output(&mut self) -> io::Result<()> {
-        let Some(tls) = &mut self.tls else {
-            if self.get_unsent_length() > 0 {
-                self.output_offset += send(&self.socket, &self.output[self.output_offset..], SendFlags::NOSIGNAL)?;
+    /// Sends a prefix of `data` without buffering it, and returns its length. Sends nothing while output is unsent.
+    pub fn write_unbuffered(&mut self, data: &[u8]) -> io::Result<usize> {
+        if self.has_unsent_output() { Ok(0) } else { send_data(&self.socket, self.tls.as_deref_mut(), data) }
+    }
+}
+
+/// Returns the number of bytes of `data` that the socket or the TLS buffer has accepted.
+fn send_data(mut socket: &TcpStream, tls: Option<&mut rustls::Connection>, data: &[u8]) -> io::Result<usize> {
+    let mut length = 0;
+    let send_all = || -> io::Result<()> {
+        let Some(tls) = tls else {
+            if !data.is_empty() {
+                length = send(socket, data, SendFlags::NOSIGNAL)?;
             }
             return Ok(());
         };
         loop {
-            self.output_offset += tls.writer().write(&self.output[self.output_offset..])?;
+            length += tls.writer().write(&data[length..])?;
             if !tls.wants_write() {
                 return Ok(());
             }
-            tls.write_tls(&mut self.socket)?;
+            tls.write_tls(&mut socket)?;
         }
+    };
+    match send_all() {
+        Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+        _ => Ok(length),
     }
 }
 
@@ -162,8 +176,9 @@ fn get_received_data<T>(result: Result<(T, usize), Errno>) -> io::Result<Option<
 #[inline(never)]
 fn read_tls_input(socket: &TcpStream, tls: &mut rustls::Connection, input: &mut Vec<u8>) -> io::Result<()> {
     // rustls reads 4 KiB at a time, so it is given a buffer instead of the socket.
-    let mut buffer = [MaybeUninit::<u8>::uninit(); READ_BYTES];
-    let received = get_received_data(recv(socket, &mut buffer, RecvFlags::empty()))?;
+    let mut buffer = [MaybeUninit::<u8>::uninit(); MAX_TLS_READ_BYTES];
+    let length = input.spare_capacity_mut().len().min(MAX_TLS_READ_BYTES);
+    let received = get_received_data(recv(socket, &mut buffer[..length], RecvFlags::empty()))?;
     let mut ciphertext: &[u8] = received.map_or(&[], |(initialized, _)| initialized);
     loop {
         tls.process_new_packets().map_err(io::Error::other)?;

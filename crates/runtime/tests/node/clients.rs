@@ -1,10 +1,12 @@
 use crate::harness::{ReportedEvent, TIMEOUT, TestNode, build_options};
+use bytes::Bytes;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::ConnectionId;
 use hearthdb_runtime::{NodeOptions, RuntimeSettings};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroU8;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// More than the kernel buffers for one connection.
@@ -91,4 +93,25 @@ fn evict_the_client_that_stalled_first() {
     assert!(matches!(front.receive_event(), ReportedEvent::ClientDisconnected(id) if id == first));
     front.run_action(move |context| context.close_client(second));
     assert_eq!(read_until_closed(second_socket).len(), LARGE_REPLY_BYTES);
+}
+
+#[test]
+fn hold_parts_until_they_are_read_or_the_client_is_aborted() {
+    let settings = RuntimeSettings { max_client_output_bytes: 1000, ..RuntimeSettings::default() };
+    let front = TestNode::start(NodeOptions { settings, ..build_front_options() });
+    let [(socket, reader, _), (_idle_socket, idle_client, _)] = [(); 2].map(|()| connect_client(&front));
+    let owner: Arc<[u8]> = Vec::from_iter(0..251).repeat(LARGE_REPLY_BYTES / 251).into();
+    for connection in [reader, idle_client] {
+        let part = Bytes::from_owner(owner.clone());
+        front.run_action(move |context| {
+            context.send_to_client(connection, b"first");
+            context.send_parts_to_client(connection, &[Bytes::from("header"), part]);
+            context.send_to_client(connection, b"last");
+        });
+    }
+    front.run_action(move |context| context.close_client(reader));
+    assert!(read_until_closed(socket) == [b"firstheader", &owner[..], b"last"].concat());
+    assert_eq!(Arc::strong_count(&owner), 2);
+    front.run_action(move |context| context.abort_client(idle_client));
+    assert_eq!(Arc::strong_count(&owner), 1);
 }

@@ -1,5 +1,6 @@
 use crate::harness::{ReportedEvent, TestNode, build_options};
 use bytes::Bytes;
+use hearthdb_base::Address;
 use hearthdb_protocol::data::{DataResponse, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Response};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
@@ -11,9 +12,13 @@ use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
 fn build_message(payload: impl Into<Bytes>) -> Message {
+    build_response(1, payload)
+}
+
+fn build_response(call: u64, payload: impl Into<Bytes>) -> Message {
     let response =
         DataResponse::Executed { reply: payload.into(), cursor: None, transaction: TransactionState::Closed };
-    Message::Response { call: CallId(1), response: Response::Data(response), claim: None, queue_delay_us: 0 }
+    Message::Response { call: CallId(call), response: Response::Data(response), claim: None, queue_delay_us: 0 }
 }
 
 #[track_caller]
@@ -52,11 +57,25 @@ fn exchange_small_and_large_messages_with_and_without_tls() {
         for (sender, receiver) in [(&front, &store), (&store, &front)] {
             for length in lengths {
                 sender.send_message(&receiver.descriptor, 0, build_message(data.slice(..length)));
-            }
-            for length in lengths {
                 expect_message(receiver, sender, data.slice(..length));
             }
         }
+    }
+}
+
+#[test]
+fn send_small_message_ahead_of_large_ones_and_drop_none() {
+    let [sender, receiver] = ["a", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
+    transfer_message(&sender, &receiver, "connect");
+    let (large_payload, address) =
+        (Bytes::from(vec![7; 15 << 20]), Address { node: receiver.descriptor.get_id(), worker: 0 });
+    sender.run_action(move |context| {
+        (2..22).for_each(|call| context.send_message(address, &build_response(call, large_payload.clone())));
+        context.send_message(address, &build_message("small"));
+    });
+    expect_message(&receiver, &sender, "small");
+    for _ in 0..20 {
+        assert!(matches!(receiver.receive_event(), ReportedEvent::Message(..)));
     }
 }
 
