@@ -218,6 +218,10 @@ impl FrontWorker {
         was_resent: bool,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
+        let result = result.map(|response| match response {
+            Response::TracedData(response, _) => Response::Data(response),
+            response => response,
+        });
         let has_other_delivery = operation.was_sent || was_resent;
         // No leader executes a write of term 0, however often it is delivered.
         operation.was_sent |= !matches!(

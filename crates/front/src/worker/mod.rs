@@ -30,7 +30,7 @@ use forwarding::Operation;
 use hearthdb_base::Instant;
 use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
-use hearthdb_protocol::message::Response;
+use hearthdb_protocol::message::{Message, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
 use hearthdb_query::QueryCache;
@@ -105,10 +105,12 @@ impl FrontWorker {
     pub fn new(shared: Arc<SharedState>, context: &mut dyn Context) -> Self {
         let settings = &shared.settings;
         let now = context.get_time();
+        let mut router = Router::new(settings.topology.clone());
+        router.set_own_region(settings.region);
         Self {
             now,
             start_time: now,
-            router: Router::new(settings.topology.clone()),
+            router,
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
             sessions: SessionTable::new(shared.sessions.clone(), settings),
             internal_sessions: Vec::new(),
@@ -198,6 +200,9 @@ impl Worker for FrontWorker {
         self.now = context.get_time();
         match event {
             Event::ClientData { connection, data } => self.handle_client_data(context, connection, data),
+            Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
+                self.router.limit_leader_losses(call, 1);
+            }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
             Event::ClientDisconnected(connection) => self.release_connection(connection),
@@ -250,6 +255,9 @@ impl Worker for FrontWorker {
     }
 
     fn get_status(&self) -> WorkerStatus {
+        if let Some(reason) = self.router.get_failure() {
+            return WorkerStatus::Failed { reason: reason.into() };
+        }
         match &self.shutdown {
             Some(shutdown) if shutdown.is_complete => WorkerStatus::Stopped,
             Some(_) => WorkerStatus::NotReady { reason: "the front is shutting down".into() },

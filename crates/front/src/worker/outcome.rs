@@ -18,17 +18,6 @@ use hearthdb_protocol::worker::Context;
 use hearthdb_query::StatementContext;
 
 impl Operation {
-    fn get_statement(&self) -> Option<&Statement> {
-        match &self.action {
-            DataOperation::Read { statement, .. }
-            | DataOperation::GetMore { statement, .. }
-            | DataOperation::Write { statement, .. }
-            | DataOperation::Begin { statement, .. }
-            | DataOperation::Continue { statement, .. } => Some(statement),
-            _ => None,
-        }
-    }
-
     /// Returns the transaction that this statement has left open on the store.
     fn find_store_transaction(&self, route: &Route, state: TransactionState) -> Option<StoreTransaction> {
         let TransactionState::Open { handle, has_writes } = state else { return None };
@@ -122,7 +111,7 @@ impl FrontWorker {
             is_retryable_write: matches!(operation.action, DataOperation::Write { has_driver_id: true, .. }),
             ..StatementContext::default()
         };
-        let statement = operation.get_statement().expect("only a statement reads a missing database");
+        let statement = operation.action.get_statement().expect("only a statement reads a missing database");
         let output = execute_on_empty_database(&mut self.query_cache, statement_context, &statement.command)?;
         match operation.request.transaction {
             Some((user, number)) if output.failed => self.sessions.abort_transaction(user, number),
@@ -170,7 +159,7 @@ impl FrontWorker {
         position: Option<CursorPosition>,
     ) -> Result<(), Failure> {
         let user = operation.user.id;
-        let (Some(position), Some(&Statement { cursor_id, .. })) = (position, operation.get_statement()) else {
+        let (Some(position), Some(&Statement { cursor_id, .. })) = (position, operation.action.get_statement()) else {
             if let Some(cursor_id) = operation.continued_cursor_id {
                 self.shared.cursors.remove_cursor(user, cursor_id, &operation.database_name);
             }

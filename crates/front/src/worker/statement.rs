@@ -80,7 +80,7 @@ impl FrontWorker {
         };
 
         let Command { body, role, generic, .. } = command;
-        let statement = Statement { command: body.into_bytes().into(), cursor_id };
+        let statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, Default::default());
         let schema = SchemaHint::default();
         let is_empty =
             is_reserved_database(&database_name) || (matches!(role, TransactionRole::Later(_)) && store.is_none());

@@ -249,7 +249,8 @@ impl Fixture {
         match message {
             Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
             Message::Probe(probe) => {
-                let answer = Some(ProbeAnswer { term: 1, is_recovered: true, leader: Some(store.node) });
+                let answer =
+                    Some(ProbeAnswer { term: 1, is_recovered: true, leader: Some(store.node), ..Default::default() });
                 let reply = ProbeReply { id: probe.id, answers: probe.shards.iter().map(|_| answer).collect() };
                 Some(Message::ProbeReply { shards: probe.shards, reply })
             }
