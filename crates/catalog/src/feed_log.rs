@@ -3,21 +3,22 @@
 //! A batch is stored under its `previous_sequence`, in the segment that contains that number. Each segment is a
 //! keyspace, so trimming needs no read.
 
-use crate::rows::{Table, decode_value, encode_value, scan_rows};
+use crate::rows::{Table, decode_value, define_struct_layout, encode_value, scan_rows};
 use hearthdb_protocol::catalog::{DirectoryResponse, Feed, FeedBatch};
 use hearthdb_storage::{KeyspaceId, ReadError, Snapshot, WriteBatch};
-use serde::{Deserialize, Serialize};
 
 /// Part of the stored format.
 const SEGMENT_CHANGES: u64 = 8192;
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct FeedLog {
     /// The number of the last change.
     pub sequence: u64,
     first_segment: u64,
 }
+
+define_struct_layout!(FeedLog { sequence, first_segment });
 
 impl FeedLog {
     pub fn append_batch(&mut self, writes: &mut WriteBatch, feed: Feed, batch: &FeedBatch) {

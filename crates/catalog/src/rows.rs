@@ -1,17 +1,30 @@
 //! The stored format of the catalog and of the directories.
 //!
-//! A value is a version byte followed by its `postcard` encoding; the storage engine adds checksums. Entries have the
+//! A value is a version byte followed by its `Layout`; the storage engine adds checksums. Entries have the
 //! same rows in the catalog and in a directory, so a snapshot copies them without decoding.
+
+mod layout;
+mod protocol_layouts;
+
+pub use layout::Layout;
+pub(crate) use layout::{define_enum_layout, define_struct_layout};
 
 use bytes::Bytes;
 use hearthdb_protocol::catalog::{Entry, EntryKey, Feed};
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-const FORMAT_VERSION: u8 = 1;
 const SCAN_STEP_ROWS: usize = 256;
 pub const METADATA_KEY: &[u8] = b"metadata";
+
+/// A type that is the value of a row.
+pub trait Row: Layout {
+    const VERSION: u8 = 1;
+
+    /// Reads a value that has a lower `version`.
+    fn read_old_version(_version: u8, _input: &mut &[u8]) -> Option<Self> {
+        None
+    }
+}
 
 /// Selects a keyspace.
 #[derive(Clone, Copy, Debug)]
@@ -70,25 +83,24 @@ pub fn encode_entry_key(key: &EntryKey) -> Vec<u8> {
     [tag, name.as_bytes()].concat()
 }
 
-pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Bytes {
+pub fn encode_value<T: Row>(value: &T) -> Bytes {
     let mut encoded = Vec::with_capacity(64);
-    encoded.push(FORMAT_VERSION);
-    postcard::to_extend(value, encoded).expect("encoding into a vector cannot fail").into()
+    encoded.push(T::VERSION);
+    value.write(&mut encoded);
+    encoded.into()
 }
 
-pub fn decode_value<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, ReadError> {
-    match encoded {
-        [FORMAT_VERSION, value @ ..] => postcard::from_bytes(value)
-            .map_err(|error| ReadError::Damaged(format!("invalid {}: {error}", std::any::type_name::<T>()))),
-        _ => Err(ReadError::Damaged(format!("unsupported catalog format version {:?}", encoded.first()))),
-    }
+pub fn decode_value<T: Row>(encoded: &[u8]) -> Result<T, ReadError> {
+    let value = encoded.split_first().and_then(|(&version, mut input)| {
+        let value = if version == T::VERSION { T::read(&mut input) } else { T::read_old_version(version, &mut input) };
+        value.filter(|_| input.is_empty())
+    });
+    value.ok_or_else(|| {
+        ReadError::Damaged(format!("invalid {} of format version {:?}", std::any::type_name::<T>(), encoded.first()))
+    })
 }
 
-pub fn read_value<T: DeserializeOwned>(
-    snapshot: &dyn Snapshot,
-    key: &[u8],
-    mode: ReadMode,
-) -> Result<Option<T>, ReadError> {
+pub fn read_value<T: Row>(snapshot: &dyn Snapshot, key: &[u8], mode: ReadMode) -> Result<Option<T>, ReadError> {
     snapshot.get(key, mode)?.map(|value| decode_value(&value)).transpose()
 }
 

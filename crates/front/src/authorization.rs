@@ -1,17 +1,32 @@
 //! Database names, and the roles that commands need on them.
 
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Role, User};
+use hearthdb_protocol::catalog::{Role, User, get_original_name};
 
 pub const ADMIN_DATABASE: &str = "admin";
 const MAX_DATABASE_NAME_BYTES: usize = 63;
-pub const ROLES: [Role; 4] = [Role::Read, Role::ReadWrite, Role::DbOwner, Role::Root];
+pub const ROLES: [Role; 8] = [
+    Role::Read,
+    Role::ReadWrite,
+    Role::DbOwner,
+    Role::UserAdmin,
+    Role::ClusterMonitor,
+    Role::Backup,
+    Role::Restore,
+    Role::Root,
+];
+/// The roles that see the names, homes and schemas of all databases.
+pub const CATALOG_READER_ROLES: [Role; 3] = [Role::ClusterMonitor, Role::Backup, Role::Restore];
 
 pub fn get_role_name(role: Role) -> &'static str {
     match role {
         Role::Read => "read",
         Role::ReadWrite => "readWrite",
         Role::DbOwner => "dbOwner",
+        Role::UserAdmin => "userAdmin",
+        Role::ClusterMonitor => "clusterMonitor",
+        Role::Backup => "backup",
+        Role::Restore => "restore",
         Role::Root => "root",
     }
 }
@@ -34,9 +49,10 @@ pub fn validate_database_name(name: &str) -> Result<(), CommandError> {
     Err(CommandError::new(ErrorCode::InvalidNamespace, message))
 }
 
-/// The error does not depend on whether the database exists.
+/// `role` is one from `Read` to `Root`. The error does not depend on whether the database exists.
 pub fn require_role(user: &User, role: Role, database_name: &str, command_name: &str) -> Result<(), CommandError> {
-    validate_database_name(database_name)?;
+    debug_assert!(role >= Role::Read, "{role:?} is not a role on data");
+    validate_database_name(database_name).or_else(|_| validate_database_name(get_original_name(database_name)))?;
     if user.get_role(database_name) >= Some(role) {
         return Ok(());
     }
@@ -46,6 +62,25 @@ pub fn require_role(user: &User, role: Role, database_name: &str, command_name: 
         get_role_name(role)
     );
     Err(CommandError::new(ErrorCode::Unauthorized, message))
+}
+
+/// Requires `root` or one of `roles`.
+pub fn require_any_role(user: &User, roles: &[Role], command_name: &str) -> Result<(), CommandError> {
+    if user.has_any_role(roles) {
+        return Ok(());
+    }
+    let role_names: Vec<_> = roles.iter().chain(&[Role::Root]).map(|role| get_role_name(*role)).collect();
+    let message = format!(
+        "not authorized on {ADMIN_DATABASE} to execute command {command_name}: user '{}' lacks the role {}",
+        user.name,
+        role_names.join(" or ")
+    );
+    Err(CommandError::new(ErrorCode::Unauthorized, message))
+}
+
+/// Requires the right to see the state of nodes and the operations of all users.
+pub fn require_monitor(user: &User, command_name: &str) -> Result<(), CommandError> {
+    require_any_role(user, &[Role::ClusterMonitor], command_name)
 }
 
 pub fn require_admin_database(database_name: &str, command_name: &str) -> Result<(), CommandError> {

@@ -1,14 +1,23 @@
 //! Requests to the catalog and to the regional directories.
 
+mod names;
+mod users;
+
+pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
+pub use users::{Actor, Role, RoleGrant, ScramVerifier, User, UserId};
+
 use crate::data::Home;
 use crate::lifecycle::{DatabaseStatus, MoveId};
 use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
-use hearthdb_base::DatabaseId;
+use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
-use std::fmt;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// The catalog drops a staged database that has not been renewed for this long.
+pub const STAGING_LEASE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
@@ -21,64 +30,6 @@ impl Route {
     /// Orders the routes that one name has had.
     pub fn is_newer_than(&self, other: &Self) -> bool {
         (self.database, self.home.epoch) > (other.database, other.home.epoch)
-    }
-}
-
-/// Assigned by the catalog and never reused, even when a user is dropped and created again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct UserId(pub u64);
-
-/// The SCRAM-SHA-256 verifier of a password.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ScramVerifier {
-    pub salt: Vec<u8>,
-    pub iteration_count: u32,
-    pub stored_key: [u8; 32],
-    pub server_key: [u8; 32],
-}
-
-impl fmt::Debug for ScramVerifier {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("ScramVerifier").finish_non_exhaustive()
-    }
-}
-
-/// Each role includes the lower ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Role {
-    Read,
-    ReadWrite,
-    DbOwner,
-    Root,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RoleGrant {
-    pub role: Role,
-    /// A database name, or a prefix followed by `*`. `Role::Root` applies to every database.
-    pub database_pattern: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct User {
-    pub id: UserId,
-    pub name: String,
-    /// Counts password changes and role removals.
-    pub revocation_count: u64,
-    pub verifier: ScramVerifier,
-    pub roles: Vec<RoleGrant>,
-    pub auto_create_region: Option<String>,
-}
-
-impl User {
-    /// Returns the highest role that the user has on `database_name`.
-    pub fn get_role(&self, database_name: &str) -> Option<Role> {
-        let is_match = |grant: &&RoleGrant| {
-            grant.role == Role::Root
-                || grant.database_pattern == database_name
-                || grant.database_pattern.strip_suffix('*').is_some_and(|prefix| database_name.starts_with(prefix))
-        };
-        self.roles.iter().filter(is_match).map(|grant| grant.role).max()
     }
 }
 
@@ -136,21 +87,49 @@ pub enum Command {
     MoveDatabase { name: String, to_region: String, should_wait: bool },
     /// Cancels the database's queued and undecided moves, and replies `Database` with the home at which it stays.
     CancelMove { name: String },
-    /// Replies `SchemaVersion`. Repeating the current definition keeps its version.
-    ApplySchema { name: String, collections: Bytes },
-    /// Replies `Done`, or fails with code 51003 if the user exists.
-    CreateUser { name: String, verifier: Box<ScramVerifier>, roles: Vec<RoleGrant>, auto_create_region: Option<String> },
-    /// Replies `Done`, or fails with `UserNotFound`. A field that is `None` keeps its value.
-    UpdateUser {
-        name: String,
+    /// Replies `Database`, whose name is the `StagedName`.
+    StageDatabase(Box<StagingRequest>),
+    /// Extends the lease by `STAGING_LEASE`. Replies `Done`, or fails with `NamespaceNotFound`.
+    RenewStagedDatabase { staged_name: String },
+    /// Gives the staged database its final name, in place of the live one. Replies `Database`, also if repeated.
+    CommitStagedDatabase { staged_name: String },
+    /// Replies `Done` once the staged database can no longer be switched.
+    AbortStagedDatabase { staged_name: String },
+    /// Replies `SchemaVersion`. Repeating the current definition keeps its version. An `expected_version` of 0 means that
+    /// the schema must not exist.
+    ApplySchema { name: String, collections: Bytes, expected_version: Option<u64> },
+    /// Replies `Done`.
+    ChangeUser { actor: Actor, name: String, change: UserChange },
+    /// Replies `Done`. The region gets the next `RegionId`.
+    AddRegion { name: String, stores: Vec<NodeDescriptor> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagingRequest {
+    /// The final name.
+    pub name: String,
+    /// Without it, the region is that of the live database, or else `default_region`.
+    pub region: Option<String>,
+    pub default_region: Option<String>,
+    pub schema: Option<String>,
+    pub should_replace: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UserChange {
+    /// Fails with code 51003 if the user exists. The others fail with `UserNotFound` if it does not.
+    Create {
+        verifier: Box<ScramVerifier>,
+        roles: Vec<RoleGrant>,
+        auto_create_region: Option<String>,
+    },
+    /// A field that is `None` keeps its value.
+    Update {
         verifier: Option<Box<ScramVerifier>>,
         roles: Option<Vec<RoleGrant>>,
         auto_create_region: Option<Option<String>>,
     },
-    /// Replies `Done`, or fails with `UserNotFound`.
-    DropUser { name: String },
-    /// Replies `Done`. The region gets the next `RegionId`.
-    AddRegion { name: String, stores: Vec<NodeDescriptor> },
+    Drop,
 }
 
 /// Selects up to `limit` names that start with `prefix` and sort after `after`.
@@ -192,13 +171,29 @@ pub enum Query {
 pub enum Reply {
     Done,
     Database(Box<DatabaseDescription>),
-    MovePending { move_id: MoveId, database: Box<DatabaseDescription> },
+    MovePending {
+        move_id: MoveId,
+        database: Box<DatabaseDescription>,
+    },
     SchemaVersion(u64),
     Databases(Page<DatabaseDescription>),
     Users(Page<Arc<User>>),
     Schemas(Page<(String, Schema)>),
     Moves(Page<MoveDescription>),
     Status(CatalogStatus),
+    /// `None` means that the database is dropped or being dropped.
+    Location(Option<DatabaseLocation>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DatabaseLocation {
+    pub home: Home,
+    /// The undecided move, also if it is being cancelled, and its target.
+    pub running_move: Option<(MoveId, ShardId)>,
+    /// Every move of the database up to this one has ended.
+    pub last_ended_move: MoveId,
+    /// The last move is decided, but `home` has not confirmed that it serves.
+    pub is_activating: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -279,6 +274,12 @@ pub enum CatalogRequest {
         name: String,
         move_id: MoveId,
         is_cancelling: bool,
+    },
+    /// From a data shard after a quorum override. Replies `Location`, with a claim. Fails for a database whose creation
+    /// the catalog has lost.
+    LocateDatabase {
+        name: String,
+        database: DatabaseId,
     },
 }
 

@@ -1,4 +1,4 @@
-//! Executes each command at most once, and implements those on users, schemas and regions.
+//! Executes each command at most once, and implements those on schemas and regions.
 //!
 //! Every outcome is stored, failures and repetitions included, in the table of the generation that the command names.
 //! A command whose generation has been deleted is never executed. So no duplicate, however late, takes effect.
@@ -10,15 +10,11 @@ use crate::rows::Table;
 use bytes::Bytes;
 use hearthdb_base::RegionId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{
-    Command, CommandId, Entry, EntryKey, Feed, Refusal, Reply, Role, RoleGrant, Schema, ScramVerifier, User, UserId,
-};
+use hearthdb_protocol::catalog::{Command, CommandId, Entry, EntryKey, Feed, Refusal, Reply, Schema, UserChange};
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
-use std::sync::Arc;
 use std::time::Duration;
 
-const USER_EXISTS_CODE: i32 = 51003;
 const MAX_SCHEMA_BYTES: usize = 1 << 20;
 const MAX_REGIONS: usize = 64;
 const MAX_TASKS: usize = 200_000;
@@ -57,8 +53,8 @@ pub fn get_region_name(topology: &Topology, region: RegionId) -> &str {
     topology.get_region(region).map_or("", |region| &region.name)
 }
 
-fn is_root(user: &User) -> bool {
-    user.roles.iter().any(|grant| grant.role == Role::Root)
+fn may_revoke_credential(command: &Command) -> bool {
+    matches!(command, Command::ChangeUser { change: UserChange::Update { .. } | UserChange::Drop, .. })
 }
 
 impl Catalog {
@@ -75,7 +71,7 @@ impl Catalog {
         if let Some(outcome) = self.state.read_row(context, table, &key)? {
             return Ok(outcome);
         }
-        let is_user_change = matches!(command, Command::UpdateUser { .. } | Command::DropUser { .. });
+        let is_user_change = may_revoke_credential(command);
         if !is_user_change {
             self.check_capacity(context)?;
         }
@@ -111,9 +107,10 @@ impl Catalog {
     }
 
     fn execute_command(&mut self, context: &mut dyn LeaderContext, command: &Command) -> CommandResult {
-        use Command::{CancelMove, DropDatabase, DropUser, UpdateUser};
+        use Command::{AbortStagedDatabase, CancelMove, DropDatabase};
         if context.get_write_pressure() == WritePressure::DiskFull
-            && !matches!(command, DropDatabase { .. } | CancelMove { .. } | UpdateUser { .. } | DropUser { .. })
+            && !matches!(command, DropDatabase { .. } | CancelMove { .. } | AbortStagedDatabase { .. })
+            && !may_revoke_credential(command)
         {
             let message = "the catalog's disk is full: the command was not executed".to_owned();
             return refuse_command(ErrorCode::OutOfDiskSpace, message);
@@ -127,34 +124,16 @@ impl Catalog {
                 self.queue_move(context, name, self.find_region(to_region)?, *should_wait)
             }
             Command::CancelMove { name } => self.cancel_database_moves(context, name),
-            Command::ApplySchema { name, collections } => self.apply_schema(context, name, collections),
-            Command::CreateUser { name, verifier, roles, auto_create_region } => {
-                if self.state.read_entry(context, &EntryKey::User(name.clone()))?.is_some() {
-                    let message = format!("user {name:?} already exists");
-                    return refuse_command(ErrorCode::from_number(USER_EXISTS_CODE), message);
-                }
-                auto_create_region.as_ref().map(|region| self.find_region(region)).transpose()?;
-                let sequence = self.insert_user(name, (**verifier).clone(), roles.clone(), auto_create_region.clone());
-                Ok(Outcome::new(Reply::Done, [Condition::InAnyDirectory(sequence)]))
+            Command::StageDatabase(request) => self.stage_database(context, request),
+            Command::RenewStagedDatabase { staged_name } => self.renew_staged_database(context, staged_name),
+            Command::CommitStagedDatabase { staged_name } => self.commit_staged_database(context, staged_name),
+            Command::AbortStagedDatabase { staged_name } => self.abort_staged_database(context, staged_name),
+            Command::ApplySchema { name, collections, expected_version } => {
+                self.apply_schema(context, name, collections, *expected_version)
             }
-            Command::UpdateUser { name, verifier, roles, auto_create_region } => {
-                let old_user = self.read_user(context, name)?;
-                let roles = roles.as_ref().unwrap_or(&old_user.roles).clone();
-                let is_revocation = verifier.is_some() || old_user.roles.iter().any(|grant| !roles.contains(grant));
-                let user = User {
-                    id: old_user.id,
-                    name: name.clone(),
-                    revocation_count: old_user.revocation_count + u64::from(is_revocation),
-                    verifier: verifier.as_deref().unwrap_or(&old_user.verifier).clone(),
-                    roles,
-                    auto_create_region: auto_create_region.as_ref().unwrap_or(&old_user.auto_create_region).clone(),
-                };
-                user.auto_create_region.as_ref().map(|region| self.find_region(region)).transpose()?;
-                self.replace_user(&old_user, Some(user))
-            }
-            Command::DropUser { name } => {
-                let old_user = self.read_user(context, name)?;
-                self.replace_user(&old_user, None)
+            Command::ChangeUser { actor, name, change } => {
+                self.authorize_user_change(context, actor, name, change)?;
+                self.change_user(context, name, change)
             }
             Command::AddRegion { name, stores } => self.add_region(name, stores),
         }
@@ -168,7 +147,7 @@ impl Catalog {
         if self.regions.is_reachable(region, context.get_time()) { Ok(()) } else { Err(Failure::Unreachable(region)) }
     }
 
-    fn find_region(&self, name: &str) -> Result<RegionId, Failure> {
+    pub(super) fn find_region(&self, name: &str) -> Result<RegionId, Failure> {
         let topology = &self.state.metadata.topology;
         let Some(region) = topology.find_region(name) else {
             let names: Vec<_> = topology.regions.iter().map(|region| &region.name).collect();
@@ -177,62 +156,38 @@ impl Catalog {
         Ok(region.id)
     }
 
-    fn read_user(&self, context: &mut dyn LeaderContext, name: &str) -> Result<Arc<User>, Failure> {
-        match self.state.read_entry(context, &EntryKey::User(name.to_owned()))? {
-            Some(Entry::User(user)) => Ok(user),
-            _ => refuse_command(ErrorCode::UserNotFound, format!("user {name:?} not found")),
-        }
-    }
-
-    /// Returns the user's sequence number in the names feed.
-    pub(super) fn insert_user(
-        &mut self,
-        name: &str,
-        verifier: ScramVerifier,
-        roles: Vec<RoleGrant>,
-        auto_create_region: Option<String>,
-    ) -> u64 {
-        self.state.metadata.user_count += 1;
-        self.state.metadata.last_user_id += 1;
-        let id = UserId(self.state.metadata.last_user_id);
-        let user = User { id, name: name.to_owned(), revocation_count: 0, verifier, roles, auto_create_region };
-        self.state.metadata.root_user_count += u64::from(is_root(&user));
-        self.state.publish_entry(EntryKey::User(name.to_owned()), Some(Entry::User(Arc::new(user))))
-    }
-
-    fn replace_user(&mut self, old_user: &User, user: Option<User>) -> CommandResult {
-        let metadata = &mut self.state.metadata;
-        let root_user_count =
-            metadata.root_user_count + u64::from(user.as_ref().is_some_and(is_root)) - u64::from(is_root(old_user));
-        if root_user_count == 0 {
-            let message = format!("user {:?} is the last one with the root role: create another first", old_user.name);
-            return refuse_command(ErrorCode::IllegalOperation, message);
-        }
-        metadata.root_user_count = root_user_count;
-        metadata.user_count -= u64::from(user.is_none());
-        self.state.publish_user_change(&old_user.name, user.map(|user| Entry::User(Arc::new(user))));
-        Ok(Outcome::new(Reply::Done, []))
-    }
-
     fn await_control_feed(&self, reply: Reply) -> Outcome {
         Outcome::new(reply, [Condition::ControlAcknowledged(self.state.get_last_sequence(Feed::Control))])
     }
 
-    fn apply_schema(&mut self, context: &mut dyn LeaderContext, name: &str, collections: &Bytes) -> CommandResult {
+    fn apply_schema(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        collections: &Bytes,
+        expected_version: Option<u64>,
+    ) -> CommandResult {
         if collections.len() > MAX_SCHEMA_BYTES {
             let message = format!("schema {name:?} has {} bytes; the limit is {MAX_SCHEMA_BYTES}", collections.len());
             return refuse_command(ErrorCode::BadValue, message);
         }
         let key = EntryKey::Schema(name.to_owned());
-        let version = match self.state.read_entry(context, &key)?.and_then(Entry::into_schema) {
-            Some(schema) if schema.collections == collections => schema.version,
-            old_schema => {
-                let version = old_schema.map_or(0, |schema| schema.version) + 1;
-                self.state
-                    .publish_entry(key, Some(Entry::Schema(Schema { version, collections: collections.clone() })));
-                version
-            }
-        };
+        let schema = self.state.read_entry(context, &key)?.and_then(Entry::into_schema);
+        let current_version = schema.as_ref().map_or(0, |schema| schema.version);
+        let is_unchanged = schema.is_some_and(|schema| schema.collections == collections);
+        // A repetition of the command that made the current version succeeds.
+        if let Some(expected_version) = expected_version
+            && expected_version != current_version
+            && !(is_unchanged && expected_version == current_version - 1)
+        {
+            let message =
+                format!("schema {name:?} has version {current_version}, but expectedVersion is {expected_version}");
+            return refuse_command(ErrorCode::WriteConflict, message);
+        }
+        let version = current_version + u64::from(!is_unchanged);
+        if !is_unchanged {
+            self.state.publish_entry(key, Some(Entry::Schema(Schema { version, collections: collections.clone() })));
+        }
         Ok(self.await_control_feed(Reply::SchemaVersion(version)))
     }
 

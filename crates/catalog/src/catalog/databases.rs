@@ -8,11 +8,11 @@
 use super::Catalog;
 use super::commands::{CommandResult, Failure, build_refusal, defer_command, get_region_name, refuse_command};
 use super::state::Blocked;
-use super::tasks::{Step, Task, TaskId};
+use super::tasks::{Completion, Step, Task, TaskId};
 use super::waiters::{Condition, Outcome};
 use hearthdb_base::{DatabaseId, RegionId};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Refusal, Reply, Route};
+use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Refusal, Reply, Route, StagedName};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::LifecycleResponse;
 use hearthdb_protocol::message::CallId;
@@ -43,10 +43,10 @@ impl Catalog {
     pub(super) fn read_route(&self, context: &mut dyn LeaderContext, name: &str) -> Result<Option<Route>, Failure> {
         let route = self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route);
         if let Some(task) = route.as_ref().and_then(|route| self.tasks.find_task(route.database))
-            && (task.is_dropping || matches!(task.step, Step::Create))
+            && (task.is_dropping() || matches!(task.step, Step::Create))
         {
             self.check_reachable(context, task.home.shard.region)?;
-            return defer_command(format!("another command is creating or dropping database {name:?}"));
+            return defer_command(format!("another command is creating, dropping or replacing database {name:?}"));
         }
         Ok(route)
     }
@@ -58,9 +58,25 @@ impl Catalog {
         region: RegionId,
         schema: Option<&str>,
     ) -> CommandResult {
+        if name.contains('*') {
+            let message = format!("database {name:?} does not exist, and only the catalog creates names with '*'");
+            return refuse_command(ErrorCode::InvalidNamespace, message);
+        }
         if let Some(route) = self.read_route(context, name)? {
             return self.repeat_create(context, name, route, region, schema);
         }
+        let route = self.allocate_route(context, region, schema)?;
+        self.state.metadata.database_count += 1;
+        Ok(self.start_creation(name, route))
+    }
+
+    /// Chooses the id and the shard of a new database.
+    pub(super) fn allocate_route(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        region: RegionId,
+        schema: Option<&str>,
+    ) -> Result<Route, Failure> {
         if let Some(schema) = schema
             && self.last_used_schema.as_deref() != Some(schema)
         {
@@ -74,15 +90,16 @@ impl Catalog {
         let Some(shard) = self.regions.choose_shard(region) else {
             return defer_command(format!("region {:?} has no data shard yet", self.get_region_name(region)));
         };
-        self.state.metadata.database_count += 1;
         self.state.metadata.last_database_id += 1;
         let database = DatabaseId(self.state.metadata.last_database_id);
-        let route =
-            Route { database, home: Home { shard, epoch: 1 }, schema: schema.and(self.last_used_schema.clone()) };
+        Ok(Route { database, home: Home { shard, epoch: 1 }, schema: schema.and(self.last_used_schema.clone()) })
+    }
+
+    pub(super) fn start_creation(&mut self, name: &str, route: Route) -> Outcome {
         let sequence = self.state.publish_entry(EntryKey::Route(name.to_owned()), Some(Entry::Route(route.clone())));
-        let task = self.tasks.start_task(&mut self.state, name, database, route.home, Step::Create);
-        let reply = Reply::Database(Box::new(describe_database(&self.state.metadata.topology, name, route, None)));
-        Ok(Outcome::new(reply, [Condition::TaskFinished(task), Condition::InDirectory(region, sequence)]))
+        let task = self.tasks.start_task(&mut self.state, name, route.database, route.home, Step::Create);
+        let conditions = [Condition::TaskFinished(task), Condition::InDirectory(route.home.shard.region, sequence)];
+        Outcome::new(self.build_database_reply(name, route), conditions)
     }
 
     fn repeat_create(
@@ -110,18 +127,19 @@ impl Catalog {
 
     pub(super) fn drop_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
         let mut database = self.read_existing_database(context, name)?;
-        let Route { database: id, home, .. } = database.route;
-        self.check_reachable(context, home.shard.region)?;
+        self.check_reachable(context, database.route.home.shard.region)?;
         let cause = build_refusal(ErrorCode::NamespaceNotFound, format!("database {name:?} was dropped"));
         self.cancel_moves(context, &mut database, None, &cause);
-        let task_id = match self.tasks.find_task(id).cloned() {
-            Some(task @ Task { id: task_id, .. }) => {
-                self.tasks.put_task(&mut self.state, Task { is_dropping: true, ..task });
-                task_id
-            }
-            None => self.tasks.start_task(&mut self.state, name, id, home, Step::Drop),
+        Ok(Outcome::new(Reply::Done, [Condition::TaskFinished(self.start_drop(name, &database.route))]))
+    }
+
+    /// Drops the database, after the step that its task is running, if any.
+    pub(super) fn start_drop(&mut self, name: &str, route: &Route) -> TaskId {
+        let Some(task @ Task { id, .. }) = self.tasks.find_task(route.database).cloned() else {
+            return self.tasks.start_task(&mut self.state, name, route.database, route.home, Step::Drop);
         };
-        Ok(Outcome::new(Reply::Done, [Condition::TaskFinished(task_id)]))
+        self.tasks.put_task(&mut self.state, Task { completion: Completion::Drop, ..task });
+        id
     }
 
     pub(super) fn handle_step_response(
@@ -133,14 +151,13 @@ impl Catalog {
         use LifecycleResponse::{Done, Moved, Moving, NotHere};
         let Some(task) = self.tasks.find_caller(call).cloned() else { return Ok(()) };
         match (task.step.clone(), response) {
+            (Step::Create, Done) if task.is_dropping() => {
+                self.tasks.put_task(&mut self.state, Task { step: Step::Drop, ..task });
+            }
             (Step::Create, Done) | (Step::Release { .. } | Step::Discard { .. }, Done | NotHere) => {
-                self.finish_task(context, task.id, None);
+                self.finish_task(context, task.id, &[]);
             }
-            (Step::Drop, Done | NotHere) => {
-                self.state.metadata.database_count -= 1;
-                self.state.publish_entry(EntryKey::Route(task.name), None);
-                self.finish_task(context, task.id, Some(Condition::CommitApplied(self.state.get_last_commit_number())));
-            }
+            (Step::Drop, Done | NotHere) => self.finish_drop(context, task),
             (Step::Move { .. } | Step::CancelMove { .. }, Moved(home)) if home.epoch > task.home.epoch => {
                 let mut database = self.read_task_database(context, &task)?;
                 database.route.home = *home;
@@ -149,6 +166,12 @@ impl Catalog {
                 let step = Step::Activate { source: task.home };
                 self.tasks.put_task(&mut self.state, Task { home: *home, step, ..task });
                 self.end_running_move(context, &mut database, None);
+            }
+            (Step::Move { move_id, target }, NotHere) => {
+                let message = format!("shard {} does not hold database {:?}", task.home.shard, task.name);
+                let cause = build_refusal(ErrorCode::NamespaceNotFound, message);
+                self.tasks
+                    .put_task(&mut self.state, Task { step: Step::CancelMove { move_id, target, cause }, ..task });
             }
             (Step::CancelMove { move_id, target, cause }, Done | NotHere) => {
                 let mut database = self.read_task_database(context, &task)?;
@@ -169,19 +192,33 @@ impl Catalog {
         Ok(())
     }
 
+    fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) {
+        let mut conditions = Vec::new();
+        if let Completion::Replace { staged_name, route } = task.completion {
+            conditions.push(self.switch_route(&staged_name, route));
+        } else if let Some(staged_name) = StagedName::parse(&task.name) {
+            self.delete_staged_routes(staged_name);
+        } else {
+            self.state.metadata.database_count -= 1;
+            self.state.publish_entry(EntryKey::Route(task.name), None);
+        }
+        conditions.push(Condition::CommitApplied(self.state.get_last_commit_number()));
+        self.finish_task(context, task.id, &conditions);
+    }
+
     fn finish_move_task(&mut self, context: &mut dyn LeaderContext, task: Task, cleanup_step: Step) {
         self.tasks.start_task(&mut self.state, &task.name, task.database, task.home, cleanup_step);
-        if task.is_dropping {
+        if task.is_dropping() {
             self.tasks.put_task(&mut self.state, Task { step: Step::Drop, ..task });
         } else {
-            self.finish_task(context, task.id, None);
+            self.finish_task(context, task.id, &[]);
         }
     }
 
-    fn finish_task(&mut self, context: &mut dyn LeaderContext, id: TaskId, further_condition: Option<Condition>) {
+    fn finish_task(&mut self, context: &mut dyn LeaderContext, id: TaskId, further_conditions: &[Condition]) {
         self.tasks.delete_task(&mut self.state, id);
         for mut waiter in self.waiters.take_waiters(Condition::TaskFinished(id)..=Condition::TaskFinished(id)) {
-            waiter.outcome.conditions.extend(further_condition);
+            waiter.outcome.conditions.extend_from_slice(further_conditions);
             self.advance_waiter(context, waiter);
         }
     }

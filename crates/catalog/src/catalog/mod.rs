@@ -7,12 +7,15 @@
 
 mod commands;
 mod databases;
+mod location;
 mod moves;
 mod queries;
 mod regions;
 mod settings;
+mod staging;
 mod state;
 mod tasks;
+mod users;
 mod waiters;
 
 pub use settings::CatalogSettings;
@@ -21,7 +24,7 @@ use crate::reader::Reader;
 use crate::rows::Table;
 use crate::startup::LoadingService;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, RegionId};
-use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, CatalogStatus, PerFeed};
+use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, CatalogStatus, PerFeed, Reply};
 use hearthdb_protocol::lifecycle::LifecycleResponse;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
@@ -30,6 +33,7 @@ use hearthdb_storage::ReadMode;
 use regions::Regions;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::{Blocked, RegionPair, RowKey, State};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,9 +55,18 @@ const MAX_BLOCKED_REQUESTS: usize = 100_000;
 pub type CatalogService = LoadingService<CatalogSettings>;
 
 enum Work {
-    Request { caller: Caller, arrival_time: Instant, request: CatalogRequest },
-    StepResponse { call: CallId, response: LifecycleResponse },
+    Request {
+        caller: Caller,
+        arrival_time: Instant,
+        request: CatalogRequest,
+    },
+    StepResponse {
+        call: CallId,
+        response: LifecycleResponse,
+    },
     StartMoves(RegionPair),
+    /// Drops the staged database with this name, whose lease has expired.
+    DropStaged(String),
 }
 
 #[derive(Default)]
@@ -74,6 +87,8 @@ struct Catalog {
     blocked_move_queues: FxHashSet<RegionPair>,
     /// Schemas are never deleted, so this one needs no read.
     last_used_schema: Option<Arc<str>>,
+    /// When each staged database expires, by its name. A new leader starts every lease again.
+    staging_leases: BTreeMap<String, Instant>,
     next_tick_time: Instant,
     next_commit_time: Instant,
     next_generation_time: Instant,
@@ -98,6 +113,7 @@ impl Catalog {
             Work::StartMoves(regions) => self.start_queued_moves(context, *regions).inspect(|()| {
                 self.blocked_move_queues.remove(regions);
             }),
+            Work::DropStaged(name) => self.drop_staged_database(context, name),
         };
         match (result, work) {
             (Ok(()), _) if self.state.get_open_size_bytes() >= MAX_COMMIT_BYTES => self.propose_commit(context),
@@ -150,6 +166,7 @@ impl Catalog {
             CatalogRequest::AwaitMove { name, move_id, is_cancelling } => {
                 self.await_move(context, name, *move_id, *is_cancelling)?
             }
+            CatalogRequest::LocateDatabase { name, database } => self.locate_database(context, name, *database)?,
             CatalogRequest::Query(query) => {
                 self.answer_query(context, caller, query.clone());
                 return Ok(());
@@ -193,7 +210,13 @@ impl Catalog {
         if let Some(condition) = waiter.outcome.conditions.iter().find(is_unmet) {
             return self.waiters.add_waiter(*condition, waiter);
         }
-        context.send_response(waiter.caller, Response::Catalog(CatalogResponse::Completed(waiter.outcome.result)));
+        let is_read = matches!(waiter.outcome.result, Ok(Reply::Location(_)));
+        let response = Response::Catalog(CatalogResponse::Completed(waiter.outcome.result));
+        if is_read {
+            context.send_unconfirmed_response(waiter.caller, response);
+        } else {
+            context.send_response(waiter.caller, response);
+        }
     }
 
     /// Advances the waiters of `build_condition(number)`, for every number up to `last_number`.
@@ -253,6 +276,7 @@ impl Catalog {
             send_pending(context, waiter.caller, reason);
             true
         });
+        self.expire_staged_databases(context);
         if now >= self.next_generation_time {
             self.next_generation_time = now + GENERATION_DURATION;
             self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });

@@ -13,19 +13,18 @@ use super::databases::{build_not_found_refusal, describe_database};
 use super::state::{Blocked, RegionPair};
 use super::tasks::{Step, Task, TaskId};
 use super::waiters::{Condition, Outcome, Waiter};
-use crate::rows::Table;
+use crate::rows::{Row, Table, define_struct_layout};
 use hearthdb_base::RegionId;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Refusal, Reply, Route};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::service::LeaderContext;
-use serde::{Deserialize, Serialize};
 
 const MAX_MOVES_PER_DATABASE: usize = 32;
 /// Bounds the time that skipping cancelled moves takes from other requests.
 const MAX_QUEUE_ROWS_PER_CALL: usize = 1024;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub struct Move {
     pub id: MoveId,
     pub to_region: RegionId,
@@ -40,12 +39,25 @@ pub struct Database {
     moves: Vec<Move>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct MoveOutcome {
+pub struct MoveOutcome {
     description: Box<DatabaseDescription>,
     failure: Option<Refusal>,
     /// The task that tells the new home to serve.
     activation: Option<TaskId>,
+}
+
+define_struct_layout!(Move { id, to_region, should_wait });
+define_struct_layout!(MoveOutcome { description, failure, activation });
+
+impl Row for Vec<Move> {}
+impl Row for MoveOutcome {}
+/// A row of a move queue: the name of the database, and its move.
+impl Row for (String, MoveId) {}
+
+impl Database {
+    pub fn get_first_move(&self) -> Option<MoveId> {
+        self.moves.first().map(|first_move| first_move.id)
+    }
 }
 
 impl MoveOutcome {
@@ -67,7 +79,11 @@ impl Catalog {
         Ok(Database { name: name.to_owned(), route, moves })
     }
 
-    fn read_database(&self, context: &mut dyn LeaderContext, name: &str) -> Result<Option<Database>, Blocked> {
+    pub(super) fn read_database(
+        &self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+    ) -> Result<Option<Database>, Blocked> {
         let route = self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route);
         route.map(|route| self.read_moves(context, name, route)).transpose()
     }
@@ -229,7 +245,7 @@ impl Catalog {
             let positions = self.state.metadata.move_queues.entry(regions).or_default();
             let key = encode_queue_key(regions, positions.end);
             positions.end += 1;
-            self.state.put_row(Table::MoveQueue, &key, &(&database.name, first_move.id));
+            self.state.put_row(Table::MoveQueue, &key, &(database.name.clone(), first_move.id));
         }
     }
 

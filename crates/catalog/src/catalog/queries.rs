@@ -6,17 +6,17 @@ use super::databases::{build_not_found_refusal, describe_database};
 use super::moves::Move;
 use super::state::get_entries_table;
 use super::tasks::Step;
-use crate::rows::{Table, decode_value, encode_entry_key, get_entry_feed, read_entry, read_value, scan_rows};
+use crate::rows::{Row, Table, decode_value, encode_entry_key, get_entry_feed, read_entry, read_value, scan_rows};
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::{
     CatalogResponse, CatalogStatus, DirectoryRequest, DirectoryResponse, Entry, EntryKey, MAX_PAGE_ITEMS,
-    MoveDescription, MoveState, Page, PageRequest, PerFeed, Query, RegionStatus, Reply, SnapshotPosition,
+    MoveDescription, MoveState, Page, PageRequest, PerFeed, Query, RegionStatus, Reply, STAGED_NAME_PREFIX,
+    SnapshotPosition,
 };
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{Caller, LeaderContext};
 use hearthdb_storage::{ReadError, ReadMode, Snapshot};
 use rustc_hash::FxHashMap;
-use serde::de::DeserializeOwned;
 use std::sync::Arc;
 
 /// Keeps the BSON form of a page below the size limit of a reply.
@@ -31,7 +31,7 @@ fn get_entry_snapshots(context: &mut dyn LeaderContext) -> PerFeed<Arc<dyn Snaps
 }
 
 /// Reads a page of the rows whose keys are `tag` followed by a name. Blocks.
-fn read_page<T: DeserializeOwned>(
+fn read_page<T: Row>(
     snapshot: &dyn Snapshot,
     tag: &[u8],
     request: &PageRequest,
@@ -113,7 +113,8 @@ impl Catalog {
             }
             Query::ListDatabases(request) => self.reader.answer_scan(context, caller, move || {
                 let page = list_entries(&snapshots, EntryKey::Route, &request, |name, entry| {
-                    Some(describe_database(&topology, &name, entry.into_route()?, None))
+                    let route = entry.into_route().filter(|_| !name.starts_with(STAGED_NAME_PREFIX))?;
+                    Some(describe_database(&topology, &name, route, None))
                 })?;
                 Ok(build_response(Reply::Databases(page)))
             }),

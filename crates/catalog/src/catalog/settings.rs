@@ -3,9 +3,11 @@
 use super::state::{Metadata, State, get_entries_table};
 use super::tasks::{Task, Tasks};
 use super::{Catalog, GENERATION_DURATION};
-use crate::rows::{METADATA_KEY, Table, decode_value, read_entry, read_value, scan_rows};
+use crate::rows::{METADATA_KEY, Table, decode_value, encode_entry_key, read_entry, read_value, scan_rows};
 use crate::startup::ServiceLoader;
-use hearthdb_protocol::catalog::{Entry, EntryKey, Feed, Role, RoleGrant, ScramVerifier};
+use hearthdb_protocol::catalog::{
+    Entry, EntryKey, Feed, Role, RoleGrant, STAGED_NAME_PREFIX, STAGING_LEASE, ScramVerifier, StagedName,
+};
 use hearthdb_protocol::service::{LeaderContext, ShardService};
 use hearthdb_storage::{ReadError, ReadMode};
 
@@ -25,27 +27,31 @@ impl CatalogSettings {
 }
 
 impl ServiceLoader for CatalogSettings {
-    type StoredState = (Metadata, Vec<Task>);
+    type StoredState = (Metadata, Vec<Task>, Vec<String>);
 
     fn prepare_load(
         context: &mut dyn LeaderContext,
     ) -> impl FnOnce() -> Result<Self::StoredState, ReadError> + Send + 'static {
-        let tables = [Table::Metadata, get_entries_table(Feed::Control), Table::Tasks];
-        let [metadata, entries, tasks] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
+        let tables = [Table::Metadata, get_entries_table(Feed::Control), get_entries_table(Feed::Names), Table::Tasks];
+        let [metadata, entries, names, tasks] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
         move || {
             let mut metadata: Metadata = read_value(&*metadata, METADATA_KEY, ReadMode::Blocking)?.unwrap_or_default();
             if let Some(Entry::Topology(topology)) = read_entry(&*entries, &EntryKey::Topology, ReadMode::Blocking)? {
                 metadata.topology = topology;
             }
             let task_rows = scan_rows(&*tasks, &[], &[], usize::MAX, usize::MAX)?.rows;
-            Ok((metadata, task_rows.iter().map(|(_, value)| decode_value(value)).collect::<Result<_, _>>()?))
+            let tasks = task_rows.iter().map(|(_, value)| decode_value(value)).collect::<Result<_, _>>()?;
+            let prefix = encode_entry_key(&EntryKey::Route(STAGED_NAME_PREFIX.to_owned()));
+            let staged_rows = scan_rows(&*names, &prefix, &[], usize::MAX, usize::MAX)?.rows;
+            let staged_names = staged_rows.iter().map(|(key, _)| String::from_utf8_lossy(&key[1..]).into_owned());
+            Ok((metadata, tasks, staged_names.collect()))
         }
     }
 
     fn build_service(
         &self,
         context: &mut dyn LeaderContext,
-        (metadata, tasks): Self::StoredState,
+        (metadata, tasks, staged_names): Self::StoredState,
     ) -> Box<dyn ShardService> {
         let mut catalog = Catalog {
             max_running_moves_per_region_pair: self.max_running_moves_per_region_pair,
@@ -54,6 +60,14 @@ impl ServiceLoader for CatalogSettings {
             next_generation_time: context.get_time() + GENERATION_DURATION,
             ..Catalog::default()
         };
+        for name in staged_names {
+            if StagedName::parse(&name).is_some_and(|staged_name| {
+                !staged_name.omits_schema
+                    && !catalog.tasks.find_task(staged_name.database).is_some_and(Task::is_dropping)
+            }) {
+                catalog.staging_leases.insert(name, context.get_time() + STAGING_LEASE);
+            }
+        }
         if catalog.state.metadata.generation == 0 {
             catalog.state.metadata.generation = 1;
             catalog.state.publish_topology(context.get_topology().clone());

@@ -4,7 +4,10 @@
 //! are grouped into numbered commits, each of which is one atomic proposal with one batch per feed.
 
 use crate::feed_log::FeedLog;
-use crate::rows::{METADATA_KEY, Table, decode_value, encode_entry_key, encode_value, get_entry_feed, read_value};
+use crate::rows::{
+    METADATA_KEY, Row, Table, decode_value, define_struct_layout, encode_entry_key, encode_value, get_entry_feed,
+    read_value,
+};
 use bytes::Bytes;
 use hearthdb_base::RegionId;
 use hearthdb_protocol::catalog::{Change, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed};
@@ -12,8 +15,6 @@ use hearthdb_protocol::service::{LeaderContext, ProposalId};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode};
 use rustc_hash::FxHashMap;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque, hash_map};
 use std::ops::Range;
@@ -34,7 +35,7 @@ pub enum Blocked {
 }
 
 /// The counters of the catalog. Every commit rewrites them.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Metadata {
     pub feeds: PerFeed<FeedLog>,
     pub last_user_change_sequence: u64,
@@ -53,9 +54,15 @@ pub struct Metadata {
     /// The positions of the rows in each move queue.
     pub move_queues: BTreeMap<RegionPair, Range<u64>>,
     /// A copy of the stored entry.
-    #[serde(skip)]
     pub topology: Arc<Topology>,
 }
+
+define_struct_layout!(Metadata {
+    feeds, last_user_change_sequence, region_addition_sequence, generation, last_database_id, last_user_id, last_move_id,
+    last_task_id, database_count, user_count, root_user_count, move_count, move_queues; topology
+});
+
+impl Row for Metadata {}
 
 impl Metadata {
     pub fn get_sequences(&self) -> FeedSequences {
@@ -125,7 +132,7 @@ impl State {
         self.metadata.feeds[feed].sequence + self.open_changes[feed].len() as u64
     }
 
-    pub fn read_row<T: DeserializeOwned>(
+    pub fn read_row<T: Row>(
         &self,
         context: &mut dyn LeaderContext,
         table: Table,
@@ -138,7 +145,7 @@ impl State {
         };
         result.map_err(|error| match error {
             ReadError::WouldBlock => Blocked::OnRow(row_key),
-            ReadError::Damaged(_) => Blocked::Temporarily(format!("the catalog's {error}")),
+            _ => Blocked::Temporarily(format!("the catalog's {error}")),
         })
     }
 
@@ -146,7 +153,7 @@ impl State {
         self.read_row(context, get_entries_table(get_entry_feed(key)), &encode_entry_key(key))
     }
 
-    pub fn put_row(&mut self, table: Table, key: &[u8], value: &impl Serialize) {
+    pub fn put_row(&mut self, table: Table, key: &[u8], value: &impl Row) {
         self.write_row(table, key, Some(encode_value(value)));
     }
 

@@ -5,25 +5,24 @@
 //! - A step is sent only after it is durable. `Activate` is the exception: the source's log has already decided it.
 
 use super::state::{RegionPair, State};
-use crate::rows::Table;
+use crate::rows::{Row, Table, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, Instant, ShardId};
-use hearthdb_protocol::catalog::Refusal;
+use hearthdb_protocol::catalog::{Refusal, Route, get_original_name};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
 use hearthdb_protocol::message::{CallId, Request};
 use hearthdb_protocol::service::LeaderContext;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskId(pub u64);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Step {
     Create,
     Drop,
@@ -49,16 +48,42 @@ pub enum Step {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Task {
     pub id: TaskId,
     pub name: String,
     pub database: DatabaseId,
     pub home: Home,
     pub step: Step,
-    /// The task drops the database, after it has ended the move in `step`, if any.
-    pub is_dropping: bool,
+    pub completion: Completion,
 }
+
+/// What becomes of the database once its task has created it or ended its move.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Completion {
+    Keep,
+    Drop,
+    /// The database is dropped, and its name passes to `route`.
+    Replace {
+        staged_name: String,
+        route: Route,
+    },
+}
+
+define_struct_layout!(TaskId { 0 });
+define_enum_layout!(Step {
+    0 => Create,
+    1 => Drop,
+    2 => Move { move_id, target },
+    3 => CancelMove { move_id, target, cause },
+    4 => Activate { source },
+    5 => Release { source },
+    6 => Discard { move_id, target },
+});
+define_enum_layout!(Completion { 0 => Keep, 1 => Drop, 2 => Replace { staged_name, route } });
+define_struct_layout!(Task { id, name, database, home, step, completion });
+
+impl Row for Task {}
 
 impl Task {
     /// Returns the id and the target of the task's undecided move.
@@ -69,6 +94,10 @@ impl Task {
         }
     }
 
+    pub fn is_dropping(&self) -> bool {
+        self.completion != Completion::Keep
+    }
+
     fn is_cleanup(&self) -> bool {
         matches!(self.step, Step::Release { .. } | Step::Discard { .. })
     }
@@ -76,7 +105,7 @@ impl Task {
     fn build_operation(&self) -> (ShardId, LifecycleOperation) {
         let Home { shard, epoch } = self.home;
         match self.step {
-            Step::Create => (shard, LifecycleOperation::Create { name: self.name.clone() }),
+            Step::Create => (shard, LifecycleOperation::Create { name: get_original_name(&self.name).to_owned() }),
             Step::Drop => (shard, LifecycleOperation::Drop),
             Step::Move { move_id, target } => {
                 (shard, LifecycleOperation::Move { move_id, source_epoch: epoch, target })
@@ -165,10 +194,22 @@ impl Tasks {
         home: Home,
         step: Step,
     ) -> TaskId {
+        let completion = if matches!(step, Step::Drop) { Completion::Drop } else { Completion::Keep };
+        self.start_task_with_completion(state, name, database, home, step, completion)
+    }
+
+    pub fn start_task_with_completion(
+        &mut self,
+        state: &mut State,
+        name: &str,
+        database: DatabaseId,
+        home: Home,
+        step: Step,
+        completion: Completion,
+    ) -> TaskId {
         state.metadata.last_task_id += 1;
         let id = TaskId(state.metadata.last_task_id);
-        let is_dropping = matches!(step, Step::Drop);
-        self.put_task(state, Task { id, name: name.to_owned(), database, home, step, is_dropping });
+        self.put_task(state, Task { id, name: name.to_owned(), database, home, step, completion });
         id
     }
 

@@ -1,17 +1,17 @@
 //! Replies that are decided, and wait until their effects are durable and visible.
 
 use super::tasks::TaskId;
+use crate::rows::{Row, define_enum_layout, define_struct_layout};
 use hearthdb_base::{Instant, RegionId};
 use hearthdb_protocol::catalog::{Refusal, Reply};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::service::Caller;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// Once a condition holds, it holds for the rest of the term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     TaskFinished(TaskId),
     /// The names feed up to this sequence number is in the region's directory, or in a majority of the directories.
@@ -30,11 +30,22 @@ pub enum Condition {
 }
 
 /// The result of a command, which is stored so that a duplicate gets the same one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Outcome {
     pub result: Result<Reply, Refusal>,
     pub conditions: SmallVec<[Condition; 3]>,
 }
+
+define_enum_layout!(Condition {
+    0 => TaskFinished(task),
+    1 => InDirectory(region, sequence),
+    2 => InAnyDirectory(sequence),
+    3 => ControlAcknowledged(sequence),
+    else Self::CommitApplied(_) | Self::MoveEnded { .. }
+});
+define_struct_layout!(Outcome { result, conditions });
+
+impl Row for Outcome {}
 
 impl Outcome {
     pub fn new(reply: Reply, conditions: impl IntoIterator<Item = Condition>) -> Self {

@@ -181,10 +181,10 @@ fn update_caches(caches: &mut Caches, request: &CatalogRequest, reply: &Reply) {
         (_, Reply::Database(description)) if caches.routes.contains(description.name.as_str()) => {
             caches.merge_route(&description.name, description.route.clone());
         }
-        (Some(Command::DropDatabase { name }), _) => {
+        (Some(Command::DropDatabase { name } | Command::AbortStagedDatabase { staged_name: name }), _) => {
             caches.routes.pop(name.as_str());
         }
-        (Some(Command::ApplySchema { name, collections }), Reply::SchemaVersion(version)) => {
+        (Some(Command::ApplySchema { name, collections, .. }), Reply::SchemaVersion(version)) => {
             caches.merge_schema(name, Schema { version: *version, collections: collections.clone() });
         }
         _ => {}

@@ -7,7 +7,7 @@
 
 use super::caches::Caches;
 use super::{DirectoryEvent, RefreshReason, StartCall, Ticket};
-use hearthdb_base::{Instant, ShardId};
+use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey, Route};
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -34,6 +34,12 @@ struct Lookup {
     ticket: Ticket,
     purpose: Purpose,
     has_catalog_failed: bool,
+}
+
+impl Lookup {
+    fn has_failed_on(&self, database: DatabaseId) -> bool {
+        matches!(&self.purpose, Purpose::Refresh(failed_route, _) if failed_route.database == database)
+    }
 }
 
 /// Lookups in order of arrival, grouped by key.
@@ -172,11 +178,20 @@ impl Lookups {
         if entries.iter().any(|entry| matches!(entry, Some(Entry::User(_)))) {
             self.user_creation_sequence = self.user_creation_sequence.max(max_names_sequence);
         }
-        let mut entries = entries.into_iter();
+        let mut entries = entries.into_iter().peekable();
         for (key, lookups) in batch.lookups {
             let is_outdated = control_sequence < batch.min_control_sequence && !matches!(key, EntryKey::Route(_));
             let proves_drop = min_names_sequence >= self.user_creation_sequence
                 && lookups.iter().all(|lookup| matches!(lookup.purpose, Purpose::Revalidate));
+            // A staged database can take a name that a database with a higher id has had since.
+            if is_catalog
+                && let (EntryKey::Route(name), Some(Some(Entry::Route(route)))) = (&key, entries.peek())
+                && let Some(cached_route) = caches.routes.peek(name.as_str())
+                && cached_route.database != route.database
+                && lookups.iter().any(|lookup| lookup.has_failed_on(cached_route.database))
+            {
+                caches.routes.pop(name.as_str());
+            }
             let answer = match entries.next() {
                 None => Answer::Failed,
                 Some(_) if is_outdated => Answer::Outdated,
@@ -231,7 +246,7 @@ impl Lookups {
     ) {
         match (&lookup.purpose, answer) {
             (Purpose::Refresh(failed_route, _), Answer::Found(Entry::Route(route)))
-                if !route.is_newer_than(failed_route) =>
+                if route.database == failed_route.database && !route.is_newer_than(failed_route) =>
             {
                 let result = Ok(Some(failed_route.clone()));
                 let event = DirectoryEvent::RouteResolved { ticket: lookup.ticket, result };

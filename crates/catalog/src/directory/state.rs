@@ -10,26 +10,27 @@
 //! other user as absent until the names feed has caught up, and fronts ask the catalog.
 
 use crate::feed_log::FeedLog;
-use crate::rows::{Table, decode_value, encode_entry_key, encode_value, get_entry_feed, read_entry};
+use crate::rows::{
+    Row, Table, decode_value, define_struct_layout, encode_entry_key, encode_value, get_entry_feed, read_entry,
+};
 use bytes::Bytes;
 use hearthdb_protocol::catalog::{
     Change, DirectoryResponse, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed, SnapshotPage, SnapshotPosition,
 };
 use hearthdb_protocol::topology::Topology;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot, WriteBatch};
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 const MAX_EARLY_USER_CHANGES: usize = 256;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct SnapshotLoad {
     pub position: SnapshotPosition,
     pub next_key: Bytes,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct FeedState {
     pub log: FeedLog,
     pub snapshot_load: Option<SnapshotLoad>,
@@ -38,7 +39,7 @@ pub struct FeedState {
     copy: u64,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct DirectoryState {
     pub feeds: PerFeed<FeedState>,
     early_user_changes: VecDeque<Change>,
@@ -46,9 +47,14 @@ pub struct DirectoryState {
     min_user_sequence: u64,
     last_user_change_sequence: u64,
     /// Stored in a row of its own, because it is large and rarely changes.
-    #[serde(skip)]
     pub topology: Option<Arc<Topology>>,
 }
+
+define_struct_layout!(SnapshotLoad { position, next_key });
+define_struct_layout!(FeedState { log, snapshot_load, exact_sequence, copy });
+define_struct_layout!(DirectoryState { feeds, early_user_changes, min_user_sequence, last_user_change_sequence; topology });
+
+impl Row for DirectoryState {}
 
 impl DirectoryState {
     pub fn get_sequences(&self) -> FeedSequences {

@@ -4,7 +4,7 @@ use crate::data_shards::DataShards;
 use crate::shard::{Output, Shard};
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_catalog::{CatalogService, CatalogSettings, DirectoryClient, DirectoryEvent, DirectoryService, Ticket};
-use hearthdb_protocol::catalog::{ScramVerifier, User};
+use hearthdb_protocol::catalog::{Actor, ScramVerifier, User};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::PlacementResponse;
 use hearthdb_protocol::service::{CallError, Caller, ShardService};
@@ -44,6 +44,7 @@ pub struct Cluster {
     pub random: StdRng,
     pub fronts: BTreeMap<RegionId, Front>,
     pub data_shards: DataShards,
+    pub root: Option<Actor>,
     /// These regions reach only each other. The catalog is region 0.
     pub isolated_regions: BTreeSet<u16>,
     /// The probability that a message is lost, and that a request is delivered again up to 200 s later.
@@ -74,6 +75,7 @@ impl Cluster {
             random: StdRng::seed_from_u64(seed),
             fronts: BTreeMap::new(),
             data_shards: DataShards::default(),
+            root: None,
             isolated_regions: BTreeSet::new(),
             fault_probability: 0.0,
             copy_completion_probability: 0.6,
@@ -86,6 +88,8 @@ impl Cluster {
         cluster.add_shard(ShardId::CATALOG, region_count);
         (1..=region_count).for_each(|region| cluster.start_region(region, region_count));
         cluster.run_for_ms(2000);
+        cluster.root = cluster.resolve_user(1, "root").unwrap().map(|user| user.to_actor());
+        cluster.get_front(1).logins.clear();
         cluster
     }
 

@@ -7,3 +7,4 @@ mod random_tests;
 mod replication_tests;
 mod requests;
 mod shard;
+mod staging_tests;

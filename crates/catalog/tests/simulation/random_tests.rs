@@ -1,10 +1,10 @@
 //! Random commands under random faults. `HEARTHDB_SEED_COUNT` selects a longer run.
 
 use crate::cluster::Cluster;
-use crate::requests::{build_create, build_create_user, build_move, build_password_change};
+use crate::requests::{build_create, build_create_user, build_drop_user, build_move, build_password_change};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_catalog::{DirectoryEvent, MAX_PROOF_AGE, Ticket};
-use hearthdb_protocol::catalog::{Command, User, UserId};
+use hearthdb_protocol::catalog::{Command, User, UserChange, UserId};
 use rand::Rng;
 use std::collections::BTreeMap;
 
@@ -83,13 +83,14 @@ fn no_front_serves_a_credential_after_its_revocation_and_the_proof_age() {
             let region = cluster.random.random_range(1..=region_count);
             let command = match cluster.random.random_range(0..10) {
                 0 | 1 => Some(build_create_user(&name, 0)),
-                2 => Some(Command::DropUser { name: name.clone() }),
+                2 => Some(build_drop_user(&name)),
                 3 => Some(build_password_change(&name, cluster.now.as_micros())),
                 _ => None,
             };
             if let Some(command) = command {
-                let credential =
-                    newest_credentials.get(&name).filter(|_| !matches!(command, Command::CreateUser { .. }));
+                let credential = newest_credentials
+                    .get(&name)
+                    .filter(|_| !matches!(command, Command::ChangeUser { change: UserChange::Create { .. }, .. }));
                 let ticket = cluster.start_command(region, command);
                 started_revocations.extend(credential.map(|credential| (region, ticket, name, *credential)));
             } else if let Some(user) = cluster.get_front(region).client.get_cached_user(&name) {

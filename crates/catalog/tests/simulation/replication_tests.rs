@@ -1,10 +1,12 @@
 //! The feeds, snapshots and revocation proofs.
 
 use crate::cluster::Cluster;
-use crate::requests::{build_create, build_create_user, build_password_change, get_password};
+use crate::requests::{
+    build_create, build_create_user, build_drop_user, build_password_change, build_user_change, get_password,
+};
 use bytes::Bytes;
 use hearthdb_base::{RegionId, ShardId};
-use hearthdb_protocol::catalog::{Command, DirectoryRequest, Feed, Reply, Role, RoleGrant};
+use hearthdb_protocol::catalog::{Command, DirectoryRequest, Feed, Reply, Role, RoleGrant, UserChange};
 use hearthdb_protocol::message::Request;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use std::cell::Cell;
@@ -70,7 +72,11 @@ fn a_front_uses_another_directory_while_its_own_has_no_leader() {
 fn control_changes_reach_every_front_before_their_reply() {
     let mut cluster = Cluster::new(3, 4);
     for (definition, expected_version) in [("first", 1), ("first", 1), ("second", 2)] {
-        let command = Command::ApplySchema { name: "journal".to_owned(), collections: Bytes::from(definition) };
+        let command = Command::ApplySchema {
+            name: "journal".to_owned(),
+            collections: Bytes::from(definition),
+            expected_version: None,
+        };
         assert!(
             matches!(cluster.run_command(1, command), Ok(Reply::SchemaVersion(version)) if version == expected_version)
         );
@@ -80,9 +86,14 @@ fn control_changes_reach_every_front_before_their_reply() {
     cluster.resolve_user(3, "app").unwrap();
     let grant = RoleGrant { role: Role::Read, database_pattern: "user_*".to_owned() };
     for (roles, expected_roles) in [(vec![grant], vec![Some(Role::Read)]), (vec![], vec![])] {
-        let name = "app".to_owned();
         cluster
-            .run_command(1, Command::UpdateUser { name, verifier: None, roles: Some(roles), auto_create_region: None })
+            .run_command(
+                1,
+                build_user_change(
+                    "app",
+                    UserChange::Update { verifier: None, roles: Some(roles), auto_create_region: None },
+                ),
+            )
             .unwrap();
         assert_eq!(
             Vec::from_iter(cluster.get_front(3).logins.iter().map(|user| user.get_role("user_1"))),
@@ -125,7 +136,7 @@ fn a_front_that_skipped_changes_revokes_only_the_dropped_user() {
     }
     cluster.filter_request =
         Box::new(|_, request| !matches!(request, Request::Directory(DirectoryRequest::GetProof { .. })));
-    cluster.run_command(1, Command::DropUser { name: "app".to_owned() }).unwrap();
+    cluster.run_command(1, build_drop_user("app")).unwrap();
     cluster.stop_leader(ShardId::CATALOG);
     cluster.elect_leader(ShardId::for_directory(RegionId(2)));
     cluster.filter_request = Box::new(|_, request| !matches!(request, Request::Directory(DirectoryRequest::Lookup(_))));
@@ -154,14 +165,15 @@ fn a_create_does_not_wait_for_a_home_directory_that_is_catching_up() {
 #[test]
 fn a_new_majority_counts_only_after_the_old_one_knows_the_new_region() {
     let mut cluster = Cluster::new(3, 6);
+    cluster.run_command(1, build_create_user("app", 0)).unwrap();
     cluster.isolated_regions.extend([2, 3]);
     cluster.start_region(4, 4);
     cluster.start_command(1, build_add_region(4));
     cluster.run_for_ms(3000);
-    let error = cluster.run_command(1, build_password_change("root", 1)).unwrap_err();
+    let error = cluster.run_command(1, build_password_change("app", 1)).unwrap_err();
     assert!(error.message.ends_with("waiting for a majority of the regions"), "{error}");
     cluster.isolated_regions.clear();
-    cluster.run_command(1, build_password_change("root", 1)).unwrap();
+    cluster.run_command(1, build_password_change("app", 1)).unwrap();
 }
 
 #[test]
@@ -189,7 +201,7 @@ fn a_new_region_loads_a_snapshot_while_users_change_and_leaders_fail() {
     let mut has_failed_over = false;
     for index in changed_indexes.clone() {
         cluster.start_command(2, build_password_change(&build_name(index), 1));
-        cluster.start_command(2, Command::DropUser { name: build_name(index + 1) });
+        cluster.start_command(2, build_drop_user(&build_name(index + 1)));
         cluster.run_for_ms(30);
         if page_count.get() >= 2 && !std::mem::replace(&mut has_failed_over, true) {
             cluster.elect_leader(ShardId::for_directory(RegionId(4)));

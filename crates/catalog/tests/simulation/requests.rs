@@ -4,11 +4,17 @@ use crate::cluster::{Cluster, build_verifier};
 use hearthdb_base::Instant;
 use hearthdb_catalog::{DirectoryClient, DirectoryEvent, Ticket};
 use hearthdb_document::CommandError;
-use hearthdb_protocol::catalog::{CatalogStatus, Command, DatabaseDescription, PageRequest, Query, Reply, Route, User};
+use hearthdb_protocol::catalog::{
+    Actor, CatalogStatus, Command, DatabaseDescription, PageRequest, Query, Reply, Route, User, UserChange, UserId,
+};
 use std::sync::Arc;
 
 pub fn build_create(name: &str, region: u16) -> Command {
     Command::CreateDatabase { name: name.to_owned(), region: region.to_string(), schema: None }
+}
+
+pub fn build_drop(name: &str) -> Command {
+    Command::DropDatabase { name: name.to_owned() }
 }
 
 pub fn build_move(name: &str, region: u16, should_wait: bool) -> Command {
@@ -17,12 +23,22 @@ pub fn build_move(name: &str, region: u16, should_wait: bool) -> Command {
 
 pub fn build_create_user(name: &str, password: u64) -> Command {
     let verifier = build_verifier(password);
-    Command::CreateUser { name: name.to_owned(), verifier, roles: Vec::new(), auto_create_region: None }
+    build_user_change(name, UserChange::Create { verifier, roles: Vec::new(), auto_create_region: None })
 }
 
 pub fn build_password_change(name: &str, password: u64) -> Command {
     let verifier = Some(build_verifier(password));
-    Command::UpdateUser { name: name.to_owned(), verifier, roles: None, auto_create_region: None }
+    build_user_change(name, UserChange::Update { verifier, roles: None, auto_create_region: None })
+}
+
+pub fn build_drop_user(name: &str) -> Command {
+    build_user_change(name, UserChange::Drop)
+}
+
+/// `Cluster::start_command` replaces the actor with the root user.
+pub fn build_user_change(name: &str, change: UserChange) -> Command {
+    let actor = Actor { name: String::new(), id: UserId(0), revocation_count: 0 };
+    Command::ChangeUser { actor, name: name.to_owned(), change }
 }
 
 pub fn get_password(user: &User) -> u64 {
@@ -46,7 +62,12 @@ impl Cluster {
         panic!("{ticket:?} of region {region} got no event within 50 s");
     }
 
-    pub fn start_command(&mut self, region: u16, command: Command) -> Ticket {
+    pub fn start_command(&mut self, region: u16, mut command: Command) -> Ticket {
+        if let Command::ChangeUser { actor, .. } = &mut command
+            && actor.name.is_empty()
+        {
+            *actor = self.root.clone().expect("the cluster has started");
+        }
         let now = self.now;
         self.get_front(region).client.start_command(now, command)
     }

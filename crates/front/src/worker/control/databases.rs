@@ -2,11 +2,13 @@
 
 use super::{ControlRequest, FrontWorker, Result, split_bulk_responder, validate_name};
 use crate::arguments::Arguments;
-use crate::authorization::{is_reserved_database, require_role};
+use crate::authorization::{CATALOG_READER_ROLES, is_reserved_database, require_role, validate_database_name};
 use bson::raw::{RawBsonRef, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Command, DatabaseDescription, Query, Role, User};
+use hearthdb_protocol::catalog::{
+    Command, DatabaseDescription, Query, Role, STAGED_NAME_PREFIX, User, get_original_name,
+};
 use hearthdb_protocol::worker::Context;
 
 const MAX_SCHEMA_BYTES: usize = 1 << 20;
@@ -38,11 +40,13 @@ pub fn cancel_move(worker: &mut FrontWorker, context: &mut dyn Context, request:
     run_owner_command(worker, context, request, |name| Command::CancelMove { name })
 }
 
-pub fn drop_database(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+pub fn drop_database(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     Arguments::from_command(&request.command.body, &[])?;
     require_owner(&request.user, request.command.database, request.command.name)?;
-    let ControlRequest { user, command, respond } = request;
+    let ControlRequest { user, client, command, respond } = request;
     worker.run_catalog_command(
+        context,
+        client,
         Command::DropDatabase { name: command.database.into() },
         Box::new(move |worker, context, result| match result {
             Err(error) if error.code == ErrorCode::NamespaceNotFound && user.auto_create_region.is_some() => {
@@ -57,25 +61,39 @@ pub fn drop_database(worker: &mut FrontWorker, _: &mut dyn Context, request: Con
 pub fn describe_database(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let command = request.command;
     let name = Arguments::from_command(&command.body, &[])?.get_required(command.name)?;
-    require_role(&request.user, Role::Read, name, command.name)?;
+    if request.user.has_any_role(&CATALOG_READER_ROLES) {
+        validate_database_name(get_original_name(name))?;
+    } else {
+        require_role(&request.user, Role::Read, name, command.name)?;
+    }
     worker.run_catalog_query(Query::DescribeDatabase { name: name.into() }, request.respond);
     Ok(())
 }
 
 pub fn apply_schema(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
-    request.require_root()?;
-    let arguments = Arguments::from_command(&request.command.body, &["collections"])?;
+    request.require_any_role(&[Role::Restore])?;
+    let arguments = Arguments::from_command(&request.command.body, &["collections", "expectedVersion"])?;
+    let expected_version = arguments.get_optional::<u32>("expectedVersion")?.map(u64::from);
+    // A restore creates missing schemas. A change to an existing one would reach databases that it does not restore.
+    if expected_version != Some(0) {
+        request.require_root()?;
+    }
     let name = validate_name("schema", arguments.get_required("applySchema")?)?;
     let collections = arguments.get_required::<&bson::RawDocument>("collections")?.as_bytes().to_vec();
     if collections.len() > MAX_SCHEMA_BYTES {
         let message = format!("the schema has {} bytes, and the limit is {MAX_SCHEMA_BYTES}", collections.len());
         return Err(CommandError::new(ErrorCode::BSONObjectTooLarge, message));
     }
-    let respond = request.respond;
+    let (client, respond) = (request.client, request.respond);
     // Validation compiles regular expressions.
     let validate = move || hearthdb_query::validate_schema(&collections).map(|()| collections.into());
-    worker.continuations.await_job(context, validate, |worker, context, result| match result {
-        Ok(collections) => worker.run_catalog_command(Command::ApplySchema { name, collections }, respond),
+    worker.continuations.await_job(context, validate, move |worker, context, result| match result {
+        Ok(collections) => worker.run_catalog_command(
+            context,
+            client,
+            Command::ApplySchema { name, collections, expected_version },
+            respond,
+        ),
         Err(error) => respond(worker, context, Err(error)),
     });
     Ok(())
@@ -116,7 +134,7 @@ fn run_owner_command(
     let responders = if is_bulk { split_bulk_responder(&names, request.respond)? } else { vec![request.respond] };
     for (name, respond) in names.into_iter().zip(responders) {
         match require_owner(&request.user, name, command_name) {
-            Ok(()) => worker.run_catalog_command(build_command(name.into()), respond),
+            Ok(()) => worker.run_catalog_command(context, request.client, build_command(name.into()), respond),
             Err(error) => respond(worker, context, Err(error)),
         }
     }
@@ -125,7 +143,11 @@ fn run_owner_command(
 
 fn require_owner(user: &User, database_name: &str, command_name: &str) -> Result {
     require_role(user, Role::DbOwner, database_name, command_name)?;
-    if is_reserved_database(database_name) {
+    check_not_reserved(database_name)
+}
+
+pub fn check_not_reserved(database_name: &str) -> Result {
+    if is_reserved_database(database_name) || database_name.starts_with(STAGED_NAME_PREFIX) {
         return Err(CommandError::new(
             ErrorCode::InvalidNamespace,
             format!("the database '{database_name}' is reserved"),

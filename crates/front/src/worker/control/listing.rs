@@ -6,6 +6,7 @@
 use super::users::build_user_description;
 use super::{ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error};
 use crate::arguments::{Arguments, FromField, build_unsupported_error};
+use crate::authorization::CATALOG_READER_ROLES;
 use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope};
@@ -13,6 +14,7 @@ use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Q
 use hearthdb_protocol::worker::Context;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// A page ends at the first name after this many bytes.
 const MAX_PAGE_BYTES: usize = 12 << 20;
@@ -40,6 +42,9 @@ struct Listing {
     field_name: &'static CStr,
     filter: RawDocumentBuf,
     is_name_only: bool,
+    shows_credentials: bool,
+    /// Limits a listing of users to this one and those that it may manage.
+    user_admin: Option<Arc<User>>,
     /// Sorted and disjoint.
     ranges: VecDeque<NameRange>,
     /// The last name that was listed or skipped.
@@ -71,21 +76,23 @@ pub fn list_moves(worker: &mut FrontWorker, context: &mut dyn Context, request: 
 }
 
 pub fn list_schemas(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
-    request.require_root()?;
+    request.require_any_role(&CATALOG_READER_ROLES)?;
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
     let listing = Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
     listing.fetch_next_page(worker, context, request.respond);
     Ok(())
 }
 
-/// A user without the `root` role may ask only about itself.
+/// Any user may ask about itself. `userAdmin` also sees the users that it may manage.
 pub fn list_users(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let known_fields = ["prefix", "after", "limit", "showCredentials", "showPrivileges"];
     let arguments = Arguments::from_command(&request.command.body, &known_fields)?;
-    for option in ["showCredentials", "showPrivileges"] {
-        if arguments.get_optional(option)? == Some(true) {
-            return Err(build_unsupported_error(option));
-        }
+    if arguments.get_optional("showPrivileges")? == Some(true) {
+        return Err(build_unsupported_error("showPrivileges"));
+    }
+    let shows_credentials = arguments.get_optional("showCredentials")?.unwrap_or(false);
+    if shows_credentials {
+        request.require_any_role(&[Role::Backup])?;
     }
     let ranges = match arguments.get_required("usersInfo")? {
         RawBsonRef::Array(selectors) => {
@@ -94,9 +101,11 @@ pub fn list_users(worker: &mut FrontWorker, context: &mut dyn Context, request: 
         selector => vec![parse_user_selector(selector)?],
     };
     if ranges.iter().any(|range| !range.is_exact || range.prefix != request.user.name) {
-        request.require_root()?;
+        request.require_any_role(&[Role::UserAdmin, Role::Backup, Role::Restore])?;
     }
-    let listing = Listing::new(arguments, ranges, Query::ListUsers, cstr!("users"))?;
+    let mut listing = Listing::new(arguments, ranges, Query::ListUsers, cstr!("users"))?;
+    listing.shows_credentials = shows_credentials;
+    listing.user_admin = Some(request.user).filter(|user| !user.has_any_role(&[Role::Backup, Role::Restore]));
     listing.fetch_next_page(worker, context, request.respond);
     Ok(())
 }
@@ -114,8 +123,11 @@ fn parse_user_selector(selector: RawBsonRef<'_>) -> Result<NameRange> {
 }
 
 fn list_visible_ranges(user: &User) -> Vec<NameRange> {
-    let patterns = user.roles.iter().map(|grant| if grant.role == Role::Root { "*" } else { &grant.database_pattern });
-    patterns.map(NameRange::from_pattern).collect()
+    if user.has_any_role(&CATALOG_READER_ROLES) {
+        return vec![NameRange::from_pattern("*")];
+    }
+    let grants = user.roles.iter().filter(|grant| grant.role >= Role::Read);
+    grants.map(|grant| NameRange::from_pattern(&grant.database_pattern)).collect()
 }
 
 /// Returns the parts of `ranges` that start with `prefix`, sorted and disjoint.
@@ -148,7 +160,19 @@ impl Listing {
         }
         let (after, items) = (after.map(String::from), RawArrayBuf::new());
         let filter = RawDocumentBuf::new();
-        Ok(Self { build_query, field_name, filter, is_name_only: false, ranges, after, limit, name_count: 0, items })
+        Ok(Self {
+            build_query,
+            field_name,
+            filter,
+            is_name_only: false,
+            shows_credentials: false,
+            user_admin: None,
+            ranges,
+            after,
+            limit,
+            name_count: 0,
+            items,
+        })
     }
 
     fn fetch_next_page(mut self, worker: &mut FrontWorker, context: &mut dyn Context, respond: Responder) {
@@ -161,12 +185,14 @@ impl Listing {
         let after = self.after.clone().filter(|after| *after >= range.prefix);
         let query = (self.build_query)(PageRequest { prefix: range.prefix.clone(), after, limit });
         let ticket = worker.directory.start_query(worker.now, query);
-        worker.continuations.await_ticket(ticket, move |worker, context, result| match result.and_then(build_items) {
-            Ok(page) => {
-                self.append_page(&range, page);
-                self.fetch_next_page(worker, context, respond);
+        worker.continuations.await_ticket(ticket, move |worker, context, result| {
+            match result.and_then(|reply| self.build_items(reply)) {
+                Ok(page) => {
+                    self.append_page(&range, page);
+                    self.fetch_next_page(worker, context, respond);
+                }
+                Err(error) => respond(worker, context, Err(error)),
             }
-            Err(error) => respond(worker, context, Err(error)),
         });
     }
 
@@ -226,44 +252,54 @@ impl Listing {
         }
         Ok(reply)
     }
-}
 
-fn build_items(reply: Reply) -> Result<NamedItems> {
-    fn convert_page<T>(page: Page<T>, convert_item: impl Fn(T) -> (String, RawDocumentBuf)) -> NamedItems {
-        (page.items.into_iter().map(convert_item).collect(), page.next)
+    fn can_show_user(&self, user: &User) -> bool {
+        self.user_admin.as_ref().is_none_or(|admin| {
+            admin.id == user.id || admin.can_manage_user(&user.roles, user.auto_create_region.is_some())
+        })
     }
-    Ok(match reply {
-        Reply::Databases(page) => convert_page(page, |item| {
-            // Typed drivers require `sizeOnDisk` and `empty`, which the catalog does not track.
-            let mut description = rawdoc! { "name": item.name.as_str(), "sizeOnDisk": 0_i64, "empty": false };
-            description.append(cstr!("region"), item.region);
-            description.append(cstr!("epoch"), item.route.home.epoch as i64);
-            description
-                .append(cstr!("schema"), item.route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));
-            (item.name, description)
-        }),
-        Reply::Users(page) => convert_page(page, |user| (user.name.clone(), build_user_description(&user))),
-        Reply::Schemas(page) => convert_page(page, |(name, schema)| {
-            let mut description = rawdoc! { "name": name.as_str(), "version": schema.version as i64 };
-            let collections = RawDocument::from_bytes(&schema.collections).expect("applySchema validated the document");
-            description.append(cstr!("collections"), collections);
-            (name, description)
-        }),
-        Reply::Moves(page) => convert_page(page, |item| {
-            let description = rawdoc! {
-                "database": item.name.as_str(),
-                "moveId": item.move_id.0 as i64,
-                "fromRegion": item.from_region,
-                "toRegion": item.to_region,
-                "state": match item.state {
-                    MoveState::Queued => "queued",
-                    MoveState::Running => "running",
-                    MoveState::Cancelling => "cancelling",
-                },
-                "reason": item.reason,
-            };
-            (item.name, description)
-        }),
-        _ => return Err(build_unexpected_reply_error()),
-    })
+
+    fn build_items(&self, reply: Reply) -> Result<NamedItems> {
+        fn convert_page<T>(page: Page<T>, convert_item: impl Fn(T) -> (String, RawDocumentBuf)) -> NamedItems {
+            (page.items.into_iter().map(convert_item).collect(), page.next)
+        }
+        Ok(match reply {
+            Reply::Databases(page) => convert_page(page, |item| {
+                // Typed drivers require `sizeOnDisk` and `empty`, which the catalog does not track.
+                let mut description = rawdoc! { "name": item.name.as_str(), "sizeOnDisk": 0_i64, "empty": false };
+                description.append(cstr!("region"), item.region);
+                description.append(cstr!("epoch"), item.route.home.epoch as i64);
+                description
+                    .append(cstr!("schema"), item.route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));
+                (item.name, description)
+            }),
+            Reply::Users(mut page) => {
+                page.items.retain(|user| self.can_show_user(user));
+                convert_page(page, |user| (user.name.clone(), build_user_description(&user, self.shows_credentials)))
+            }
+            Reply::Schemas(page) => convert_page(page, |(name, schema)| {
+                let mut description = rawdoc! { "name": name.as_str(), "version": schema.version as i64 };
+                let collections =
+                    RawDocument::from_bytes(&schema.collections).expect("applySchema validated the document");
+                description.append(cstr!("collections"), collections);
+                (name, description)
+            }),
+            Reply::Moves(page) => convert_page(page, |item| {
+                let description = rawdoc! {
+                    "database": item.name.as_str(),
+                    "moveId": item.move_id.0 as i64,
+                    "fromRegion": item.from_region,
+                    "toRegion": item.to_region,
+                    "state": match item.state {
+                        MoveState::Queued => "queued",
+                        MoveState::Running => "running",
+                        MoveState::Cancelling => "cancelling",
+                    },
+                    "reason": item.reason,
+                };
+                (item.name, description)
+            }),
+            _ => return Err(build_unexpected_reply_error()),
+        })
+    }
 }

@@ -1,8 +1,10 @@
 //! The control commands, which the catalog or a region's placement shard answers. `docs/commands.md` describes them.
 
+mod audit;
 mod databases;
 mod listing;
 mod regions;
+mod staging;
 mod users;
 
 pub use users::build_role_array;
@@ -11,15 +13,16 @@ use super::FrontWorker;
 use super::continuation::{Continuation, split_continuation};
 use super::dispatch::ReplyFields;
 use super::reply::ClientRequest;
-use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_role};
+use crate::authorization::{require_admin_database, require_any_role};
 use crate::command::Command;
 use crate::failure::RequestKind;
+use audit::AuditRecord;
 use bson::raw::RawArrayBuf;
 use bson::rawdoc;
-use hearthdb_catalog::Ticket;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, Reply, Role, User};
 use hearthdb_protocol::worker::Context;
+use std::rc::Rc;
 use std::sync::Arc;
 
 const MAX_BULK_ITEMS: usize = 10_000;
@@ -31,13 +34,19 @@ type Responder = Continuation<ReplyFields>;
 
 pub struct ControlRequest<'a> {
     user: Arc<User>,
+    client: ClientRequest,
     command: &'a Command<'a>,
     respond: Responder,
 }
 
 impl ControlRequest<'_> {
     fn require_root(&self) -> Result {
-        require_role(&self.user, Role::Root, ADMIN_DATABASE, self.command.name)
+        self.require_any_role(&[])
+    }
+
+    /// Requires `root` or one of `roles`.
+    fn require_any_role(&self, roles: &[Role]) -> Result {
+        require_any_role(&self.user, roles, self.command.name)
     }
 }
 
@@ -52,6 +61,10 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
         "cancelMove" => (Write, databases::cancel_move),
         "dropDatabase" => (Write, databases::drop_database),
         "describeDatabase" => (Read, databases::describe_database),
+        "stageDatabase" => (Write, staging::stage_database),
+        "renewStagedDatabase" | "commitStagedDatabase" | "abortStagedDatabase" => {
+            (Write, staging::change_staged_database)
+        }
         "applySchema" => (Write, databases::apply_schema),
         "listDatabases" => (Read, listing::list_databases),
         "listMoves" => (Read, listing::list_moves),
@@ -81,29 +94,56 @@ impl FrontWorker {
         command: &Command<'_>,
         start_command: ControlHandler,
     ) -> Result {
-        if command.name != "dropDatabase" {
-            require_admin_database(command.database, command.name)?;
-        }
-        let respond: Responder = Box::new(move |worker, context, result| {
-            match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
-                Ok(fields) => worker.send_success(context, &request, fields),
-                Err(failure) => worker.send_failure(context, &request, failure),
+        let audit_record = Rc::new(AuditRecord::new(&user, command));
+        let respond: Responder = Box::new({
+            let audit_record = audit_record.clone();
+            move |worker, context, result| {
+                audit_record.log_outcome(&result);
+                match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
+                    Ok(fields) => worker.send_success(context, &request, fields),
+                    Err(failure) => worker.send_failure(context, &request, failure),
+                }
             }
         });
-        start_command(self, context, ControlRequest { user, command, respond })
+        let result = match command.name {
+            "dropDatabase" => Ok(()),
+            name => require_admin_database(command.database, name),
+        };
+        result
+            .and_then(|()| start_command(self, context, ControlRequest { user, client: request, command, respond }))
+            .inspect_err(|error| audit_record.log_outcome(&Err(error.clone())))
     }
 
-    fn run_catalog_command(&mut self, command: catalog::Command, respond: Responder) {
+    fn run_catalog_command(
+        &mut self,
+        context: &mut dyn Context,
+        client: ClientRequest,
+        command: catalog::Command,
+        respond: Responder,
+    ) {
+        let receive: Continuation<Result<Reply>> =
+            Box::new(|worker, context, result| respond(worker, context, result.and_then(build_reply_fields)));
+        self.submit_catalog_command(context, client, command, receive);
+    }
+
+    /// Sends `command` to the catalog, unless its client has stopped waiting.
+    pub(super) fn submit_catalog_command(
+        &mut self,
+        context: &mut dyn Context,
+        client: ClientRequest,
+        command: catalog::Command,
+        receive: Continuation<Result<Reply>>,
+    ) {
+        if !self.is_client_waiting(&client) {
+            let message = "the client stopped waiting: the command was not executed";
+            return receive(self, context, Err(CommandError::new(ErrorCode::Interrupted, message)));
+        }
         let ticket = self.directory.start_command(self.now, command);
-        self.forward_catalog_reply(ticket, respond);
+        self.continuations.await_ticket(ticket, receive);
     }
 
     fn run_catalog_query(&mut self, query: catalog::Query, respond: Responder) {
         let ticket = self.directory.start_query(self.now, query);
-        self.forward_catalog_reply(ticket, respond);
-    }
-
-    fn forward_catalog_reply(&mut self, ticket: Ticket, respond: Responder) {
         self.continuations.await_ticket(ticket, |worker, context, result| {
             respond(worker, context, result.and_then(build_reply_fields));
         });

@@ -1,12 +1,13 @@
-//! The operator's commands for regions, stores and the catalog. All need the `root` role.
+//! The operator's commands for regions, stores and the catalog.
 
 use super::{
     Continuation, ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error,
     split_continuation, validate_name,
 };
 use crate::arguments::Arguments;
+use crate::authorization::{CATALOG_READER_ROLES, require_monitor};
 use crate::wire::convert_bson_error;
-use crate::worker::CallOwner;
+use crate::worker::shard_calls::{call_data_shards, call_shard, find_region};
 use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_base::{RegionId, ShardId};
@@ -17,23 +18,22 @@ use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionStatus};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
-use hearthdb_routing::CallOptions;
 use std::cmp::Reverse;
-use std::time::Duration;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_CONTENTION_LIMIT: u32 = 20;
 
 pub fn describe_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
-    request.require_root()?;
-    let region =
-        find_region(worker, Arguments::from_command(&request.command.body, &[])?.get_required("describeRegion")?)?;
+    require_monitor(&request.user, request.command.name)?;
+    let region = find_region(
+        worker.router.get_topology(),
+        Arguments::from_command(&request.command.body, &[])?.get_required("describeRegion")?,
+    )?;
     call_placement(worker, context, region, PlacementRequest::Describe, request.respond);
     Ok(())
 }
 
 pub fn describe_catalog(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
-    request.require_root()?;
+    request.require_any_role(&CATALOG_READER_ROLES)?;
     Arguments::from_command(&request.command.body, &[])?;
     worker.run_catalog_query(Query::GetStatus, request.respond);
     Ok(())
@@ -41,7 +41,7 @@ pub fn describe_catalog(worker: &mut FrontWorker, _: &mut dyn Context, request: 
 
 /// Describes the catalog and every region. A part that does not answer has an `error` field instead.
 pub fn describe_cluster(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
-    request.require_root()?;
+    require_monitor(&request.user, request.command.name)?;
     Arguments::from_command(&request.command.body, &[])?;
     let (ids, names): (Vec<_>, Vec<_>) =
         worker.router.get_topology().regions.iter().map(|region| (region.id, region.name.clone())).unzip();
@@ -69,36 +69,20 @@ pub fn list_contended_databases(
     context: &mut dyn Context,
     request: ControlRequest<'_>,
 ) -> Result {
-    request.require_root()?;
+    require_monitor(&request.user, request.command.name)?;
     let arguments = Arguments::from_command(&request.command.body, &["region", "limit"])?;
     let region = arguments
         .get_optional("region")?
-        .map_or(Ok(worker.shared.settings.region), |name| find_region(worker, name))?;
+        .map_or(Ok(worker.shared.settings.region), |name| find_region(worker.router.get_topology(), name))?;
     let limit = arguments.get_optional("limit")?.unwrap_or(DEFAULT_CONTENTION_LIMIT);
     let respond = request.respond;
-    let ask_shards: Continuation<Result<Response>> = Box::new(move |worker, context, result| {
-        let shards: Vec<_> = match result {
-            Ok(Response::Placement(PlacementResponse::Described(status))) => {
-                status.shards.iter().map(|shard| shard.id).filter(|shard| shard.is_data()).collect()
-            }
-            result => return respond(worker, context, result.and(Err(build_unexpected_reply_error()))),
-        };
-        if shards.is_empty() {
-            return respond(worker, context, Ok(build_contention_reply(Vec::new(), limit)));
-        }
-        let receivers = split_continuation(shards.len(), move |worker, context, results| {
-            respond(worker, context, Ok(build_contention_reply(results, limit)));
-        });
-        for (shard, receive) in shards.into_iter().zip(receivers) {
-            call_shard(worker, context, shard, Request::ListContention, receive);
-        }
-    });
-    let placement = ShardId::for_placement(region);
-    call_shard(worker, context, placement, Request::Placement(PlacementRequest::Describe), ask_shards);
-    Ok(())
+    call_data_shards(worker, context, region, &Request::ListContention, move |worker, context, results| {
+        let results = results.into_iter().map(|(_, result)| result).collect();
+        respond(worker, context, Ok(build_contention_reply(results, limit)));
+    })
 }
 
-pub fn add_region(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+pub fn add_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_root()?;
     let arguments = Arguments::from_command(&request.command.body, &["stores"])?;
     let name = validate_name("region", arguments.get_required("addRegion")?)?;
@@ -114,14 +98,14 @@ pub fn add_region(worker: &mut FrontWorker, _: &mut dyn Context, request: Contro
     };
     let documents: Vec<&RawDocument> = arguments.get_required("stores")?;
     let stores = documents.into_iter().map(parse_store).collect::<Result<_>>()?;
-    worker.run_catalog_command(Command::AddRegion { name, stores }, request.respond);
+    worker.run_catalog_command(context, request.client, Command::AddRegion { name, stores }, request.respond);
     Ok(())
 }
 
 pub fn configure_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_root()?;
     let arguments = Arguments::from_command(&request.command.body, &["replicas", "minShards"])?;
-    let region = find_region(worker, arguments.get_required("configureRegion")?)?;
+    let region = find_region(worker.router.get_topology(), arguments.get_required("configureRegion")?)?;
     let change = match (arguments.get_optional("replicas")?, arguments.get_optional("minShards")?) {
         (Some(replica_count), None) => PlacementRequest::SetReplicaCount { replica_count },
         (None, Some(shard_count)) => PlacementRequest::SetMinShardCount { shard_count },
@@ -134,7 +118,7 @@ pub fn configure_region(worker: &mut FrontWorker, context: &mut dyn Context, req
 pub fn decommission_store(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_root()?;
     let arguments = Arguments::from_command(&request.command.body, &["region", "cancel"])?;
-    let region = find_region(worker, arguments.get_required("region")?)?;
+    let region = find_region(worker.router.get_topology(), arguments.get_required("region")?)?;
     let change = PlacementRequest::SetDecommissioned {
         store: validate_name("store", arguments.get_required("decommissionStore")?)?,
         is_decommissioned: arguments.get_optional("cancel")? != Some(true),
@@ -188,17 +172,6 @@ fn build_contention_reply(results: Vec<Result<Response>>, limit: u32) -> RawDocu
     rawdoc! { "databases": documents.collect::<RawArrayBuf>(), "errors": errors }
 }
 
-fn find_region(worker: &FrontWorker, name: &str) -> Result<RegionId> {
-    let topology = worker.router.get_topology();
-    topology.find_region(name).map(|region| region.id).ok_or_else(|| {
-        let names: Vec<_> = topology.regions.iter().map(|region| region.name.as_str()).collect();
-        CommandError::new(
-            ErrorCode::BadValue,
-            format!("unknown region '{name:.100}': the regions are {}", names.join(", ")),
-        )
-    })
-}
-
 fn call_placement(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
@@ -219,22 +192,4 @@ fn call_placement(
     let receive: Continuation<Result<Response>> =
         Box::new(move |worker, context, result| respond(worker, context, result.and_then(convert_response)));
     call_shard(worker, context, ShardId::for_placement(region), Request::Placement(request), receive);
-}
-
-fn call_shard(
-    worker: &mut FrontWorker,
-    context: &mut dyn Context,
-    shard: ShardId,
-    request: Request,
-    receive: Continuation<Result<Response>>,
-) {
-    let owner = CallOwner::Continuation(Box::new(move |worker, context, result| {
-        let result = result.map_err(|error| {
-            let message = format!("shard {shard} in region {}: {error}", worker.get_region_name(shard.region));
-            CommandError::new(ErrorCode::HostUnreachable, message)
-        });
-        receive(worker, context, result);
-    }));
-    let options = CallOptions { timeout: CALL_TIMEOUT, expects_claim: false };
-    worker.router.start_call(context, shard, request, options, owner);
 }

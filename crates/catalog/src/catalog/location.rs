@@ -1,0 +1,43 @@
+//! Tells a data shard that may have lost commits where one of its databases lives.
+
+use super::Catalog;
+use super::state::Blocked;
+use super::tasks::{Step, Task};
+use super::waiters::Outcome;
+use hearthdb_base::DatabaseId;
+use hearthdb_protocol::catalog::{DatabaseLocation, Reply, build_recovered_name};
+use hearthdb_protocol::lifecycle::MoveId;
+use hearthdb_protocol::service::LeaderContext;
+
+impl Catalog {
+    /// `name` is the one that the shard has stored, which is not the key of a staged or recovered database's route.
+    pub(super) fn locate_database(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        id: DatabaseId,
+    ) -> Result<Outcome, Blocked> {
+        let task = self.tasks.find_task(id).cloned();
+        let other_name = task.as_ref().map(|task| task.name.clone()).or_else(|| self.find_staged_name(id));
+        let mut database = None;
+        for name in other_name.into_iter().chain([name.to_owned(), build_recovered_name(name, id)]) {
+            if database.is_none() {
+                database = self.read_database(context, &name)?.filter(|database| database.route.database == id);
+            }
+        }
+        let Some(database) = database.filter(|_| !matches!(task, Some(Task { step: Step::Drop, .. }))) else {
+            return Ok(Outcome::new(Reply::Location(None), []));
+        };
+        let location = DatabaseLocation {
+            home: database.route.home,
+            running_move: task.as_ref().and_then(Task::get_move),
+            last_ended_move: MoveId(database.get_first_move().map_or(self.state.metadata.last_move_id, |id| id.0 - 1)),
+            is_activating: matches!(task, Some(Task { step: Step::Activate { .. }, .. })),
+        };
+        if let Some(task) = task.filter(|task| task.get_move().is_some()) {
+            // A response of the shard's lost leader may still be in flight. Storing the task again discards it.
+            self.tasks.put_task(&mut self.state, task);
+        }
+        Ok(Outcome::new(Reply::Location(Some(location)), []))
+    }
+}

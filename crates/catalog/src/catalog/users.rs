@@ -1,0 +1,133 @@
+//! Creates, changes and drops users, on behalf of an actor whose roles are read in the same atomic step.
+
+use super::Catalog;
+use super::commands::{CommandResult, Failure, refuse_command};
+use super::waiters::{Condition, Outcome};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::{
+    Actor, Entry, EntryKey, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserId,
+};
+use hearthdb_protocol::service::LeaderContext;
+use std::sync::Arc;
+
+const USER_EXISTS_CODE: i32 = 51003;
+
+pub fn is_root(user: &User) -> bool {
+    user.roles.iter().any(|grant| grant.role == Role::Root)
+}
+
+fn can_manage_user(actor: &User, user: &User) -> bool {
+    actor.can_manage_user(&user.roles, user.auto_create_region.is_some())
+}
+
+/// Returns `old_user` as `change` leaves it, or `None` if `change` is not an update.
+fn build_updated_user(old_user: &User, change: &UserChange) -> Option<User> {
+    let UserChange::Update { verifier, roles, auto_create_region } = change else { return None };
+    let roles = roles.as_ref().unwrap_or(&old_user.roles).clone();
+    let is_revocation = verifier.is_some() || old_user.roles.iter().any(|grant| !roles.contains(grant));
+    Some(User {
+        id: old_user.id,
+        name: old_user.name.clone(),
+        revocation_count: old_user.revocation_count + u64::from(is_revocation),
+        verifier: verifier.as_deref().unwrap_or(&old_user.verifier).clone(),
+        roles,
+        auto_create_region: auto_create_region.as_ref().unwrap_or(&old_user.auto_create_region).clone(),
+    })
+}
+
+impl Catalog {
+    pub(super) fn read_user(&self, context: &mut dyn LeaderContext, name: &str) -> Result<Option<Arc<User>>, Failure> {
+        Ok(self.state.read_entry(context, &EntryKey::User(name.to_owned()))?.and_then(Entry::into_user))
+    }
+
+    /// Checks that `actor` may manage the user `name`, both before and after `change`.
+    pub(super) fn authorize_user_change(
+        &self,
+        context: &mut dyn LeaderContext,
+        actor: &Actor,
+        name: &str,
+        change: &UserChange,
+    ) -> Result<(), Failure> {
+        let is_current = |user: &Arc<User>| (user.id, user.revocation_count) == (actor.id, actor.revocation_count);
+        let Some(actor) = self.read_user(context, &actor.name)?.filter(is_current) else {
+            let message = format!("the credential of user {:?} has been revoked", actor.name);
+            return refuse_command(ErrorCode::Unauthorized, message);
+        };
+        let is_authorized = match change {
+            UserChange::Create { roles, auto_create_region, .. } => {
+                actor.can_create_user(roles, auto_create_region.is_some())
+            }
+            _ => match self.read_user(context, name)? {
+                Some(user) => {
+                    can_manage_user(&actor, &user)
+                        && build_updated_user(&user, change).is_none_or(|user| can_manage_user(&actor, &user))
+                }
+                None => actor.has_any_role(&[Role::UserAdmin]),
+            },
+        };
+        if is_authorized {
+            return Ok(());
+        }
+        let message = format!(
+            "user {:?} is not authorized to manage user {name:?}: that user must have at least one role, and only \
+             read, readWrite or dbOwner roles that {0:?} has itself, within a pattern of its userAdmin role",
+            actor.name
+        );
+        refuse_command(ErrorCode::Unauthorized, message)
+    }
+
+    pub(super) fn change_user(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        change: &UserChange,
+    ) -> CommandResult {
+        match (self.read_user(context, name)?, change) {
+            (Some(_), UserChange::Create { .. }) => {
+                refuse_command(ErrorCode::from_number(USER_EXISTS_CODE), format!("user {name:?} already exists"))
+            }
+            (None, UserChange::Create { verifier, roles, auto_create_region }) => {
+                auto_create_region.as_ref().map(|region| self.find_region(region)).transpose()?;
+                let sequence = self.insert_user(name, (**verifier).clone(), roles.clone(), auto_create_region.clone());
+                Ok(Outcome::new(Reply::Done, [Condition::InAnyDirectory(sequence)]))
+            }
+            (None, _) => refuse_command(ErrorCode::UserNotFound, format!("user {name:?} not found")),
+            (Some(old_user), _) => {
+                let user = build_updated_user(&old_user, change);
+                let region = user.as_ref().and_then(|user| user.auto_create_region.as_ref());
+                region.map(|region| self.find_region(region)).transpose()?;
+                self.replace_user(&old_user, user)
+            }
+        }
+    }
+
+    /// Returns the user's sequence number in the names feed.
+    pub(super) fn insert_user(
+        &mut self,
+        name: &str,
+        verifier: ScramVerifier,
+        roles: Vec<RoleGrant>,
+        auto_create_region: Option<String>,
+    ) -> u64 {
+        self.state.metadata.user_count += 1;
+        self.state.metadata.last_user_id += 1;
+        let id = UserId(self.state.metadata.last_user_id);
+        let user = User { id, name: name.to_owned(), revocation_count: 0, verifier, roles, auto_create_region };
+        self.state.metadata.root_user_count += u64::from(is_root(&user));
+        self.state.publish_entry(EntryKey::User(name.to_owned()), Some(Entry::User(Arc::new(user))))
+    }
+
+    pub(super) fn replace_user(&mut self, old_user: &User, user: Option<User>) -> CommandResult {
+        let metadata = &mut self.state.metadata;
+        let root_user_count =
+            metadata.root_user_count + u64::from(user.as_ref().is_some_and(is_root)) - u64::from(is_root(old_user));
+        if root_user_count == 0 {
+            let message = format!("user {:?} is the last one with the root role: create another first", old_user.name);
+            return refuse_command(ErrorCode::IllegalOperation, message);
+        }
+        metadata.root_user_count = root_user_count;
+        metadata.user_count -= u64::from(user.is_none());
+        self.state.publish_user_change(&old_user.name, user.map(|user| Entry::User(Arc::new(user))));
+        Ok(Outcome::new(Reply::Done, []))
+    }
+}

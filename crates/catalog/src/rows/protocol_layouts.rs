@@ -1,0 +1,81 @@
+//! The stored forms of the types that also appear in messages. Those of private types are beside their definitions.
+
+use super::{Layout, Row, define_enum_layout, define_struct_layout};
+use hearthdb_base::{DatabaseId, RegionId, ShardId};
+use hearthdb_protocol::catalog::{
+    Change, DatabaseDescription, Entry, EntryKey, FeedBatch, PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema,
+    ScramVerifier, SnapshotPosition, User, UserId,
+};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::MoveId;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
+use std::sync::Arc;
+
+impl Row for Entry {}
+impl Row for Vec<Change> {}
+impl Row for FeedBatch {}
+impl Row for Option<Arc<Topology>> {}
+
+define_struct_layout!(DatabaseId { 0 });
+define_struct_layout!(MoveId { 0 });
+define_struct_layout!(RegionId { 0 });
+define_struct_layout!(UserId { 0 });
+define_struct_layout!(ShardId { region, index, worker });
+define_struct_layout!(Home { shard, epoch });
+define_struct_layout!(Route { database, home, schema });
+
+define_struct_layout!(ScramVerifier { salt, iteration_count, stored_key, server_key });
+define_enum_layout!(Role {
+    0 => Read, 1 => ReadWrite, 2 => DbOwner, 3 => Root, 4 => UserAdmin, 5 => ClusterMonitor, 6 => Backup, 7 => Restore
+});
+define_struct_layout!(RoleGrant { role, database_pattern });
+define_struct_layout!(User { id, name, revocation_count, verifier, roles, auto_create_region });
+
+define_struct_layout!(Schema { version, collections });
+
+define_enum_layout!(NodeRole { 0 => Front, 1 => Store, 2 => Catalog });
+define_struct_layout!(NodeDescriptor { name, role, region, zone, peer_address });
+define_struct_layout!(RegionDescriptor { id, name, stores });
+define_struct_layout!(Topology { version, catalog_nodes, regions });
+
+define_enum_layout!(EntryKey { 0 => Route(name), 1 => User(name), 2 => Schema(name), 3 => Topology });
+define_enum_layout!(Entry { 0 => Route(route), 1 => User(user), 2 => Schema(schema), 3 => Topology(topology) });
+define_struct_layout!(Change { key, entry, names_sequence });
+define_struct_layout!(FeedBatch { previous_sequence, last_sequence, changes });
+define_struct_layout!(SnapshotPosition { min_sequence, max_sequence, last_user_change_sequence });
+
+define_struct_layout!(Refusal { code, message });
+define_enum_layout!(Reply {
+    0 => Done,
+    1 => Database(description),
+    2 => MovePending { move_id, database },
+    3 => SchemaVersion(version),
+    else _
+});
+
+/// The status comes from the database's home and is never stored. A zero byte stands in its position.
+impl Layout for DatabaseDescription {
+    fn write(&self, output: &mut Vec<u8>) {
+        self.name.write(output);
+        self.route.write(output);
+        self.region.write(output);
+        self.moving_to.write(output);
+        output.push(0);
+    }
+
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        let ((name, route), (region, moving_to)) = Layout::read(input)?;
+        (u8::read(input)? == 0).then_some(Self { name, route, region, moving_to, status: None })
+    }
+}
+
+impl<T: Layout> Layout for PerFeed<T> {
+    fn write(&self, output: &mut Vec<u8>) {
+        self.control.write(output);
+        self.names.write(output);
+    }
+
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        Layout::read(input).map(|(control, names)| Self { control, names })
+    }
+}

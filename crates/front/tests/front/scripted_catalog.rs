@@ -1,0 +1,62 @@
+//! Answers a front's requests to the directories and the catalog.
+
+use crate::fixture::LOCAL_HOME;
+use hearthdb_base::DatabaseId;
+use hearthdb_front::derive_verifier;
+use hearthdb_protocol::catalog::{
+    Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, RevocationProof, Role, RoleGrant,
+    Route, ScramVerifier, User, UserId,
+};
+use hearthdb_protocol::message::{Request, Response};
+use std::sync::{Arc, LazyLock};
+
+pub const PASSWORD: &str = "correct horse";
+/// The name and database pattern of each user, all but `root` with the role `readWrite`.
+const USERS: [(&str, &str); 4] = [("alice", "alice_*"), ("bob", "bob_*"), ("support", "*"), ("root", "admin")];
+
+static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASSWORD, b"salt", 4096).unwrap());
+
+#[derive(Default)]
+pub struct FakeCatalog {
+    pub dropped_users: Vec<&'static str>,
+}
+
+impl FakeCatalog {
+    /// Returns `None` to leave `request` without a response.
+    pub fn answer_request(&mut self, request: Request) -> Option<Response> {
+        let Request::Directory(request) = request else { return None };
+        Some(Response::Directory(self.read_directory(request)))
+    }
+
+    fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {
+        let control_sequence = self.dropped_users.len() as u64;
+        if let DirectoryRequest::Lookup(keys) = request {
+            let entries = keys.iter().map(|key| self.find_entry(key)).collect();
+            return DirectoryResponse::Entries {
+                entries,
+                control_sequence,
+                min_names_sequence: 0,
+                max_names_sequence: 0,
+            };
+        }
+        let build_change = |&name: &&str| Change { key: EntryKey::User(name.into()), entry: None, names_sequence: 1 };
+        let update = ControlUpdate::Changes(self.dropped_users.iter().map(build_change).collect());
+        DirectoryResponse::Proof(RevocationProof { control_sequence, age_us: Some(0), update, generation: 1 })
+    }
+
+    fn find_entry(&self, key: &EntryKey) -> Option<Entry> {
+        let EntryKey::User(name) = key else {
+            return Some(Entry::Route(Route { database: DatabaseId(1), home: LOCAL_HOME, schema: None }));
+        };
+        let index = USERS.iter().position(|(user, _)| user == name && !self.dropped_users.contains(user))?;
+        let role = if name == "root" { Role::Root } else { Role::ReadWrite };
+        Some(Entry::User(Arc::new(User {
+            id: UserId(index as u64),
+            name: name.clone(),
+            revocation_count: 0,
+            verifier: VERIFIER.clone(),
+            roles: vec![RoleGrant { role, database_pattern: USERS[index].1.into() }],
+            auto_create_region: None,
+        })))
+    }
+}
