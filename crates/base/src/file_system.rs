@@ -3,7 +3,7 @@
 //! Paths are relative and separated by `/`. Except at start-up and for `read_cached_at`, call these functions only
 //! from jobs. File contents are durable after `sync_data`; names are durable after `sync_directory` on the parent.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 /// Offsets, lengths and buffer addresses of a file opened with `is_direct` are multiples of this.
@@ -41,7 +41,22 @@ pub trait File: Send + Sync {
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
     /// Fails with `ErrorKind::StorageFull` on a full disk.
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    /// Makes the range read as zeros, and frees the file system blocks that it covers entirely. Keeps the file's length.
+    /// Fails with `ErrorKind::Unsupported` if the file system has no holes.
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
+}
+
+pub fn is_disk_full_error(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// Returns whether an operation failed for lack of a resource, so that the stored data is intact and a retry can succeed.
+pub fn is_transient_error(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    is_disk_full_error(error)
+        || matches!(error.kind(), ErrorKind::OutOfMemory | ErrorKind::Interrupted | ErrorKind::WouldBlock)
+        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS))
 }

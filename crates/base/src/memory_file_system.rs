@@ -34,6 +34,10 @@ struct Disk {
     capacity_bytes: u64,
     sync_failure_count: u32,
     cache_miss_probability: f64,
+    supports_holes: bool,
+    has_free_descriptors: bool,
+    full_disk_error: ErrorKind,
+    written_bytes: u64,
 }
 
 /// Clones share one disk.
@@ -58,6 +62,10 @@ impl MemoryFileSystem {
             capacity_bytes: 1 << 50,
             sync_failure_count: 0,
             cache_miss_probability: 0.0,
+            supports_holes: true,
+            has_free_descriptors: true,
+            full_disk_error: ErrorKind::StorageFull,
+            written_bytes: 0,
         };
         Self { disk: Arc::new(Mutex::new(disk)) }
     }
@@ -114,8 +122,49 @@ impl MemoryFileSystem {
         self.lock_disk().capacity_bytes = capacity_bytes;
     }
 
+    /// Like `set_capacity_bytes`, but writes fail with `QuotaExceeded` from now on.
+    pub fn set_quota_bytes(&self, quota_bytes: u64) {
+        let mut disk = self.lock_disk();
+        (disk.capacity_bytes, disk.full_disk_error) = (quota_bytes, ErrorKind::QuotaExceeded);
+    }
+
+    /// Returns the total length of the files, holes included.
     pub fn get_used_bytes(&self) -> u64 {
         self.lock_disk().get_used_bytes()
+    }
+
+    /// Returns the total length of all writes so far.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.lock_disk().written_bytes
+    }
+
+    /// With `false`, `punch_hole` fails with `Unsupported`.
+    pub fn set_supports_holes(&self, supports_holes: bool) {
+        self.lock_disk().supports_holes = supports_holes;
+    }
+
+    /// With `false`, `open_file` fails with `EMFILE`.
+    pub fn set_has_free_descriptors(&self, has_free_descriptors: bool) {
+        self.lock_disk().has_free_descriptors = has_free_descriptors;
+    }
+
+    /// Returns the path and contents of every file.
+    pub fn read_files(&self) -> Vec<(String, Vec<u8>)> {
+        let disk = self.lock_disk();
+        let read_file = |(path, inode): (&String, &InodeId)| {
+            let contents = &disk.inodes[inode].visible;
+            let mut buffer = vec![0; contents.length as usize];
+            contents.read(&mut buffer, 0);
+            (path.clone(), buffer)
+        };
+        disk.names.iter().map(read_file).collect()
+    }
+
+    /// Returns the paths of the files that contain `marker`, which is not empty.
+    pub fn find_files_containing(&self, marker: &[u8]) -> Vec<String> {
+        let contains_marker =
+            |contents: &[u8]| contents.windows(marker.len()).any(|window| window[0] == marker[0] && window == marker);
+        self.read_files().into_iter().filter(|(_, contents)| contains_marker(contents)).map(|(path, _)| path).collect()
     }
 
     /// Sets how often `read_cached_at` returns `false`.
@@ -202,7 +251,7 @@ impl Disk {
     fn reserve_space(&mut self, inode: InodeId, length: u64) -> io::Result<()> {
         let growth_bytes = length.saturating_sub(self.get_inode(inode).visible.length);
         if growth_bytes > 0 && self.get_used_bytes() + growth_bytes > self.capacity_bytes {
-            return Err(ErrorKind::StorageFull.into());
+            return Err(self.full_disk_error.into());
         }
         Ok(())
     }
@@ -240,6 +289,9 @@ fn insert_directories(directories: &mut BTreeSet<String>, mut path: &str) {
 impl FileSystem for MemoryFileSystem {
     fn open_file(&self, path: &str, options: OpenOptions) -> io::Result<Arc<dyn File>> {
         let mut disk = self.lock_disk();
+        if !disk.has_free_descriptors {
+            return Err(rustix::io::Errno::MFILE.into());
+        }
         if options.should_create && !disk.names.contains_key(path) {
             disk.count_operation()?;
             disk.check_directory(get_parent(path))?;
@@ -374,6 +426,18 @@ impl File for MemoryFile {
         let mut disk = self.start_operation()?;
         disk.reserve_space(self.inode, offset + buffer.len() as u64)?;
         disk.get_inode(self.inode).write(buffer, offset);
+        disk.written_bytes += buffer.len() as u64;
+        Ok(())
+    }
+
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        let mut disk = self.start_operation()?;
+        if !disk.supports_holes {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        let inode = disk.get_inode(self.inode);
+        let length = length.min(inode.visible.length.saturating_sub(offset));
+        inode.write(&vec![0; length as usize], offset);
         Ok(())
     }
 

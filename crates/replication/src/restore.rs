@@ -54,6 +54,7 @@ impl StoredGroup {
                 self.commit_index = self.commit_index.min(state.last_index);
                 self.state = Some((frame, *state));
             }
+            Record::Time { .. } => {}
         }
     }
 }
@@ -73,6 +74,7 @@ pub fn restore_groups(
         let shard = match &record {
             Record::Entry { shard, .. } => *shard,
             Record::State(state) => state.shard,
+            Record::Time { .. } => return,
         };
         stored_groups.entry(shard).or_default().apply_record(frame, record);
     })?;

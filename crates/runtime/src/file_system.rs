@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail};
 use hearthdb_base::file_system::{File, FileSystem, OpenOptions};
-use rustix::fs::OFlags;
+use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use std::fs::{self, TryLockError};
 use std::io::{self, IoSliceMut};
@@ -19,7 +19,7 @@ pub struct DataDirectory {
 impl DataDirectory {
     /// Creates `root` with mode 0700 if it is missing, and locks it until the value is dropped.
     pub fn open(root: &Path) -> anyhow::Result<Self> {
-        let locked_handle = create_private_directory(root)
+        let locked_handle = create_durable_directory(root)
             .and_then(|()| fs::File::open(root))
             .with_context(|| format!("cannot open directory {}", root.display()))?;
         match locked_handle.try_lock() {
@@ -32,6 +32,22 @@ impl DataDirectory {
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Creates `path` and its missing ancestors, and makes their names durable. The parent of an existing `path` is synced
+/// too, because the process that created it may have ended before doing so.
+fn create_durable_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    create_private_directory(&path)?;
+    for parent in path.ancestors().skip(1).take(missing_count.max(1)) {
+        match fs::File::open(parent).and_then(|directory| directory.sync_all()) {
+            // An existing mount point may lie in a directory that is unreadable, or on a file system without syncs.
+            Err(_) if missing_count == 0 => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 impl FileSystem for DataDirectory {
@@ -113,6 +129,14 @@ impl File for DiskFile {
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(buffer, offset)
+    }
+
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.file, flags, offset, length)) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS) => Err(io::ErrorKind::Unsupported.into()),
+            result => Ok(result?),
+        }
     }
 
     fn sync_data(&self) -> io::Result<()> {

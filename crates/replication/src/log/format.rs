@@ -19,7 +19,8 @@ use hearthdb_protocol::replication::{Entry, LogPosition, SnapshotMetadata};
 use serde::{Deserialize, Serialize};
 use std::ops::{Deref, DerefMut, Range};
 
-pub const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds `Record::Time`.
+pub const FORMAT_VERSION: u32 = 2;
 const CHECKED_HEADER_BYTES: usize = 32;
 const HEADER_BYTES: usize = CHECKED_HEADER_BYTES + 4;
 
@@ -36,6 +37,10 @@ pub enum Record {
         entry: Entry,
     },
     State(Box<StateRecord>),
+    /// When the segment first held entry data, so that a restart does not reset its age.
+    Time {
+        unix_time_ms: i64,
+    },
 }
 
 /// Everything about a replica except its entries, of which it keeps those in `base.position.index + 1..=last_index`.

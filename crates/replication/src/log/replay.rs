@@ -36,7 +36,7 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
         let mut frame_ends = Vec::new();
         let mut offset = 0;
         while let Some(header) = FrameHeader::decode_header(name.salt, &buffer[offset..]) {
-            if header.version != FORMAT_VERSION {
+            if !(1..=FORMAT_VERSION).contains(&header.version) {
                 let (path, version) = (directory.format_path(name), header.version);
                 let message =
                     format!("unsupported log format: path={path} version={version} supported_version={FORMAT_VERSION}");
