@@ -42,11 +42,14 @@ pub struct Statement {
     pub command: Bytes,
     /// The random, non-zero id of the cursor if the command opens one. For `getMore`, the cursor to continue.
     pub cursor_id: i64,
+    pub user: UserId,
+    /// Describes the client for `OperationReport`. Only fronts decode it.
+    pub origin: Bytes,
 }
 
 impl Statement {
-    pub fn new(command: Bytes, cursor_id: i64, _user: UserId, _origin: Bytes) -> Self {
-        Self { command, cursor_id }
+    pub fn new(command: Bytes, cursor_id: i64, user: UserId, origin: Bytes) -> Self {
+        Self { command, cursor_id, user, origin }
     }
 }
 
@@ -137,6 +140,8 @@ pub enum DataResponse {
     Moved(Home),
     /// The shard does not hold the database, which has probably been dropped. Resolve the name again.
     NotHere,
+    /// Like `NotHere`, from a shard that has lost commits in a quorum override, and perhaps the database with them.
+    Lost,
     /// Resend the request with `SchemaHint::collections`.
     SchemaRequired,
     /// This delivery of a `Read`, `Write` or `Begin` was not executed.

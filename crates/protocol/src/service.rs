@@ -58,6 +58,11 @@ pub trait LeaderContext: Environment {
     /// Returns the log entry under construction. What one call adds is atomic, and may share the entry with other calls.
     fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch);
 
+    /// Returns the quorum overrides in the shard's history, oldest first.
+    fn list_quorum_overrides(&self) -> &[crate::replication::QuorumOverride] {
+        &[]
+    }
+
     /// Returns `None` where work takes no real time.
     fn get_work_clock(&self) -> Option<WorkClock> {
         None

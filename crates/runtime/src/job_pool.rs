@@ -25,7 +25,6 @@ const BACKGROUND_NICE_INCREMENT: i32 = 5;
 /// shares the CPUs between them, so a short statement does not wait for the long statements of other databases.
 const QUERY_OVERFLOW_FACTOR: usize = 8;
 
-#[allow(dead_code)]
 pub const WORK_CLOCK: WorkClock = WorkClock { get_time: clock::get_time, get_thread_cpu_time };
 
 fn get_thread_cpu_time() -> Duration {
@@ -59,7 +58,6 @@ impl JobPools {
     }
 
     /// Must be called on the worker's thread, for `drop_in_background`.
-    #[allow(dead_code)]
     pub fn attach_worker_thread(&self) {
         let pool = self.drop.clone();
         hearthdb_base::set_drop_handler(move |value| pool.submit_job(None, QueuedJob::Drop(value)));

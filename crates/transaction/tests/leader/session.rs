@@ -2,12 +2,14 @@
 
 use crate::harness::TestShard;
 use bson::{Document, doc};
+use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{
     DataOperation, DataResponse, SchemaHint, SessionKey, Statement, TransactionHandle, TransactionId, TransactionState,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub const CURSOR_ID: i64 = 7;
+pub const USER: UserId = UserId(1);
 
 pub struct Session {
     pub id: TransactionId,
@@ -16,7 +18,7 @@ pub struct Session {
 }
 
 pub fn build_statement(command: &Document) -> Statement {
-    Statement { command: command.to_vec().unwrap().into(), cursor_id: CURSOR_ID }
+    Statement::new(command.to_vec().unwrap().into(), CURSOR_ID, USER, "origin".into())
 }
 
 pub fn build_find(filter: Document) -> Document {
