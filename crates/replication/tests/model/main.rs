@@ -1,6 +1,7 @@
-//! An exhaustive search of an abstract model of the restart quorum rule together with membership change.
+//! An exhaustive search of an abstract model of the restart quorum rule, together with membership change and second
+//! instances of nodes.
 //!
-//! `HEARTHDB_MODEL_BOUNDS=NODES,VOTERS,CAMPAIGNS,ENTRIES,RESTARTS` replaces the default bounds.
+//! `HEARTHDB_MODEL_BOUNDS=NODES,VOTERS,CAMPAIGNS,ENTRIES,RESTARTS,SECOND_INSTANCES` replaces the default bounds.
 
 mod state;
 mod transitions;
@@ -20,6 +21,10 @@ enum Mutation {
     OverlappingChanges,
     /// A membership may shrink until half of its voters have lost data, as when a voter is replaced by removing it first.
     HalfOfVotersFaulty,
+    /// A recovered instance counts even in a log that has registered another instance of its node.
+    SupersededInstanceCounts,
+    /// A second instance counts as soon as it holds its registration, before that is committed.
+    UncommittedRegistration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,17 +36,21 @@ struct Model {
     max_entries: u8,
     /// A restart of all nodes at once counts as one.
     max_restarts: u8,
+    /// The nodes that get a second instance, which runs beside the first.
+    max_second_instances: usize,
     mutation: Mutation,
 }
 
 impl Model {
     fn parse_bounds(bounds: &str, mutation: Mutation) -> Self {
         let values: Vec<usize> = bounds.split(',').map(|value| value.parse().expect("a bound is an integer")).collect();
-        let &[node_count, initial_voter_count, max_campaigns, entry_count, restart_count] = &values[..] else {
-            panic!("bounds={bounds} must have the form NODES,VOTERS,CAMPAIGNS,ENTRIES,RESTARTS");
+        let &[node_count, initial_voter_count, max_campaigns, entry_count, restart_count, max_second_instances] =
+            &values[..]
+        else {
+            panic!("bounds={bounds} must have the form NODES,VOTERS,CAMPAIGNS,ENTRIES,RESTARTS,SECOND_INSTANCES");
         };
         assert!(
-            node_count <= state::MAX_NODES
+            node_count + max_second_instances <= state::MAX_NODES
                 && max_campaigns <= state::MAX_CAMPAIGNS
                 && entry_count <= state::MAX_ENTRIES
         );
@@ -51,6 +60,7 @@ impl Model {
             max_campaigns,
             max_entries: entry_count as u8,
             max_restarts: restart_count as u8,
+            max_second_instances,
             mutation,
         }
     }
@@ -63,7 +73,7 @@ impl Model {
     }
 
     fn visit_successors(&self, state: &State, visited: &mut FxHashSet<u64>) -> Result<(), String> {
-        if let Some(violation) = state.find_violation() {
+        if let Some(violation) = state.find_violation(self) {
             return Err(violation.to_owned());
         }
         for (node, action, successor) in self.list_successors(state) {
@@ -78,8 +88,8 @@ impl Model {
 
 #[test]
 fn exhaust_model_without_violation() {
-    let all_bounds =
-        std::env::var("HEARTHDB_MODEL_BOUNDS").unwrap_or("4,3,2,1,2 4,3,2,2,0 3,3,2,2,2 3,3,3,1,1".to_owned());
+    let default_bounds = "4,3,2,1,2,0 4,3,2,2,0,0 3,3,2,2,2,0 3,3,3,1,1,0 3,3,2,2,0,1";
+    let all_bounds = std::env::var("HEARTHDB_MODEL_BOUNDS").unwrap_or(default_bounds.to_owned());
     for bounds in all_bounds.split_whitespace() {
         let model = Model::parse_bounds(bounds, Mutation::None);
         let state_count = model.search_states().unwrap_or_else(|trace| panic!("{model:?}: {trace}"));
@@ -90,10 +100,12 @@ fn exhaust_model_without_violation() {
 #[test]
 fn detect_each_mutation() {
     for (mutation, bounds) in [
-        (Mutation::TrustedDisk, "3,3,2,1,1"),
-        (Mutation::RecoveryByOldEntry, "3,3,2,2,1"),
-        (Mutation::OverlappingChanges, "4,3,2,2,0"),
-        (Mutation::HalfOfVotersFaulty, "3,3,2,1,1"),
+        (Mutation::TrustedDisk, "3,3,2,1,1,0"),
+        (Mutation::RecoveryByOldEntry, "3,3,2,2,1,0"),
+        (Mutation::OverlappingChanges, "4,3,2,2,0,0"),
+        (Mutation::HalfOfVotersFaulty, "3,3,2,1,1,0"),
+        (Mutation::SupersededInstanceCounts, "3,3,2,2,0,1"),
+        (Mutation::UncommittedRegistration, "3,3,2,2,0,1"),
     ] {
         assert!(Model::parse_bounds(bounds, mutation).search_states().is_err(), "{mutation:?} violates nothing");
     }

@@ -3,12 +3,16 @@
 //! A campaign is one candidacy and, if it wins, the leadership that follows. Its requests stay deliverable forever,
 //! which covers delay, reordering and duplication. Replies are recorded with their sender and survive its restart,
 //! which covers replies in flight. A node that is not a voter is a learner.
+//!
+//! A `Node` is one instance. Two instances of one name run independently, any message can reach either, and neither
+//! ever learns that it is superseded. Registrations are tracked only for them: a sole instance is recovered by any entry
+//! that was appended after its start, which allows more than the implementation does.
 
-use crate::Model;
+use crate::{Model, Mutation};
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
-pub const MAX_NODES: usize = 6;
+pub const MAX_NODES: usize = 7;
 pub const MAX_CAMPAIGNS: usize = 4;
 pub const MAX_ENTRIES: usize = 5;
 
@@ -33,6 +37,8 @@ pub const INITIAL_DISK: Disk = Disk { term: 1, has_voted: true, log: Log { campa
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Node {
+    /// Equal in the two instances of one node. 0 in a sole instance.
+    pub shared_name: u8,
     pub disk: Disk,
     pub is_recovering: bool,
     pub has_lost_data: bool,
@@ -46,11 +52,22 @@ pub struct Node {
     /// Per campaign: bit `n` is set if the node is a voter after `n` entries. Storing memberships with the nodes makes
     /// states that differ only in the nodes' names equal after sorting.
     pub voter_bits: [u8; MAX_CAMPAIGNS],
+    /// Per campaign: bit `n` is set if this incarnation is the node's registered one after `n` entries.
+    pub registered_bits: [u8; MAX_CAMPAIGNS],
 }
 
 impl Node {
     pub fn is_voter(&self, campaign: usize, length: u8) -> bool {
         self.voter_bits[campaign] >> length & 1 == 1
+    }
+
+    pub fn is_registered(&self, campaign: usize, length: u8) -> bool {
+        self.shared_name == 0 || self.registered_bits[campaign] >> length & 1 == 1
+    }
+
+    /// The disk of a recovering instance may lack what the other instance of its node has acknowledged.
+    pub fn is_faulty(&self) -> bool {
+        self.has_lost_data || (self.shared_name != 0 && self.is_recovering)
     }
 }
 
@@ -97,6 +114,31 @@ impl State {
         &self.nodes[..self.node_count]
     }
 
+    /// Returns the indexes of the instances that have the name of instance `index`.
+    pub fn list_instances(&self, index: usize) -> impl Iterator<Item = usize> + Clone + use<> {
+        let name = self.nodes[index].shared_name;
+        let other =
+            (0..self.node_count).find(|&other| name != 0 && other != index && self.nodes[other].shared_name == name);
+        [index].into_iter().chain(other)
+    }
+
+    /// Counts the names of which any instance satisfies `predicate`.
+    pub fn count_names(&self, predicate: impl Fn(&Node) -> bool) -> usize {
+        let (mut sole_count, mut shared_name_bits) = (0, 0_u8);
+        for node in self.get_nodes().iter().filter(|node| predicate(node)) {
+            sole_count += usize::from(node.shared_name == 0);
+            shared_name_bits |= 1 << node.shared_name;
+        }
+        sole_count + (shared_name_bits >> 1).count_ones() as usize
+    }
+
+    /// Returns whether the campaign's candidate ignores the instance's votes, acknowledgements and probe answers.
+    pub fn is_superseded(&self, model: &Model, node: &Node, campaign: usize) -> bool {
+        !node.is_recovering
+            && !node.is_registered(campaign, self.campaigns[campaign].length)
+            && model.mutation != Mutation::SupersededInstanceCounts
+    }
+
     pub fn compute_fingerprint(mut self) -> u64 {
         self.nodes[..self.node_count].sort_unstable();
         let fields = (self.get_nodes(), &self.campaigns[..self.campaign_count], self.restart_count);
@@ -114,20 +156,15 @@ impl State {
     /// Applies the quorum rule to the campaign's newest membership. `get_answer` returns whether a node agrees, and
     /// whether it did so while recovered.
     pub fn has_quorum(&self, campaign: usize, get_answer: impl Fn(&Node) -> (bool, bool)) -> bool {
-        let answers = self
-            .get_nodes()
-            .iter()
-            .filter(|node| node.is_voter(campaign, self.campaigns[campaign].length))
-            .map(&get_answer);
-        let agreeing = answers.clone().filter(|answer| answer.0);
+        let is_voter = |node: &Node| node.is_voter(campaign, self.campaigns[campaign].length);
         hearthdb_protocol::probe::is_quorum(
-            answers.count(),
-            agreeing.clone().count(),
-            agreeing.filter(|answer| answer.1).count(),
+            self.count_names(is_voter),
+            self.count_names(|node| is_voter(node) && get_answer(node).0),
+            self.count_names(|node| is_voter(node) && get_answer(node) == (true, true)),
         )
     }
 
-    pub fn find_violation(&self) -> Option<&'static str> {
+    pub fn find_violation(&self, model: &Model) -> Option<&'static str> {
         let leaders = self.campaigns.iter().enumerate().filter(|(_, campaign)| campaign.is_elected);
         for (index, earlier) in leaders.clone() {
             for (_, later) in leaders.clone().filter(|&(other, later)| other != index && later.term >= earlier.term) {
@@ -141,8 +178,10 @@ impl State {
                 }
                 let is_serving = earlier.commit_index.is_some()
                     && self.get_nodes().iter().any(|node| node.campaign == Some(index as u8));
-                let get_probe_answer =
-                    |node: &Node| (node.disk.term <= earlier.term && node.disk.removal_index == 0, !node.is_recovering);
+                let get_probe_answer = |node: &Node| {
+                    let is_counted = node.disk.removal_index == 0 && !self.is_superseded(model, node, index);
+                    (is_counted && node.disk.term <= earlier.term, !node.is_recovering)
+                };
                 if is_serving && later.commit_index.is_some() && self.has_quorum(index, get_probe_answer) {
                     return Some("probes confirm a replaced leader");
                 }

@@ -1,8 +1,9 @@
 //! The model's actions. They allow more than the implementation does: there is no pre-vote, and any node can be
 //! promoted at any time. At most a minority of the initial voter count has lost data and not yet recovered or left a
-//! tombstone, and a membership always has more than twice that many voters.
+//! tombstone, and a membership always has more than twice that many voters. A node with two instances counts toward
+//! that minority only while one of them is recovering, so any number of nodes may have a superseded instance.
 
-use crate::state::{Campaign, Disk, INITIAL_DISK, Log, Node, State};
+use crate::state::{Campaign, Disk, INITIAL_DISK, Log, MAX_CAMPAIGNS, Node, State};
 use crate::{Model, Mutation};
 
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +16,10 @@ pub enum Action {
     /// Adds or removes `changed_voter`, unless that is the leader itself.
     Append {
         changed_voter: usize,
+    },
+    /// Appends an entry that makes `instance` the registered incarnation of its node.
+    Register {
+        instance: usize,
     },
     Commit {
         index: u8,
@@ -33,22 +38,29 @@ pub enum Action {
         disk: Disk,
         is_whole_cluster: bool,
     },
+    StartSecondInstance {
+        disk: Disk,
+    },
 }
 
 impl Model {
     pub fn list_successors(&self, state: &State) -> Vec<(usize, Action, State)> {
         let mut successors = Vec::new();
-        for node in 0..self.node_count {
+        for node in 0..state.node_count {
             let mut try_action = |action| {
                 let mut successor = *state;
-                if self.apply_action(&mut successor, node, action).is_some() && successor != *state {
+                if self.apply_action(&mut successor, node, action).is_some()
+                    && successor != *state
+                    && successor.count_names(Node::is_faulty) <= self.get_max_faults()
+                {
                     successors.push((node, action, successor));
                 }
             };
             try_action(Action::StartCampaign);
             if state.nodes[node].campaign.is_some() {
                 try_action(Action::WinElection);
-                (0..self.node_count).for_each(|changed_voter| try_action(Action::Append { changed_voter }));
+                (0..state.node_count).for_each(|changed_voter| try_action(Action::Append { changed_voter }));
+                (0..state.node_count).for_each(|instance| try_action(Action::Register { instance }));
                 (1..=self.max_entries).for_each(|index| try_action(Action::Commit { index }));
             }
             for campaign in 0..state.campaign_count {
@@ -58,29 +70,19 @@ impl Model {
                 try_action(Action::Recover { campaign });
                 try_action(Action::LeaveTombstone { campaign });
             }
-            for disk in self.list_restart_disks(state, node) {
-                [false, true]
+            if state.restart_count < self.max_restarts {
+                for disk in list_restart_disks(state, node) {
+                    try_action(Action::Restart { disk, is_whole_cluster: false });
+                    try_action(Action::Restart { disk, is_whole_cluster: true });
+                }
+            }
+            if state.node_count < self.node_count + self.max_second_instances {
+                list_restart_disks(state, node)
                     .into_iter()
-                    .for_each(|is_whole_cluster| try_action(Action::Restart { disk, is_whole_cluster }));
+                    .for_each(|disk| try_action(Action::StartSecondInstance { disk }));
             }
         }
         successors
-    }
-
-    /// Returns the intact disk, and each prefix of its log both with and without the later terms and votes.
-    fn list_restart_disks(&self, state: &State, node: usize) -> Vec<Disk> {
-        if state.restart_count == self.max_restarts {
-            return Vec::new();
-        }
-        let Node { disk, has_lost_data, .. } = state.nodes[node];
-        let mut disks = vec![disk];
-        if has_lost_data || state.get_nodes().iter().filter(|node| node.has_lost_data).count() < self.get_max_faults() {
-            for length in 0..=disk.log.length {
-                let log = state.campaigns[usize::from(disk.log.campaign)].get_prefix(length);
-                disks.extend([Disk { log, ..disk }, Disk { term: state.get_position(log).0, log, ..INITIAL_DISK }]);
-            }
-        }
-        disks
     }
 
     fn get_max_faults(&self) -> usize {
@@ -90,19 +92,21 @@ impl Model {
     /// Returns `None` if the action is not enabled.
     fn apply_action(&self, state: &mut State, node: usize, action: Action) -> Option<()> {
         match action {
-            Action::StartCampaign if state.campaign_count < self.max_campaigns => start_campaign(state, node),
+            Action::StartCampaign if state.campaign_count < self.max_campaigns => start_campaign(self, state, node),
             Action::StartCampaign => None,
-            Action::Vote { campaign } => handle_vote_request(state, node, campaign),
+            Action::Vote { campaign } => handle_vote_request(self, state, node, campaign),
             Action::WinElection => win_election(state, node),
             Action::Append { changed_voter } => self.append_entry(state, node, changed_voter),
+            Action::Register { instance } => self.register_instance(state, node, instance),
+            Action::StartSecondInstance { disk } => self.start_second_instance(state, node, disk),
             Action::Commit { index } => commit_entry(state, node, index),
-            Action::Replicate { campaign, length } => replicate_log(state, node, campaign, length),
+            Action::Replicate { campaign, length } => replicate_log(self, state, node, campaign, length),
             Action::Recover { campaign } => self.complete_recovery(state, node, campaign),
             Action::LeaveTombstone { campaign } => leave_tombstone(state, node, campaign),
             Action::Restart { disk, is_whole_cluster } => {
                 state.restart_count += 1;
                 state.nodes[node].has_lost_data |= std::mem::replace(&mut state.nodes[node].disk, disk) != disk;
-                for restarted in (0..self.node_count).filter(|&other| is_whole_cluster || other == node) {
+                for restarted in (0..state.node_count).filter(|&other| is_whole_cluster || other == node) {
                     start_incarnation(state, restarted);
                     state.nodes[restarted].is_recovering = self.mutation != Mutation::TrustedDisk;
                 }
@@ -111,7 +115,8 @@ impl Model {
         }
     }
 
-    fn append_entry(&self, state: &mut State, leader: usize, changed_voter: usize) -> Option<()> {
+    /// Returns the leader's campaign and the new length of its log.
+    fn extend_log(&self, state: &mut State, leader: usize) -> Option<(usize, u8)> {
         let index = usize::from(state.nodes[leader].campaign?);
         let campaign = &mut state.campaigns[index];
         require(campaign.is_elected && campaign.length < self.max_entries)?;
@@ -120,25 +125,61 @@ impl Model {
         let length = campaign.length;
         for node in &mut state.nodes {
             node.voter_bits[index] |= u8::from(node.is_voter(index, length - 1)) << length;
+            node.registered_bits[index] |= (node.registered_bits[index] >> (length - 1) & 1) << length;
         }
-        if changed_voter != leader {
+        Some((index, length))
+    }
+
+    fn append_entry(&self, state: &mut State, leader: usize, changed_voter: usize) -> Option<()> {
+        let (index, length) = self.extend_log(state, leader)?;
+        if state.list_instances(leader).all(|instance| instance != changed_voter) {
+            let campaign = &mut state.campaigns[index];
             require(campaign.commit_index? >= campaign.change_index || self.mutation == Mutation::OverlappingChanges)?;
             campaign.change_index = length;
             let is_removal = state.nodes[changed_voter].is_voter(index, length);
             let is_unchecked = !is_removal || self.mutation == Mutation::OverlappingChanges;
             require(is_unchecked || is_membership_held_without(state, index, changed_voter))?;
-            state.nodes[changed_voter].voter_bits[index] ^= 1 << length;
-            let voter_count = state.get_nodes().iter().filter(|node| node.is_voter(index, length)).count();
+            state.list_instances(changed_voter).for_each(|other| state.nodes[other].voter_bits[index] ^= 1 << length);
+            let voter_count = state.count_names(|node| node.is_voter(index, length));
             require(
                 voter_count + usize::from(self.mutation == Mutation::HalfOfVotersFaulty) > 2 * self.get_max_faults(),
             )?;
         }
-        replicate_log(state, leader, index, length)
+        replicate_log(self, state, leader, index, length)
+    }
+
+    /// Unlike a change of the voters, a registration need not wait for any earlier entry to be committed.
+    fn register_instance(&self, state: &mut State, leader: usize, instance: usize) -> Option<()> {
+        let other = state.list_instances(instance).nth(1).filter(|&other| other != leader)?;
+        let (index, length) = self.extend_log(state, leader)?;
+        require(state.nodes[instance].is_recovering || !state.nodes[instance].is_voter(index, length))?;
+        state.nodes[instance].registered_bits[index] |= 1 << length;
+        state.nodes[other].registered_bits[index] &= !(1 << length);
+        state.nodes[other].recovered_acknowledged_lengths[index] = 0;
+        replicate_log(self, state, leader, index, length)
+    }
+
+    fn start_second_instance(&self, state: &mut State, first: usize, disk: Disk) -> Option<()> {
+        let (second, node) = (state.node_count, &mut state.nodes[first]);
+        require(node.shared_name == 0)?;
+        node.shared_name = (second - self.node_count + 1) as u8;
+        // Any entry since the start of the first instance may have registered it.
+        for (index, campaign) in state.campaigns[..state.campaign_count].iter().enumerate() {
+            let first_length = if node.is_recovering { node.start_lengths[index] + 1 } else { 0 };
+            node.registered_bits[index] = (first_length..=campaign.length).map(|length| 1 << length).sum();
+        }
+        state.nodes[second] =
+            Node { shared_name: node.shared_name, disk, voter_bits: node.voter_bits, ..Node::default() };
+        state.node_count += 1;
+        start_incarnation(state, second);
+        Some(())
     }
 
     fn complete_recovery(&self, state: &mut State, index: usize, campaign_index: usize) -> Option<()> {
         let (node, campaign) = (state.nodes[index], state.campaigns[campaign_index]);
-        let commit_index = campaign.commit_index?;
+        let is_early = self.mutation == Mutation::UncommittedRegistration;
+        let commit_index = if is_early { campaign.length } else { campaign.commit_index? };
+        require(node.is_registered(campaign_index, commit_index))?;
         require(commit_index > node.start_lengths[campaign_index] || self.mutation == Mutation::RecoveryByOldEntry)?;
         require(node.disk.term == campaign.term && state.has_prefix(node.disk.log, campaign.get_prefix(commit_index)))?;
         state.nodes[index] =
@@ -152,17 +193,28 @@ fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
+/// Returns the intact disk, and each prefix of its log both with and without the later terms and votes.
+fn list_restart_disks(state: &State, node: usize) -> Vec<Disk> {
+    let disk = state.nodes[node].disk;
+    let mut disks = vec![disk];
+    for length in 0..=disk.log.length {
+        let log = state.campaigns[usize::from(disk.log.campaign)].get_prefix(length);
+        disks.extend([Disk { log, ..disk }, Disk { term: state.get_position(log).0, log, ..INITIAL_DISK }]);
+    }
+    disks
+}
+
 fn is_membership_held_without(state: &State, campaign: usize, removed: usize) -> bool {
     let is_change = |entry: &u8| {
         state.get_nodes().iter().any(|node| node.is_voter(campaign, *entry) != node.is_voter(campaign, entry - 1))
     };
     let change_index = (1..=state.campaigns[campaign].length).rfind(is_change).unwrap_or(0);
     let mut remaining = *state;
-    remaining.nodes[removed].acknowledged_lengths[campaign] = 0;
+    state.list_instances(removed).for_each(|instance| remaining.nodes[instance].acknowledged_lengths[campaign] = 0);
     remaining.has_quorum(campaign, |node| (node.acknowledged_lengths[campaign] >= change_index, true))
 }
 
-fn start_campaign(state: &mut State, candidate: usize) -> Option<()> {
+fn start_campaign(model: &Model, state: &mut State, candidate: usize) -> Option<()> {
     let Disk { term, log, removal_index, .. } = state.nodes[candidate].disk;
     let (source, index) = (usize::from(log.campaign), state.campaign_count);
     require(removal_index == 0 && state.nodes[candidate].is_voter(source, log.length))?;
@@ -172,16 +224,18 @@ fn start_campaign(state: &mut State, candidate: usize) -> Option<()> {
     state.campaign_count += 1;
     for node in &mut state.nodes {
         node.voter_bits[index] = node.voter_bits[source] & ((2 << log.length) - 1);
+        node.registered_bits[index] = node.registered_bits[source] & ((2 << log.length) - 1);
     }
-    handle_vote_request(state, candidate, index)?;
+    handle_vote_request(model, state, candidate, index)?;
     state.nodes[candidate].campaign = Some(index as u8);
     Some(())
 }
 
-fn handle_vote_request(state: &mut State, voter: usize, index: usize) -> Option<()> {
+fn handle_vote_request(model: &Model, state: &mut State, voter: usize, index: usize) -> Option<()> {
     let campaign = state.campaigns[index];
     let is_log_current =
         state.get_position(campaign.get_prefix(campaign.length)) >= state.get_position(state.nodes[voter].disk.log);
+    let is_counted = !state.is_superseded(model, &state.nodes[voter], index);
     let node = &mut state.nodes[voter];
     require(!campaign.is_elected && campaign.term >= node.disk.term && node.is_voter(index, campaign.length))?;
     require(node.disk.removal_index == 0 || node.disk.removal_index < campaign.length)?;
@@ -190,7 +244,9 @@ fn handle_vote_request(state: &mut State, voter: usize, index: usize) -> Option<
     }
     if !node.disk.has_voted && is_log_current {
         node.disk.has_voted = true;
-        node.votes[index] = node.votes[index].max(if node.is_recovering { 1 } else { 2 });
+        if is_counted {
+            node.votes[index] = node.votes[index].max(if node.is_recovering { 1 } else { 2 });
+        }
     }
     Some(())
 }
@@ -203,17 +259,18 @@ fn win_election(state: &mut State, candidate: usize) -> Option<()> {
     Some(())
 }
 
-fn replicate_log(state: &mut State, follower: usize, index: usize, length: u8) -> Option<()> {
+fn replicate_log(model: &Model, state: &mut State, follower: usize, index: usize, length: u8) -> Option<()> {
     let campaign = state.campaigns[index];
     let prefix = campaign.get_prefix(length);
     let disk = state.nodes[follower].disk;
     require(campaign.is_elected && campaign.term >= disk.term && length > disk.removal_index)?;
     let log = if state.has_prefix(disk.log, prefix) { disk.log } else { prefix };
+    let is_counted = !state.is_superseded(model, &state.nodes[follower], index);
     let node = &mut state.nodes[follower];
     node.disk = Disk { term: campaign.term, has_voted: true, log, removal_index: 0 };
     node.campaign = node.campaign.filter(|&own| usize::from(own) == index);
     // Acknowledgements of earlier terms' entries commit nothing, so recording them would only add states.
-    if usize::from(prefix.campaign) == index {
+    if is_counted && usize::from(prefix.campaign) == index {
         node.acknowledged_lengths[index] = node.acknowledged_lengths[index].max(length);
         if !node.is_recovering {
             node.recovered_acknowledged_lengths[index] = node.recovered_acknowledged_lengths[index].max(length);
@@ -250,5 +307,7 @@ fn leave_tombstone(state: &mut State, index: usize, campaign: usize) -> Option<(
 
 fn start_incarnation(state: &mut State, index: usize) {
     let start_lengths = state.campaigns.map(|campaign| campaign.length);
-    state.nodes[index] = Node { is_recovering: true, campaign: None, start_lengths, ..state.nodes[index] };
+    let registered_bits = [0; MAX_CAMPAIGNS];
+    state.nodes[index] =
+        Node { is_recovering: true, campaign: None, start_lengths, registered_bits, ..state.nodes[index] };
 }
