@@ -151,10 +151,7 @@ impl Database {
     fn replace_copy(&mut self, shard: &mut Shard<'_>) {
         let copy = self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.clone()));
         if let Some(previous) = std::mem::replace(&mut self.copy, copy) {
-            self.running_requests.cancel_all_requests();
-            for task in previous.retry_queues.into_tasks() {
-                self.add_waiting_task(task, shard.now);
-            }
+            self.handle_copy_replaced(shard, previous);
         }
     }
 }

@@ -187,4 +187,14 @@ mod tests {
             assert_eq!(decode_stored_record(&expected), Some(record));
         }
     }
+
+    #[test]
+    fn fuzz_database_records() {
+        let seeds = list_residences().map(|(residence, _)| build_record(residence).encode_record());
+        hearthdb_fuzz::run_target(seeds, |input| {
+            let Some(record) = decode_stored_record(input) else { return false };
+            assert_eq!(decode_stored_record(&record.encode_record()), Some(record));
+            true
+        });
+    }
 }
