@@ -9,8 +9,11 @@
 //!   first later leader was elected by that membership or the one before it, whose quorums intersect its quorums.
 //! - A replica that was removed, wiped or restarted answers `None` or `is_recovered: false` until it holds an entry
 //!   that was committed afterwards, and therefore knows a term at least as high as any that it helped to elect.
+//! - A recovered replica counts only if the claim names its incarnation. A paused process that was replaced under its
+//!   name knows nothing of the terms that its replacement helped to elect.
 //! - No lease is involved, so a leader transfer is an election like any other.
 
+use crate::replication::Incarnation;
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -33,15 +36,18 @@ pub struct ProbeReply {
 pub struct ProbeAnswer {
     pub term: u64,
     pub is_recovered: bool,
+    pub incarnation: Incarnation,
     pub leader: Option<NodeId>,
 }
 
-/// A responder's statement that it leads its shard in `term`. The response counts as its own probe answer.
+/// A responder's statement that it leads its shard in `term`. The response counts as its own probe answer, which
+/// is that of a recovered replica, because a leader serves only after it has committed its registration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TermClaim {
     pub term: u64,
-    pub is_leader_recovered: bool,
     pub voters: SmallVec<[NodeId; 5]>,
+    /// The registered incarnation of each of `voters`, or the default if it has none.
+    pub incarnations: SmallVec<[Incarnation; 5]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,16 +67,16 @@ impl TermClaim {
         leader: NodeId,
         mut get_answer: impl FnMut(NodeId) -> Option<ProbeAnswer>,
     ) -> ClaimVerdict {
-        let own_answer = ProbeAnswer { term: self.term, is_recovered: self.is_leader_recovered, leader: Some(leader) };
         let (mut agreeing_count, mut recovered_count, mut verdict) = (0, 0, ClaimVerdict::Undecided);
-        for &voter in &self.voters {
+        for (&voter, &incarnation) in self.voters.iter().zip(&self.incarnations) {
+            let own_answer = ProbeAnswer { term: self.term, is_recovered: true, incarnation, leader: Some(leader) };
             match if voter == leader { Some(own_answer) } else { get_answer(voter) } {
-                Some(answer) if answer.term <= self.term => {
+                Some(answer) if answer.term > self.term => verdict = ClaimVerdict::Superseded,
+                Some(answer) if !answer.is_recovered || incarnation.matches(answer.incarnation) => {
                     agreeing_count += 1;
                     recovered_count += usize::from(answer.is_recovered);
                 }
-                Some(_) => verdict = ClaimVerdict::Superseded,
-                None => {}
+                Some(_) | None => {}
             }
         }
         if is_quorum(self.voters.len(), agreeing_count, recovered_count) { ClaimVerdict::Confirmed } else { verdict }

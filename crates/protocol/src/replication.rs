@@ -1,6 +1,7 @@
-//! Messages between the replicas of Raft groups. `Entry`, `Membership` and `SnapshotMetadata` are also stored in the log.
+//! Messages between the replicas of Raft groups.
 
 use bytes::Bytes;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -21,13 +22,26 @@ pub struct QuorumOverride {
     pub surviving_term: u64,
 }
 
+/// Names the only incarnation of a member that can count as recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// The entry that registered the incarnation.
+    pub position: LogPosition,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// The entry that introduced this membership. Zero for the initial one.
+    /// The entry that introduced these voters and learners. Zero for the initial ones.
     pub position: LogPosition,
     pub voters: SmallVec<[NodeId; 5]>,
     /// Replicas that receive the log but belong to no quorum.
     pub learners: SmallVec<[NodeId; 2]>,
+    /// At most one per member.
+    pub registrations: Vec<Registration>,
+    /// Every override in the group's history, oldest first.
+    pub overrides: Vec<QuorumOverride>,
 }
 
 impl Membership {
@@ -37,6 +51,24 @@ impl Membership {
 
     pub fn iterate_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn find_registration(&self, node: NodeId) -> Option<&Registration> {
+        self.registrations.iter().find(|registration| registration.node == node)
+    }
+
+    /// Returns the position since which `node` has had its current registration, or has had none.
+    pub fn get_registration_position(&self, node: NodeId) -> LogPosition {
+        self.find_registration(node).map_or(self.position, |registration| registration.position)
+    }
+
+    /// Returns the registration of `node` if it names another incarnation than `recovered_incarnation`.
+    pub fn find_superseding_registration(
+        &self,
+        node: NodeId,
+        recovered_incarnation: Incarnation,
+    ) -> Option<&Registration> {
+        self.find_registration(node).filter(|registration| !registration.incarnation.matches(recovered_incarnation))
     }
 }
 
@@ -58,8 +90,17 @@ pub struct Entry {
 }
 
 /// Drawn at random whenever a replica starts or discards its data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Incarnation {
+    /// Returns whether a replica that reports `recovered_incarnation` counts where `self` is registered.
+    pub fn matches(self, recovered_incarnation: Self) -> bool {
+        self == recovered_incarnation
+            || is_planted(PlantedBug::NoIncarnationCheck)
+            || is_planted(PlantedBug::RecoveringReplicaVotes)
+    }
+}
 
 /// How much a replica's disk can be trusted, which decides the quorums that it counts in. Within one incarnation
 /// it only increases.
@@ -67,7 +108,7 @@ pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 pub enum ReplicaState {
     /// Holds no data, and needs a snapshot.
     Empty,
-    /// May have been rolled back: it has not held a newly committed entry since it started.
+    /// May have been rolled back: it does not know of a committed entry that registers its incarnation.
     Recovering,
     Recovered,
 }
@@ -108,6 +149,11 @@ pub enum MessageBody {
     },
     /// Tells a leader of an earlier term the current one.
     StaleTerm,
+    /// The entry at `position` registers another incarnation of the receiver's node than `incarnation`.
+    Supersession {
+        incarnation: Incarnation,
+        position: LogPosition,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,7 +169,7 @@ pub struct Heartbeat {
     pub commit: LogPosition,
     /// Every replica holds the entries up to this index, so no future leader needs them for catch-up.
     pub replicated_index: u64,
-    /// This incarnation of the follower holds a committed entry that the leader appended after it first saw it.
+    /// This incarnation of the follower holds the entry that registers it, and that entry is committed.
     pub recovered_incarnation: Option<Incarnation>,
     pub is_reply_requested: bool,
 }
@@ -153,6 +199,8 @@ pub struct VoteRequest {
     pub is_pre_vote: bool,
     pub last: LogPosition,
     pub membership_position: LogPosition,
+    /// The candidate's incarnation, if it is recovered.
+    pub recovered_incarnation: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -160,6 +208,7 @@ pub struct VoteReply {
     pub campaign_id: u64,
     /// From an `Empty` replica this is an abstention, not a vote.
     pub is_granted: bool,
+    pub incarnation: Incarnation,
     pub state: ReplicaState,
     /// Whether the replica has ever received an entry or a snapshot.
     pub has_entries: bool,

@@ -1,5 +1,7 @@
 //! Measures the worker threads' time per committed entry over three replicas, without sockets, the codec or the disk.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark measures real time")]
+
 #[path = "../tests/groups/context.rs"]
 mod context;
 

@@ -31,6 +31,8 @@ pub struct Host {
     pub is_catch_up_requested: bool,
     /// Until then heartbeats may queue behind large appends, so the bulk channel carries a copy of each.
     pub congested_until: Instant,
+    /// Why the process must exit, apart from a failure of the log.
+    pub failure: Option<String>,
 }
 
 impl Host {
@@ -50,6 +52,7 @@ impl Host {
             unsynced_shards: VecDeque::new(),
             is_catch_up_requested: false,
             congested_until: now,
+            failure: None,
         }
     }
 

@@ -115,15 +115,17 @@ impl Replication {
         self.host.events.pop_front()
     }
 
-    /// Returns the reason if the log can no longer be written, in which case the process must exit.
+    /// Returns why the process must exit: the log can no longer be written, another instance of the node has
+    /// superseded this one, or a leader lacks an entry that is committed here.
     pub fn get_failure(&self) -> Option<&str> {
-        self.host.log.get_failure()
+        self.host.failure.as_deref().or(self.host.log.get_failure())
     }
 
     /// Runs `update` on the group, which is a temporary one without data if this node knows nothing about the shard.
     fn update_group<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Group, &mut Host) -> T) -> T {
         let group = self.groups.entry(shard).or_insert_with(|| Group::new(&mut self.host, shard));
         let result = update(group, &mut self.host);
+        group.assert_invariants();
         if !group.is_stored() {
             self.groups.remove(&shard);
         }
@@ -221,6 +223,17 @@ impl Replication {
     /// replica cannot campaign. It has no effect while a lost node still answers with data.
     pub fn override_quorum(&mut self, shard: ShardId, lost_nodes: &[NodeId]) -> bool {
         self.update_group(shard, |group, host| group.override_quorum(host, lost_nodes))
+    }
+
+    /// Withdraws the permission of `override_quorum`, also from an election in progress.
+    pub fn cancel_quorum_override(&mut self, shard: ShardId) {
+        self.groups.entry(shard).and_modify(Group::cancel_quorum_override);
+    }
+
+    /// Returns the last entry of the replica if it is a voter that can campaign.
+    pub fn get_candidate_position(&self, shard: ShardId) -> Option<LogPosition> {
+        let group = self.groups.get(&shard).filter(|group| group.can_campaign(self.host.node))?;
+        Some(group.entries.get_last_position())
     }
 
     /// Describes the state after the last entry that `take_committed_entry` returned. Apart from the index, it changes

@@ -4,6 +4,7 @@ use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, 
 use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
+use hearthdb_protocol::replication::Incarnation;
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
@@ -11,6 +12,7 @@ use hearthdb_routing::{CallOptions, Router};
 use std::time::Duration;
 
 const SHARD: ShardId = ShardId { region: RegionId(1), index: 2, worker: 0 };
+const INCARNATION: Incarnation = Incarnation(1);
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
 #[derive(Default)]
@@ -112,7 +114,11 @@ impl Fixture {
     }
 
     fn deliver_claim(&mut self, from: &str, call: CallId, term: u64) {
-        let claim = TermClaim { term, is_leader_recovered: true, voters: NAMES.map(NodeId::from_name)[..].into() };
+        let claim = TermClaim {
+            term,
+            voters: NAMES.map(NodeId::from_name)[..].into(),
+            incarnations: [INCARNATION; 3][..].into(),
+        };
         self.deliver_message(
             from,
             Message::Response {
@@ -125,7 +131,12 @@ impl Fixture {
     }
 
     fn deliver_answer(&mut self, from: &str, id: u64, term: u64, leader: &str, is_recovered: bool) {
-        let answers = vec![Some(ProbeAnswer { term, is_recovered, leader: Some(NodeId::from_name(leader)) })];
+        let answers = vec![Some(ProbeAnswer {
+            term,
+            is_recovered,
+            incarnation: INCARNATION,
+            leader: Some(NodeId::from_name(leader)),
+        })];
         self.deliver_message(from, Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
     }
 
@@ -302,7 +313,8 @@ fn probe_a_reported_leader_that_becomes_known_later() {
     let leader = NodeId::from_name("newest");
     fixture.start_call(true);
     let id = fixture.flush_probes();
-    let answers = vec![Some(ProbeAnswer { term: 6, is_recovered: true, leader: Some(leader) })];
+    let answers =
+        vec![Some(ProbeAnswer { term: 6, is_recovered: true, incarnation: INCARNATION, leader: Some(leader) })];
     let reply = ProbeReply { id, answers };
     fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply });
     fixture.router.add_connected_store(SHARD.region, leader);
@@ -341,4 +353,17 @@ fn count_no_loss_for_a_wrong_guess_or_a_leader_that_redirects() {
     fixture.deliver_answer("c", probe_id, 2, "c", true);
     fixture.assert_recipients(call, &["a", "b", "c"]);
     assert!(fixture.router.poll_completion().is_none());
+}
+
+#[test]
+fn count_a_superseded_instance_toward_no_quorum() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(true);
+    let id = fixture.flush_probes();
+    fixture.deliver_claim("a", call, 1);
+    let answers = vec![Some(ProbeAnswer { term: 1, is_recovered: true, incarnation: Incarnation(2), leader: None })];
+    fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
+    assert!(fixture.router.poll_completion().is_none(), "it is part of a majority");
+    fixture.deliver_answer("c", id, 1, "a", false);
+    assert!(fixture.router.poll_completion().is_none(), "it is part of a unanimous quorum");
 }

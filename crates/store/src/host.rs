@@ -15,7 +15,7 @@ use hearthdb_protocol::service::{Caller, WritePressure};
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::Context;
-use hearthdb_replication::Replication;
+use hearthdb_replication::{Replication, decode_snapshot_metadata, encode_snapshot_metadata};
 use hearthdb_routing::Router;
 use hearthdb_storage::{Checkpoint, Engine, EngineEvent, EngineOptions, Pressure, open_engine};
 use rustc_hash::FxHashMap;
@@ -113,7 +113,7 @@ impl Host {
         };
         // A checkpoint that the log does not continue, after log corruption or a crash during an import, restarts the log.
         for (shard, checkpoint) in &checkpoints {
-            if let Ok(mut metadata) = postcard::from_bytes::<SnapshotMetadata>(&checkpoint.metadata) {
+            if let Some(mut metadata) = decode_snapshot_metadata(&checkpoint.metadata) {
                 metadata.position.index = checkpoint.applied_index;
                 host.replication.install_snapshot(*shard, metadata);
             }
@@ -220,8 +220,7 @@ impl Host {
 }
 
 pub(crate) fn create_checkpoint(metadata: &SnapshotMetadata) -> Checkpoint {
-    let encoded = postcard::to_stdvec(metadata).expect("snapshot metadata is serializable");
-    Checkpoint { applied_index: metadata.position.index, metadata: encoded.into() }
+    Checkpoint { applied_index: metadata.position.index, metadata: encode_snapshot_metadata(metadata).into() }
 }
 
 fn find_own_region(settings: &StoreSettings) -> Result<RegionId, String> {

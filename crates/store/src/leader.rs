@@ -1,9 +1,10 @@
 //! One term of leadership of one shard: its service, and the `LeaderContext` that the service sees.
 
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
-use hearthdb_base::{Instant, Job, JobId, ShardId};
+use hearthdb_base::{Instant, Job, JobId, ShardId, WorkClock};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
+use hearthdb_protocol::replication::QuorumOverride;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::{Context, Environment};
@@ -26,6 +27,8 @@ pub(crate) struct PendingWork {
 pub(crate) struct LeaderState {
     pub id: ServiceId,
     pub timer: Option<Instant>,
+    /// Constant during a term, because only a term's first entry can add one.
+    pub overrides: Vec<QuorumOverride>,
     last_proposal: ProposalId,
     /// The entry of `last_proposal`, until it is handed to the log.
     open_batch: Option<WriteBatch>,
@@ -34,8 +37,15 @@ pub(crate) struct LeaderState {
 }
 
 impl LeaderState {
-    pub fn new(id: ServiceId) -> Self {
-        Self { id, timer: None, last_proposal: ProposalId(0), open_batch: None, unapplied_proposals: VecDeque::new() }
+    pub fn new(id: ServiceId, overrides: Vec<QuorumOverride>) -> Self {
+        Self {
+            id,
+            timer: None,
+            overrides,
+            last_proposal: ProposalId(0),
+            open_batch: None,
+            unapplied_proposals: VecDeque::new(),
+        }
     }
 
     pub fn propose_open_batch(&mut self, host: &mut Host) {
@@ -117,6 +127,14 @@ impl LeaderContext for ServiceContext<'_> {
             }
         }
         (self.state.last_proposal, self.state.open_batch.get_or_insert_default())
+    }
+
+    fn list_quorum_overrides(&self) -> &[QuorumOverride] {
+        &self.state.overrides
+    }
+
+    fn get_work_clock(&self) -> Option<WorkClock> {
+        self.context.get_work_clock()
     }
 
     fn send_response(&mut self, caller: Caller, response: Response) {

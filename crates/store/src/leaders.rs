@@ -71,6 +71,11 @@ impl Leaders {
     pub fn start_service(&mut self, context: &mut dyn Context, host: &mut Host, id: ServiceId) {
         let shard = id.shard;
         tracing::info!(%shard, term = id.term, "leadership started");
+        let Some(metadata) = host.replication.get_snapshot_metadata(shard) else {
+            // The replica has been discarded since the event, and `LeadershipEnded` follows.
+            return;
+        };
+        let state = LeaderState::new(id, metadata.membership.overrides);
         let service: Box<dyn ShardService> = if shard.is_data() {
             Box::new(DataService::new(self.transaction_resources.clone()))
         } else if shard == ShardId::CATALOG {
@@ -80,7 +85,8 @@ impl Leaders {
         } else {
             Box::new(PlacementService::new(shard.region, host.settings.placement.clone(), context.get_time()))
         };
-        self.leaders.insert(shard, Leader { service, state: LeaderState::new(id), request_count: 0 });
+        let previous = self.leaders.insert(shard, Leader { service, state, request_count: 0 });
+        assert!(previous.is_none(), "shard {shard} starts a service in term {} while another runs", id.term);
         self.call_service(context, host, shard, |service, context| service.handle_timer(context));
         self.retry_held_requests(context, host);
     }

@@ -4,6 +4,7 @@
 //! is never part of a majority. It only abstains, so that the unanimous vote of the others can complete, and only if
 //! the voters without entries are too few to have committed anything among themselves.
 
+use super::quorum_override::OverridePermission;
 use super::{Group, Role};
 use crate::host::Host;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -14,7 +15,6 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const QUORUM_OVERRIDE_DURATION: Duration = Duration::from_secs(60);
 const MAX_VOTE_TIMEOUT_FACTOR: u32 = 8;
 
 pub(super) struct Campaign {
@@ -34,10 +34,13 @@ impl Campaign {
     }
 }
 
-/// An operator's statement that the data of `lost_nodes` will not return.
-pub(super) struct QuorumOverride {
-    lost_nodes: Vec<NodeId>,
-    expiry_time: Instant,
+/// How a round was won.
+pub(super) enum Victory {
+    Quorum,
+    /// By every voter but `lost_nodes`, which the new leader removes.
+    Override {
+        lost_nodes: Vec<NodeId>,
+    },
 }
 
 impl Group {
@@ -61,7 +64,7 @@ impl Group {
         (!matches!(self.role, Role::Leader(_))).then_some(self.campaign_time)
     }
 
-    fn can_campaign(&self, node: NodeId) -> bool {
+    pub fn can_campaign(&self, node: NodeId) -> bool {
         let voters = &self.entries.get_membership().voters;
         // The first election needs every voter, so it loses nothing by having one candidate.
         self.has_data()
@@ -104,7 +107,13 @@ impl Group {
         let id = host.random.random();
         let membership = self.entries.get_membership();
         let last = self.entries.get_last_position();
-        let request = VoteRequest { campaign_id: id, is_pre_vote, last, membership_position: membership.position };
+        let request = VoteRequest {
+            campaign_id: id,
+            is_pre_vote,
+            last,
+            membership_position: membership.position,
+            recovered_incarnation: self.get_recovered_incarnation(),
+        };
         for &voter in &membership.voters {
             if voter != host.node {
                 self.send_after_sync(host, voter, MessageBody::VoteRequest(request));
@@ -134,10 +143,23 @@ impl Group {
     }
 
     fn create_vote_reply(&self, campaign_id: u64, is_granted: bool) -> VoteReply {
+        let incarnation = self.incarnation;
         if is_planted(PlantedBug::RecoveringReplicaVotes) {
-            return VoteReply { campaign_id, is_granted, state: ReplicaState::Recovered, has_entries: true };
+            return VoteReply {
+                campaign_id,
+                is_granted,
+                incarnation,
+                state: ReplicaState::Recovered,
+                has_entries: true,
+            };
         }
-        VoteReply { campaign_id, is_granted, state: self.state, has_entries: self.entries.get_last_index() > 0 }
+        VoteReply {
+            campaign_id,
+            is_granted,
+            incarnation,
+            state: self.state,
+            has_entries: self.entries.get_last_index() > 0,
+        }
     }
 
     pub(super) fn has_active_leader(&self, host: &Host) -> bool {
@@ -151,6 +173,10 @@ impl Group {
 
     pub(super) fn handle_vote_request(&mut self, host: &mut Host, from: NodeId, term: u64, request: VoteRequest) {
         self.send_removal_if_excluded(host, from);
+        if let Some(incarnation) = request.recovered_incarnation {
+            // The logs decide the vote, since this replica may be the one that lags.
+            self.reject_if_superseded(host, from, incarnation);
+        }
         // A node without the group takes no part in its first election, nor in those of a membership that it has left.
         if !self.has_data() && (request.last.index == 0 || self.removal >= Some(request.membership_position)) {
             return self.send_message(
@@ -215,6 +241,13 @@ impl Group {
     }
 
     pub(super) fn handle_vote_reply(&mut self, host: &mut Host, from: NodeId, term: u64, reply: VoteReply) {
+        // A voter whose registration this log lacks refuses its vote, so one that grants it is the superseded instance.
+        if reply.is_granted
+            && reply.state == ReplicaState::Recovered
+            && self.reject_if_superseded(host, from, reply.incarnation)
+        {
+            return;
+        }
         let Role::Candidate(campaign) = &mut self.role else { return };
         if campaign.id != reply.campaign_id {
             return;
@@ -236,8 +269,14 @@ impl Group {
                 let delay = self.generate_retry_delay(host).min(self.campaign_time - host.now);
                 self.schedule_campaign(host, delay);
             }
-        } else if let Some(lost_nodes) = self.count_votes(host) {
-            if is_pre_vote { self.start_campaign(host, false) } else { self.become_leader(host, &lost_nodes) }
+        } else if let Some(victory) = self.count_votes(host) {
+            if !is_pre_vote {
+                return self.become_leader(host, victory);
+            }
+            if matches!(victory, Victory::Override { .. }) {
+                self.jump_term(host);
+            }
+            self.start_campaign(host, false);
         }
     }
 
@@ -246,8 +285,7 @@ impl Group {
         if !reply.has_entries && self.commit_index > 0 { ReplicaState::Empty } else { reply.state }
     }
 
-    /// If the round is won, returns the voters that the new leader must remove, which are none without an override.
-    fn count_votes(&self, host: &Host) -> Option<Vec<NodeId>> {
+    fn count_votes(&self, host: &Host) -> Option<Victory> {
         let Role::Candidate(campaign) = &self.role else { return None };
         let voters = &self.entries.get_membership().voters;
         let find_grant = |node: &NodeId| campaign.replies.get(node).filter(|reply| reply.is_granted);
@@ -255,9 +293,9 @@ impl Group {
         let recovered_count = grants.clone().filter(|reply| reply.state == ReplicaState::Recovered).count();
         let empty_count = grants.clone().filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
         if is_quorum(voters.len(), grants.count(), recovered_count) && empty_count <= voters.len() / 2 {
-            return Some(Vec::new());
+            return Some(Victory::Quorum);
         }
-        let QuorumOverride { lost_nodes, expiry_time } = self.quorum_override.as_ref()?;
+        let OverridePermission { lost_nodes, expiry_time } = self.override_permission.as_ref()?;
         let is_settled = |node: &NodeId| {
             if lost_nodes.contains(node) {
                 campaign.find_recent_reply(*node).is_none_or(|reply| !reply.has_entries)
@@ -265,7 +303,8 @@ impl Group {
                 find_grant(node).is_some()
             }
         };
-        (host.now < *expiry_time && voters.iter().all(is_settled)).then(|| lost_nodes.clone())
+        let is_permitted = host.now < *expiry_time && (campaign.is_pre_vote || self.has_term_jumped());
+        (is_permitted && voters.iter().all(is_settled)).then(|| Victory::Override { lost_nodes: lost_nodes.clone() })
     }
 
     pub(super) fn handle_resignation(
@@ -283,14 +322,5 @@ impl Group {
         if successor.is_some() {
             self.campaign_time = self.campaign_time + host.config.campaign_stagger * 4;
         }
-    }
-
-    pub fn override_quorum(&mut self, host: &mut Host, lost_nodes: &[NodeId]) -> bool {
-        if self.has_active_leader(host) || !self.can_campaign(host.node) || lost_nodes.contains(&host.node) {
-            return false;
-        }
-        let expiry_time = host.now + QUORUM_OVERRIDE_DURATION;
-        self.quorum_override = Some(QuorumOverride { lost_nodes: lost_nodes.to_vec(), expiry_time });
-        true
     }
 }

@@ -25,8 +25,8 @@ pub struct EntryLog {
     base_end_bytes: u64,
     slots: VecDeque<Slot>,
     cache: VecDeque<Entry>,
-    /// The memberships of the entries after `base`, in order.
-    memberships: Vec<Membership>,
+    /// The memberships of the entries after `base`, in order, each with the index of its entry.
+    memberships: Vec<(u64, Membership)>,
 }
 
 impl EntryLog {
@@ -103,11 +103,12 @@ impl EntryLog {
 
     /// Returns the membership in effect, which is the newest one whether or not it is committed.
     pub fn get_membership(&self) -> &Membership {
-        self.memberships.last().unwrap_or(&self.base.membership)
+        self.memberships.last().map_or(&self.base.membership, |(_, membership)| membership)
     }
 
     pub fn find_membership(&self, index: u64) -> &Membership {
-        self.memberships.iter().rfind(|membership| membership.position.index <= index).unwrap_or(&self.base.membership)
+        let found = self.memberships.iter().rfind(|(entry_index, _)| *entry_index <= index);
+        found.map_or(&self.base.membership, |(_, membership)| membership)
     }
 
     pub fn get_metadata(&self, index: u64) -> SnapshotMetadata {
@@ -118,7 +119,8 @@ impl EntryLog {
         let start_bytes = self.slots.back().map_or(self.base_end_bytes, |slot| slot.end_bytes);
         let end_bytes = start_bytes + ENTRY_OVERHEAD_BYTES + entry.data.len() as u64;
         self.slots.push_back(Slot { term: entry.term, frame, end_bytes });
-        self.memberships.extend(entry.membership.as_deref().cloned());
+        let index = self.get_last_index();
+        self.memberships.extend(entry.membership.as_deref().map(|membership| (index, membership.clone())));
         self.cache.push_back(entry);
     }
 
@@ -127,7 +129,7 @@ impl EntryLog {
         let removed_count = self.get_last_index().saturating_sub(last_index) as usize;
         self.slots.truncate(self.slots.len().saturating_sub(removed_count));
         self.cache.truncate(self.cache.len().saturating_sub(removed_count));
-        self.memberships.retain(|membership| membership.position.index <= last_index);
+        self.memberships.retain(|(entry_index, _)| *entry_index <= last_index);
     }
 
     /// Removes the entries up to `base`, which must be within the log.
@@ -141,7 +143,7 @@ impl EntryLog {
             self.slots.shrink_to(self.slots.len() * 2);
             self.cache.shrink_to_fit();
         }
-        self.memberships.retain(|membership| membership.position.index > index);
+        self.memberships.retain(|(entry_index, _)| *entry_index > index);
         self.base = base;
     }
 

@@ -11,6 +11,16 @@ use hearthdb_protocol::replication::{
 impl Group {
     /// Records a message from the leader of `term`, which is not earlier than the current term.
     pub(super) fn follow_leader(&mut self, host: &mut Host, leader: NodeId, term: u64) {
+        let known_leader = match self.role {
+            Role::Leader(_) => Some(host.node),
+            Role::Follower { leader, contact_time: Some(_) } => leader,
+            _ => None,
+        };
+        assert!(
+            term > self.term || known_leader.is_none_or(|known_leader| known_leader == leader),
+            "shard {} has two leaders in term {term}: {known_leader:?} and {leader:?}",
+            self.shard
+        );
         self.become_follower(host, None);
         if term > self.term || !self.has_voted {
             (self.term, self.has_voted) = (term, true);
@@ -19,7 +29,7 @@ impl Group {
         self.role = Role::Follower { leader: Some(leader), contact_time: Some(host.now) };
         self.campaign_time = host.now + host.config.election_timeout;
         (self.pre_vote_count, self.vote_count) = (0, 0);
-        self.quorum_override = None;
+        self.cancel_quorum_override();
     }
 
     pub(super) fn handle_append(&mut self, host: &mut Host, leader: NodeId, append: Append) {
@@ -28,15 +38,13 @@ impl Group {
             // The leader treats this as a lost message.
             return;
         }
-        self.remove_conflict(host, append.previous);
-        if !self.has_data() || append.previous.index > self.entries.get_last_index() {
+        if !self.remove_conflict(host, append.previous) || append.previous.index > self.entries.get_last_index() {
             return self.reject_append(host, leader, append.previous.index);
         }
         let mut index = append.previous.index;
         for entry in append.entries {
             index += 1;
-            self.remove_conflict(host, LogPosition { term: entry.term, index });
-            if !self.has_data() {
+            if !self.remove_conflict(host, LogPosition { term: entry.term, index }) {
                 return self.reject_append(host, leader, append.previous.index);
             }
             if index > self.entries.get_last_index() {
@@ -47,25 +55,45 @@ impl Group {
         self.send_after_sync(host, leader, self.create_reply(AppendResult::Accepted { index }));
     }
 
-    /// Removes the entries from `position.index` on if the leader's entry there differs from this replica's.
-    fn remove_conflict(&mut self, host: &mut Host, position: LogPosition) {
-        if self.entries.get_term(position.index).is_none_or(|term| term == position.term) {
-            return;
+    /// Removes the entries from `position.index` on if the leader's entry there differs from this replica's. Returns
+    /// whether the replica can accept the leader's entries.
+    fn remove_conflict(&mut self, host: &mut Host, position: LogPosition) -> bool {
+        let base = self.entries.get_base().position;
+        let is_conflict = match self.entries.get_term(position.index) {
+            Some(term) => term != position.term,
+            // The entries before the base are gone, but none of them had a later term than the base.
+            None => position.index < base.index && position.term > base.term,
+        };
+        if !is_conflict {
+            return self.has_data();
         }
         if position.index <= self.commit_index {
-            // Possible only after a quorum override, or after most replicas lost data at once.
-            tracing::error!(
-                shard = %self.shard, index = position.index, commit_index = self.commit_index,
-                "the leader's log lacks a committed entry; discarding the replica"
-            );
-            metrics::counter!("hearthdb_replica_divergences_total").increment(1);
-            self.discard_data(host);
-            host.events.push_back(ReplicationEvent::ReplicaRemoved { shard: self.shard });
-            return;
+            self.handle_divergence(host, position.index);
+            return false;
         }
         self.entries.truncate_suffix(position.index - 1);
         self.durable_index = self.durable_index.min(position.index - 1);
         self.write_state(host);
+        true
+    }
+
+    /// Handles a leader whose log lacks the committed entry at `index`.
+    fn handle_divergence(&mut self, host: &mut Host, index: u64) {
+        let Self { shard, term, commit_index, .. } = *self;
+        metrics::counter!("hearthdb_replica_divergences_total").increment(1);
+        if self.has_missed_override() {
+            tracing::warn!(%shard, index, commit_index, "discarding a replica whose commits a quorum override gave up");
+            self.discard_data(host);
+            return host.events.push_back(ReplicationEvent::ReplicaRemoved { shard });
+        }
+        // This replica may hold the only copy of acknowledged commits, so only an operator may delete it.
+        host.failure.get_or_insert_with(|| {
+            format!(
+                "the leader of shard {shard} in term {term} lacks entry {index}, which is committed on this node \
+                 (commit_index={commit_index}), and no quorum override explains it; most replicas have lost data at \
+                 once. Keep this data directory, and start the node on an empty one to follow that leader"
+            )
+        });
     }
 
     fn reject_append(&self, host: &mut Host, leader: NodeId, previous_index: u64) {

@@ -1,5 +1,6 @@
 //! The start and end of a leadership, proposals, replies from followers, and the commit rule.
 
+use super::election::Victory;
 use super::progress::{Mode, Progress};
 use super::{Group, Role};
 use crate::host::Host;
@@ -7,7 +8,9 @@ use crate::{LeaderError, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::probe::is_quorum;
-use hearthdb_protocol::replication::{AppendResult, Entry, FollowerReply, LogPosition, MessageBody, ReplicaState};
+use hearthdb_protocol::replication::{
+    AppendResult, Entry, FollowerReply, LogPosition, MessageBody, QuorumOverride, ReplicaState,
+};
 use smallvec::SmallVec;
 
 /// Failed snapshot transfers after which a leader that cannot commit without them lets another replica try.
@@ -30,7 +33,7 @@ impl Leadership {
 }
 
 impl Group {
-    pub(super) fn become_leader(&mut self, host: &mut Host, lost_nodes: &[NodeId]) {
+    pub(super) fn become_leader(&mut self, host: &mut Host, victory: Victory) {
         tracing::info!(shard = %self.shard, term = self.term, "elected leader");
         metrics::counter!("hearthdb_elections_won_total").increment(1);
         let last_index = self.entries.get_last_index();
@@ -42,12 +45,19 @@ impl Group {
             quorum_deadline: host.now + host.config.election_timeout * 2,
         });
         (self.pre_vote_count, self.vote_count) = (0, 0);
-        self.quorum_override = None;
-        if lost_nodes.is_empty() {
-            self.append_proposal(host, Bytes::new());
-        } else {
+        self.cancel_quorum_override();
+        let lost_nodes = if let Victory::Override { lost_nodes } = &victory { &lost_nodes[..] } else { &[] };
+        let mut membership = self.exclude_nodes(lost_nodes);
+        let is_newly_registered = self.add_registration(&mut membership, host.node, self.incarnation);
+        if matches!(victory, Victory::Override { .. }) {
             tracing::warn!(shard = %self.shard, ?lost_nodes, "quorum overridden; commits that only the lost nodes held are gone");
-            self.append_membership(host, self.exclude_nodes(lost_nodes));
+            let surviving_term = self.entries.get_last_position().term;
+            membership.overrides.push(QuorumOverride { term: self.term, surviving_term });
+            self.append_membership(host, membership);
+        } else if is_newly_registered {
+            self.append_membership_entry(host, membership);
+        } else {
+            self.append_proposal(host, Bytes::new());
         }
     }
 
@@ -74,15 +84,13 @@ impl Group {
     }
 
     pub(super) fn handle_follower_reply(&mut self, host: &mut Host, from: NodeId, reply: FollowerReply) {
+        if reply.state == ReplicaState::Recovered && self.reject_if_superseded(host, from, reply.incarnation) {
+            return;
+        }
         let last_index = self.entries.get_last_index();
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.find_follower(from) else { return };
         progress.record_contact(host.now, &reply, last_index);
-        let is_recovery_entry_required =
-            progress.state == ReplicaState::Recovering && progress.recovery_index.is_none();
-        if is_recovery_entry_required {
-            progress.recovery_index = Some(last_index + 1);
-        }
         match reply.result {
             AppendResult::Accepted { index } if index <= last_index => progress.record_acknowledgement(index),
             AppendResult::Rejected { previous_index, last, commit_index } if reply.state == progress.state => {
@@ -90,9 +98,7 @@ impl Group {
             }
             _ => {}
         }
-        if is_recovery_entry_required {
-            self.append_proposal(host, Bytes::new());
-        }
+        self.register_follower(host, from);
         self.advance_leader_commit(host);
         self.schedule_send(host);
     }
@@ -165,7 +171,15 @@ impl Group {
             return;
         }
         self.commit_index = index;
-        self.state = ReplicaState::Recovered;
+        if self.state != ReplicaState::Recovered {
+            let registration = membership.find_registration(host.node);
+            assert!(
+                registration.is_some_and(|own| own.incarnation == self.incarnation && own.position.index <= index),
+                "the leader of shard {} has committed index {index} without its registration: {registration:?}",
+                self.shard
+            );
+            self.state = ReplicaState::Recovered;
+        }
         if membership.position.index <= index {
             for node in std::mem::take(&mut leadership.removed_nodes) {
                 self.send_removal_if_excluded(host, node);

@@ -1,7 +1,7 @@
 //! Single-step membership change, and how a replica learns that it was removed.
 //!
 //! # Invariants
-//! - A leader appends a membership only when the previous one and an entry of its own term are committed, so the
+//! - A leader changes the voters or learners only when the previous change and an entry of its own term are committed, so the
 //!   memberships that can elect or commit at any moment differ by at most one voter.
 //! - A node becomes a voter only when it is recovered, and the leader is always a voter.
 //! - A voter is removed only when the previous change no longer depends on its disk, which nobody repairs afterwards.
@@ -29,25 +29,33 @@ impl Group {
         if current.position.index > self.commit_index {
             return Err(LeaderError::ChangeInProgress);
         }
-        let mut membership = self.exclude_nodes(&[node]);
+        let mut membership = current.clone();
         match change {
             MembershipChange::AddLearner(_) => membership.learners.push(node),
             MembershipChange::PromoteLearner(_) => {
                 let progress = self.get_follower(node).ok_or(LeaderError::InvalidTarget)?;
-                if !progress.is_caught_up(host) || progress.match_index < current.position.index {
+                let is_registered =
+                    progress.find_registration_index(current).is_some_and(|index| index <= self.commit_index);
+                if !is_registered || !progress.is_caught_up(host) || progress.match_index < current.position.index {
                     return Err(LeaderError::TargetNotReady);
                 }
+                membership.learners.retain(|learner| *learner != node);
                 membership.voters.push(node);
             }
             MembershipChange::RemoveNode(_) if node == host.node => return Err(LeaderError::InvalidTarget),
             MembershipChange::RemoveNode(_) if !self.is_membership_held_without(host, node) => {
                 return Err(LeaderError::QuorumAtRisk);
             }
-            MembershipChange::RemoveNode(_) => {}
+            MembershipChange::RemoveNode(_) => membership = self.exclude_nodes(&[node]),
         }
         if !self.is_quorum_reachable(host, &membership.voters) {
             return Err(LeaderError::QuorumAtRisk);
         }
+        assert!(
+            membership.voters.len().abs_diff(current.voters.len()) <= 1,
+            "{change:?} of shard {} changes more than one voter: {current:?}",
+            self.shard
+        );
         self.append_membership(host, membership);
         Ok(())
     }
@@ -68,6 +76,7 @@ impl Group {
         let mut membership = self.entries.get_membership().clone();
         membership.voters.retain(|node| !nodes.contains(node));
         membership.learners.retain(|node| !nodes.contains(node));
+        membership.registrations.retain(|registration| !nodes.contains(&registration.node));
         membership
     }
 
@@ -83,6 +92,15 @@ impl Group {
                 leadership.followers.push(Progress::new(node, last_index));
             }
         }
+        self.append_membership_entry(host, membership);
+    }
+
+    pub(super) fn append_membership_entry(&mut self, host: &mut Host, membership: Membership) {
+        assert!(
+            membership.voters.contains(&host.node),
+            "the leader of shard {} is no voter: {membership:?}",
+            self.shard
+        );
         let entry = Entry { term: self.term, data: Bytes::new(), membership: Some(Box::new(membership)) };
         self.append_entry(host, entry, self.commit_index);
         self.schedule_send(host);

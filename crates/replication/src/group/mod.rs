@@ -4,7 +4,8 @@
 //! - `base index <= checkpoint_index <= applied_index <= commit_index <= last index`.
 //! - An entry is applied only when it is durable here, so a checkpoint is never ahead of the log.
 //! - A message that promises anything about the disk leaves only after all earlier records of the group are durable.
-//! - `state` becomes `Recovered` only through an entry that was appended and committed during this incarnation.
+//! - `state` becomes `Recovered` only through a committed entry that registers this incarnation.
+//! - A term has one leader, and the terms of the entries never decrease.
 
 mod election;
 mod entry_log;
@@ -13,6 +14,8 @@ mod leader;
 mod lifecycle;
 mod membership;
 mod progress;
+mod quorum_override;
+mod registration;
 mod sender;
 mod status;
 
@@ -22,10 +25,11 @@ pub use sender::CatchUpState;
 use crate::host::Host;
 use crate::log::{FrameNumber, Record, StateRecord};
 use crate::{CommittedEntry, ReplicationEvent};
-use election::{Campaign, QuorumOverride};
+use election::Campaign;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::{Entry, GroupMessage, Incarnation, LogPosition, MessageBody, ReplicaState};
 use leader::Leadership;
+use quorum_override::OverridePermission;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -67,7 +71,7 @@ pub struct Group {
     /// The rounds that this replica has started since it last knew a leader. They increase its timeouts.
     pre_vote_count: u32,
     vote_count: u32,
-    quorum_override: Option<QuorumOverride>,
+    override_permission: Option<OverridePermission>,
     next_checkpoint_request_time: Instant,
     is_commit_announced: bool,
     is_send_scheduled: bool,
@@ -96,7 +100,7 @@ impl Group {
             campaign_time: host.now,
             pre_vote_count: 0,
             vote_count: 0,
-            quorum_override: None,
+            override_permission: None,
             next_checkpoint_request_time: host.now,
             is_commit_announced: false,
             is_send_scheduled: false,
@@ -112,12 +116,28 @@ impl Group {
         self.state_frame != 0
     }
 
+    pub fn assert_invariants(&self) {
+        let Self { shard, checkpoint_index, applied_index, commit_index, durable_index, .. } = *self;
+        let (base_index, last_index) = (self.entries.get_base_index(), self.entries.get_last_index());
+        assert!(
+            [base_index, checkpoint_index, applied_index, commit_index, last_index].is_sorted()
+                && durable_index <= last_index
+                && self.entries.get_first_cached_index() <= applied_index + 1,
+            "the indexes of shard {shard} are out of order: base={base_index} checkpoint={checkpoint_index} \
+             applied={applied_index} commit={commit_index} durable={durable_index} last={last_index} first_cached={}",
+            self.entries.get_first_cached_index()
+        );
+    }
+
     pub fn handle_message(&mut self, host: &mut Host, from: NodeId, term: u64, body: MessageBody) {
         match body {
             MessageBody::VoteRequest(request) => self.handle_vote_request(host, from, term, request),
             MessageBody::VoteReply(reply) => self.handle_vote_reply(host, from, term, reply),
             MessageBody::MembershipQuery => self.handle_membership_query(host, from),
             MessageBody::Removal { position } => self.handle_removal(host, position),
+            MessageBody::Supersession { incarnation, position } => {
+                self.handle_supersession(host, incarnation, position)
+            }
             MessageBody::StaleTerm => self.observe_term(host, term),
             MessageBody::FollowerReply(reply) if term == self.term => self.handle_follower_reply(host, from, reply),
             MessageBody::FollowerReply(_) => {}
@@ -125,10 +145,12 @@ impl Group {
             MessageBody::Append(append) => {
                 self.follow_leader(host, from, term);
                 self.handle_append(host, from, append);
+                self.check_own_registration(host);
             }
             MessageBody::Heartbeat(heartbeat) => {
                 self.follow_leader(host, from, term);
                 self.handle_heartbeat(host, from, heartbeat);
+                self.check_own_registration(host);
             }
             MessageBody::Resignation { successor, last } => {
                 self.follow_leader(host, from, term);
@@ -161,6 +183,7 @@ impl Group {
         self.count_own_vote(host);
         self.advance_leader_commit(host);
         self.announce_commit(host);
+        self.assert_invariants();
     }
 
     pub fn take_committed_entry(&mut self, host: &mut Host) -> Option<CommittedEntry> {
@@ -219,7 +242,15 @@ impl Group {
 
     /// `commit_index` is stored with the entry, so that a restarted replica can apply without a leader.
     fn append_entry(&mut self, host: &mut Host, entry: Entry, commit_index: u64) -> u64 {
-        let index = self.entries.get_last_index() + 1;
+        let last = self.entries.get_last_position();
+        assert!(
+            (last.term..=self.term).contains(&entry.term),
+            "shard {} in term {} cannot append an entry of term {} after {last:?}",
+            self.shard,
+            self.term,
+            entry.term
+        );
+        let index = last.index + 1;
         let record =
             Record::Entry { shard: self.shard, index, commit_index: commit_index.min(index), entry: entry.clone() };
         let frame = self.write_record(host, record);

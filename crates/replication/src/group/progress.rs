@@ -2,7 +2,7 @@
 
 use crate::host::Host;
 use hearthdb_base::{Instant, NodeId};
-use hearthdb_protocol::replication::{FollowerReply, Incarnation, ReplicaState};
+use hearthdb_protocol::replication::{FollowerReply, Incarnation, Membership, ReplicaState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Mode {
@@ -27,8 +27,6 @@ pub(super) struct Progress {
     /// The entries after this index and before `next_index` count as in flight.
     pub window_index: u64,
     pub next_index: u64,
-    /// An entry that was appended after the leader saw `incarnation` recovering.
-    pub recovery_index: Option<u64>,
     pub is_recovery_announced: bool,
     pub contact_time: Option<Instant>,
     /// The heartbeats since `match_index` last advanced, while entries were in flight.
@@ -48,7 +46,6 @@ impl Progress {
             match_index: 0,
             window_index: last_index,
             next_index: last_index + 1,
-            recovery_index: None,
             is_recovery_announced: false,
             contact_time: None,
             stalled_heartbeat_count: 0,
@@ -72,10 +69,18 @@ impl Progress {
         self.next_index - 1 > self.match_index
     }
 
+    /// Returns the index of the entry that registers `incarnation`, if `membership` names it.
+    pub fn find_registration_index(&self, membership: &Membership) -> Option<u64> {
+        let registration = membership.find_registration(self.node)?;
+        (Some(registration.incarnation) == self.incarnation).then_some(registration.position.index)
+    }
+
     /// Returns the incarnation if it has completed its recovery but has not reported that yet.
-    pub fn get_recovered_incarnation(&self, commit_index: u64) -> Option<Incarnation> {
-        let is_complete = self.recovery_index.is_some_and(|index| index <= commit_index.min(self.match_index));
-        self.incarnation.filter(|_| self.state == ReplicaState::Recovering && is_complete)
+    pub fn get_recovered_incarnation(&self, membership: &Membership, commit_index: u64) -> Option<Incarnation> {
+        let is_complete = |index| index <= commit_index.min(self.match_index);
+        self.incarnation.filter(|_| {
+            self.state == ReplicaState::Recovering && self.find_registration_index(membership).is_some_and(is_complete)
+        })
     }
 
     pub fn start_search(&mut self, previous_index: u64, is_sent: bool) {

@@ -45,7 +45,7 @@ impl Sender<'_> {
         let body = MessageBody::Heartbeat(Heartbeat {
             commit: self.entries.get_position(self.commit_index),
             replicated_index: self.replicated_index,
-            recovered_incarnation: progress.get_recovered_incarnation(self.commit_index),
+            recovered_incarnation: progress.get_recovered_incarnation(self.entries.get_membership(), self.commit_index),
             is_reply_requested: progress
                 .contact_time
                 .is_none_or(|time| host.now - time > host.config.election_timeout / 2),
@@ -77,7 +77,9 @@ impl Sender<'_> {
             Mode::Pipeline => self.fill_window(host, progress),
             _ => {}
         }
-        if !progress.is_recovery_announced && progress.get_recovered_incarnation(self.commit_index).is_some() {
+        if !progress.is_recovery_announced
+            && progress.get_recovered_incarnation(self.entries.get_membership(), self.commit_index).is_some()
+        {
             progress.is_recovery_announced = true;
             self.send_heartbeat(host, progress);
         }

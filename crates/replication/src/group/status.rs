@@ -22,13 +22,18 @@ impl Group {
         ProbeAnswer {
             term: self.term,
             is_recovered: self.state == ReplicaState::Recovered,
+            incarnation: self.incarnation,
             leader: self.get_leader(host),
         }
     }
 
     pub fn get_term_claim(&self) -> TermClaim {
-        let voters = SmallVec::from_slice(&self.entries.get_membership().voters);
-        TermClaim { term: self.term, is_leader_recovered: self.state == ReplicaState::Recovered, voters }
+        assert_eq!(self.state, ReplicaState::Recovered, "shard {} serves before it has recovered", self.shard);
+        let membership = self.entries.get_membership();
+        let get_incarnation =
+            |&voter| membership.find_registration(voter).map(|known| known.incarnation).unwrap_or_default();
+        let incarnations = membership.voters.iter().map(get_incarnation).collect();
+        TermClaim { term: self.term, voters: SmallVec::from_slice(&membership.voters), incarnations }
     }
 
     pub fn get_write_pressure(&self, host: &Host) -> WritePressure {

@@ -1,0 +1,55 @@
+//! Elects a leader without the voters that an operator has declared lost.
+//!
+//! # Invariants
+//! - Such an election has a term far above the last surviving entry's. The lost replicas may have held elections that
+//!   no survivor saw, and positions, keyspace ids and map versions are unique only while terms are.
+//! - The first entry of that term records the override in the membership, so every later leader knows of it.
+
+use super::Group;
+use crate::host::Host;
+use hearthdb_base::{Instant, NodeId};
+use rand::Rng;
+use std::time::Duration;
+
+const PERMISSION_DURATION: Duration = Duration::from_secs(60);
+/// The term jumps by one to two times this, at random, so that overrides on two sides of a partition differ too.
+/// Half of it is more elections than a group can hold in a day, and 500 jumps fit in the 28 term bits of a keyspace id.
+const MIN_TERM_JUMP: u64 = 1 << 18;
+
+/// An operator's statement that the data of `lost_nodes` will not return.
+pub(super) struct OverridePermission {
+    pub lost_nodes: Vec<NodeId>,
+    pub expiry_time: Instant,
+}
+
+impl Group {
+    pub fn override_quorum(&mut self, host: &mut Host, lost_nodes: &[NodeId]) -> bool {
+        if self.has_active_leader(host) || !self.can_campaign(host.node) || lost_nodes.contains(&host.node) {
+            return false;
+        }
+        let expiry_time = host.now + PERMISSION_DURATION;
+        self.override_permission = Some(OverridePermission { lost_nodes: lost_nodes.to_vec(), expiry_time });
+        true
+    }
+
+    pub fn cancel_quorum_override(&mut self) {
+        self.override_permission = None;
+    }
+
+    pub(super) fn has_term_jumped(&self) -> bool {
+        self.term >= self.entries.get_last_position().term + MIN_TERM_JUMP
+    }
+
+    /// Prepares the vote round of an override. A repeated round does not jump again.
+    pub(super) fn jump_term(&mut self, host: &mut Host) {
+        if !self.has_term_jumped() {
+            self.term =
+                self.entries.get_last_position().term + host.random.random_range(MIN_TERM_JUMP..2 * MIN_TERM_JUMP);
+        }
+    }
+
+    /// Returns whether an override separates the current term from this replica's last committed entry.
+    pub(super) fn has_missed_override(&self) -> bool {
+        self.term >= self.entries.get_position(self.commit_index).term + MIN_TERM_JUMP / 2
+    }
+}

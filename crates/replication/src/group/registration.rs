@@ -1,0 +1,93 @@
+//! Registers incarnations in the membership, so that only one instance of a node counts toward a majority.
+//!
+//! A process that was paused while its node started again elsewhere is still recovered when it resumes, but it lacks
+//! what the second instance has acknowledged. So a replica recovers through an entry that registers its incarnation,
+//! and whoever holds that entry ignores every other recovered incarnation of the node.
+//!
+//! # Invariants
+//! - An incarnation counts as recovered only once its registration is committed, and the one that it supersedes stops
+//!   counting when the registration is appended. So every later quorum includes a replica that holds the registration.
+//! - A leader registers an incarnation only after it has acknowledged the node's previous registration. It was
+//!   therefore running later, and a delayed message from an ended process cannot supersede a running one.
+
+use super::{Group, Role};
+use crate::host::Host;
+use hearthdb_base::NodeId;
+use hearthdb_protocol::replication::{Incarnation, LogPosition, Membership, MessageBody, Registration, ReplicaState};
+
+impl Group {
+    /// Makes `membership`, which becomes the next entry, register `incarnation`. Returns false if it already does.
+    pub(super) fn add_registration(&self, membership: &mut Membership, node: NodeId, incarnation: Incarnation) -> bool {
+        if membership.find_registration(node).is_some_and(|registration| registration.incarnation == incarnation) {
+            return false;
+        }
+        let position = LogPosition { term: self.term, index: self.entries.get_last_index() + 1 };
+        membership.registrations.retain(|registration| registration.node != node);
+        membership.registrations.push(Registration { node, incarnation, position });
+        true
+    }
+
+    /// Registers the incarnation that last replied for `node`, if it qualifies.
+    pub(super) fn register_follower(&mut self, host: &mut Host, node: NodeId) {
+        let current = self.entries.get_membership();
+        let Some(progress) = self.get_follower(node) else { return };
+        if let Some(incarnation) = progress.incarnation
+            && progress.state != ReplicaState::Empty
+            && progress.find_registration_index(current).is_none()
+            && progress.match_index >= current.get_registration_position(node).index
+        {
+            let mut membership = current.clone();
+            self.add_registration(&mut membership, node, incarnation);
+            self.append_membership_entry(host, membership);
+        }
+    }
+
+    /// Returns whether this replica's log registers another incarnation of `node`, and if so notifies the node.
+    pub(super) fn reject_if_superseded(
+        &self,
+        host: &mut Host,
+        node: NodeId,
+        recovered_incarnation: Incarnation,
+    ) -> bool {
+        let registration = self.entries.get_membership().find_superseding_registration(node, recovered_incarnation);
+        if let Some(&Registration { position, .. }) = registration.filter(|_| node != host.node) {
+            self.send_message(host, node, MessageBody::Supersession { incarnation: recovered_incarnation, position });
+        }
+        registration.is_some()
+    }
+
+    /// A sender that lags names the registration of an earlier incarnation, which is before this one's.
+    pub(super) fn handle_supersession(&mut self, host: &mut Host, incarnation: Incarnation, position: LogPosition) {
+        if self.get_recovered_incarnation() == Some(incarnation)
+            && position > self.entries.get_membership().get_registration_position(host.node)
+        {
+            self.stop_as_superseded(host);
+        }
+    }
+
+    /// Stops the process if this replica's own log shows that it is superseded.
+    pub(super) fn check_own_registration(&mut self, host: &mut Host) {
+        if let Some(incarnation) = self.get_recovered_incarnation()
+            && self.entries.get_membership().find_superseding_registration(host.node, incarnation).is_some()
+        {
+            self.stop_as_superseded(host);
+        }
+    }
+
+    fn stop_as_superseded(&mut self, host: &mut Host) {
+        if !matches!(self.role, Role::Follower { .. }) {
+            self.become_follower(host, None);
+        }
+        host.failure.get_or_insert_with(|| {
+            format!(
+                "another process has started under this node's name and has superseded this one in shard {}; run \
+                 only one instance of a node",
+                self.shard
+            )
+        });
+    }
+
+    pub(super) fn get_recovered_incarnation(&self) -> Option<Incarnation> {
+        (self.state == ReplicaState::Recovered).then_some(self.incarnation)
+    }
+}
