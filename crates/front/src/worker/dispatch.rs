@@ -4,7 +4,7 @@ use super::connection::{ActiveRequest, Login};
 use super::control::{ControlHandler, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
-use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_role};
+use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
 use crate::command::{Command, TransactionRole};
 use crate::concerns::{check_read_concern, check_write_concern};
 use crate::fail_point::InjectedFault;
@@ -39,13 +39,15 @@ enum AuthenticatedHandler {
     },
     /// Is answered at once, for any user.
     Local(LocalHandler),
+    /// Is answered at once, for a user who may monitor the cluster.
+    LocalMonitor(LocalHandler),
     /// Is answered at once, for a `root` user.
     LocalRoot(LocalHandler),
     Control(RequestKind, ControlHandler),
 }
 
 fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Handler> {
-    use AuthenticatedHandler::{Control, EndTransaction, Local, LocalRoot, Statement};
+    use AuthenticatedHandler::{Control, EndTransaction, Local, LocalMonitor, LocalRoot, Statement};
     if let Some(class) = classify_command(command.name, command.body.as_bytes()) {
         return Some(Handler::Authenticated(Statement(class)));
     }
@@ -68,9 +70,9 @@ fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Han
             "getParameter" => Local(FrontWorker::run_get_parameter),
             "getLog" => Local(FrontWorker::run_get_log),
             "killAllSessions" => LocalRoot(FrontWorker::run_kill_all_sessions),
-            "getCmdLineOpts" => LocalRoot(FrontWorker::run_get_options),
-            "serverStatus" => LocalRoot(FrontWorker::run_server_status),
-            "currentOp" => LocalRoot(FrontWorker::run_current_op),
+            "getCmdLineOpts" => LocalMonitor(FrontWorker::run_get_options),
+            "serverStatus" => LocalMonitor(FrontWorker::run_server_status),
+            "currentOp" => LocalMonitor(FrontWorker::run_current_op),
             "configureFailPoint" if enable_test_commands => LocalRoot(FrontWorker::run_configure_fail_point),
             _ => find_control_handler(name).map(|(kind, handler)| Control(kind, handler))?,
         }),
@@ -222,6 +224,10 @@ impl FrontWorker {
                 return Ok(self.run_control_command(context, *request, user, &command, start_command)?);
             }
             AuthenticatedHandler::Local(run_command) => run_command(self, context, &user, &command)?,
+            AuthenticatedHandler::LocalMonitor(run_command) => {
+                require_monitor(&user, command.name)?;
+                run_command(self, context, &user, &command)?
+            }
             AuthenticatedHandler::LocalRoot(run_command) => {
                 require_role(&user, Role::Root, ADMIN_DATABASE, command.name)?;
                 run_command(self, context, &user, &command)?

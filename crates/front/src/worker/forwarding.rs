@@ -5,6 +5,7 @@
 //! - Routes come only from the directory and from stores' redirects, never from a client.
 //! - An operation that continues a transaction or cursor reaches only the database on which that began.
 
+use super::continuation::Continuation;
 use super::reply::ClientRequest;
 use super::{CallOwner, FrontWorker};
 use crate::command::{GenericFields, SessionId};
@@ -13,7 +14,7 @@ use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_catalog::{RefreshReason, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, Reply, Role, Route, Schema, User};
-use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, SchemaHint};
+use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, Home, SchemaHint};
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
@@ -40,6 +41,8 @@ pub struct Operation {
     pub was_sent: bool,
     max_time_ms: u64,
     needs_schema_definition: bool,
+    /// The last route whose shard answered `Lost`.
+    lost_route: Option<(DatabaseId, Home)>,
     /// Set while the operation waits for admission or for a response.
     pub route: Option<Route>,
 }
@@ -65,6 +68,7 @@ impl Operation {
             was_sent: false,
             max_time_ms: generic.max_time_ms,
             needs_schema_definition: false,
+            lost_route: None,
             route: None,
         })
     }
@@ -139,15 +143,15 @@ impl FrontWorker {
         if !operation.adds_data && !may_write {
             return self.answer_as_empty_database(context, &operation);
         }
-        let ticket =
-            self.directory.start_command(self.now, catalog::Command::CreateDatabase { name, region, schema: None });
-        self.continuations.await_ticket(ticket, |worker, context, result| match result {
+        let (client, command) = (operation.request, catalog::Command::CreateDatabase { name, region, schema: None });
+        let receive: Continuation<Result<Reply, CommandError>> = Box::new(|worker, context, result| match result {
             Ok(Reply::Database(description)) => worker.admit_operation(context, operation, description.route),
             Err(error) if error.code != ErrorCode::NamespaceExists => {
                 worker.fail_undelivered_operation(context, &operation, &error.message);
             }
             _ => worker.retry_operation(context, operation, "the database is being created or dropped"),
         });
+        self.submit_catalog_command(context, client, command, receive);
     }
 
     pub(super) fn retry_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>, cause: &str) {
@@ -242,7 +246,16 @@ impl FrontWorker {
                 }
                 self.send_operation(context, operation, Route { home, ..route });
             }
-            DataResponse::NotHere => {
+            DataResponse::Lost if operation.lost_route == Some((route.database, route.home)) => {
+                let message = format!(
+                    "the database '{}' was lost when the quorum of shard {} was overridden with --lost-nodes; drop it, \
+                     then create or restore it",
+                    operation.database_name, route.home.shard
+                );
+                self.fail_operation(context, &operation, Failure::new(ErrorCode::OperationFailed, message));
+            }
+            DataResponse::NotHere | DataResponse::Lost => {
+                operation.lost_route = matches!(response, DataResponse::Lost).then_some((route.database, route.home));
                 let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
                 self.await_route(ticket, operation);
             }

@@ -1,6 +1,6 @@
 //! A front worker whose directory answers by itself, and whose data requests a test answers one by one.
 
-use crate::fake_catalog::{FakeCatalog, PASSWORD};
+use crate::scripted_catalog::{FakeCatalog, PASSWORD};
 use bson::{Document, RawDocumentBuf, Uuid, doc};
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
