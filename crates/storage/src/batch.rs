@@ -1,23 +1,27 @@
 //! The payload of a log entry: mutations that replicas apply in order, atomically, without reading.
 //!
 //! An empty batch is zero bytes. Any other is a version byte followed by mutations. A mutation is a tag byte, the
-//! keyspace as a varint if the tag has `KEYSPACE_FLAG` (otherwise it is that of the previous mutation), and its
-//! length-prefixed fields. The log supplies the checksum.
+//! keyspace as a varint if the tag has `KEYSPACE_FLAG` (otherwise it is that of the previous mutation), its
+//! length-prefixed fields and its varint fields. The log supplies the checksum.
 
 use crate::FormatError;
 use crate::codec::{Decoder, put_bytes, put_varint};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds the tags from `PURGE_TAG` on.
+const FORMAT_VERSION: u8 = 2;
 const PUT_TAG: u8 = 0;
 const DELETE_TAG: u8 = 1;
 const INGEST_TAG: u8 = 2;
 const DROP_TAG: u8 = 3;
 const PURGE_TAG: u8 = 4;
+const STAGE_TAG: u8 = 5;
+const COMMIT_STAGED_TAG: u8 = 6;
+const DISCARD_STAGED_TAG: u8 = 7;
 const KEYSPACE_FLAG: u8 = 0x80;
 
-/// Names one ordered keyspace within a shard. A keyspace that was never written is empty.
+/// Names one ordered keyspace within a shard. A keyspace that was never written is empty. `u64::MAX` is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyspaceId(pub u64);
 
@@ -54,6 +58,25 @@ impl WriteBatch {
     /// this batch replaces. Changes no live row, and survives restarts.
     pub fn purge_keyspace(&mut self, keyspace: KeyspaceId) {
         self.append_mutation(PURGE_TAG, keyspace, &[]);
+    }
+
+    /// Adds the next result of `encode_staged_parts`, which stays invisible. Part 0 replaces the keyspace's earlier
+    /// parts. `term` is the leader's: the first entry of a later term discards the parts, as `drop_keyspace` does.
+    pub fn stage_part(&mut self, keyspace: KeyspaceId, term: u64, part_index: usize, part: &[u8]) {
+        self.append_mutation(STAGE_TAG, keyspace, &[part]);
+        put_varint(&mut self.encoded, term);
+        put_varint(&mut self.encoded, part_index as u64);
+    }
+
+    /// Writes the rows of the keyspace's `part_count` staged parts, at this position.
+    pub fn commit_staged(&mut self, keyspace: KeyspaceId, part_count: usize) {
+        self.append_mutation(COMMIT_STAGED_TAG, keyspace, &[]);
+        put_varint(&mut self.encoded, part_count as u64);
+    }
+
+    /// Forgets the keyspace's staged parts, if it has any.
+    pub fn discard_staged(&mut self, keyspace: KeyspaceId) {
+        self.append_mutation(DISCARD_STAGED_TAG, keyspace, &[]);
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -96,6 +119,9 @@ pub(crate) enum Mutation<'a> {
     },
     Drop,
     Purge,
+    Stage { part: &'a [u8], term: u64, part_index: usize },
+    CommitStaged { part_count: usize },
+    DiscardStaged,
 }
 
 /// Passes each mutation of an encoded batch to `visit`, and stops at the first error.
@@ -120,6 +146,13 @@ pub(crate) fn visit_mutations<'a>(
             INGEST_TAG => Mutation::Ingest { chunk: decoder.read_bytes()? },
             DROP_TAG => Mutation::Drop,
             PURGE_TAG => Mutation::Purge,
+            STAGE_TAG => Mutation::Stage {
+                part: decoder.read_bytes()?,
+                term: decoder.read_varint()?,
+                part_index: decoder.read_varint()? as usize,
+            },
+            COMMIT_STAGED_TAG => Mutation::CommitStaged { part_count: decoder.read_varint()? as usize },
+            DISCARD_STAGED_TAG => Mutation::DiscardStaged,
             _ => return Err(FormatError(format!("unknown mutation: tag={tag}"))),
         };
         visit(keyspace, mutation)?;

@@ -5,14 +5,17 @@
 //! transaction searched are in the CPU cache. Otherwise, as on a follower, that is left to the checkpoint job.
 
 use crate::batch::{Mutation, visit_mutations};
+use crate::layer::Layer;
 use crate::row_map::{NODE_BYTES, ROW_OVERHEAD_BYTES, Row, RowMap};
+use crate::staging::{STAGING_KEYSPACE, StagedParts, StagedRun};
 use crate::table::Table;
 use crate::table::cache::BlockCache;
 use crate::table::chunk::decode_chunk;
 use crate::{FormatError, KeyspaceId};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rustc_hash::FxHashMap;
-use std::sync::OnceLock;
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
 
 const MIN_BUFFER_BYTES: usize = 512;
 const MAX_BUFFER_BYTES: usize = 32 << 10;
@@ -36,6 +39,8 @@ pub(crate) struct KeyspaceChanges {
     indexed_rows: RowMap,
     /// The result of `get_frozen_rows`.
     frozen_rows: OnceLock<RowMap>,
+    /// Oldest first: each staged commit, and the rows that preceded it. The fields above hold only the later rows.
+    older_layers: Vec<Layer>,
     /// Ordered after every stored key, and older than every changed row.
     pub ingested_tables: Vec<Table>,
     /// Everything older than these changes is deleted.
@@ -79,20 +84,34 @@ impl KeyspaceChanges {
         }
     }
 
-    /// Returns an upper bound on `RowMap::get_size_bytes` of all rows, without indexing them.
-    pub fn estimate_row_bytes(&self) -> u64 {
-        let unindexed_bytes = self.full_buffers.iter().map(Bytes::len).sum::<usize>() + self.open_buffer.len();
-        self.indexed_rows.get_size_bytes() + unindexed_bytes as u64
+    fn push_staged_run(&mut self, run: StagedRun) {
+        self.index_rows();
+        let rows = std::mem::take(&mut self.indexed_rows);
+        self.older_layers.extend((!rows.is_empty()).then_some(Layer::Rows(rows)));
+        self.older_layers.push(Layer::Staged(Arc::new(run)));
     }
 
-    /// Returns all rows, for a snapshot.
+    /// Returns all layers, newest first, given the result of one of the methods that return the newest rows.
+    pub fn iterate_layers(&self, newest_rows: RowMap) -> impl Iterator<Item = Layer> {
+        let newest_layer = (!newest_rows.is_empty()).then_some(Layer::Rows(newest_rows));
+        newest_layer.into_iter().chain(self.older_layers.iter().rev().cloned())
+    }
+
+    /// Returns an upper bound on `Layer::get_size_bytes` of all layers, without indexing them.
+    pub fn estimate_row_bytes(&self) -> u64 {
+        let unindexed_bytes = self.full_buffers.iter().map(Bytes::len).sum::<usize>() + self.open_buffer.len();
+        let older_bytes: u64 = self.older_layers.iter().map(Layer::get_size_bytes).sum();
+        self.indexed_rows.get_size_bytes() + unindexed_bytes as u64 + older_bytes
+    }
+
+    /// Returns the newest rows, for a snapshot.
     pub fn get_active_rows(&mut self) -> &RowMap {
         self.is_read = true;
         self.index_rows();
         &self.indexed_rows
     }
 
-    /// Returns all rows. Jobs use it, so that the worker's thread never waits for one in `get_frozen_rows`.
+    /// Returns the newest rows. Jobs use it, so that the worker's thread never waits for one in `get_frozen_rows`.
     pub fn collect_rows(&self) -> RowMap {
         let mut rows = self.indexed_rows.clone();
         for buffer in self.full_buffers.iter().cloned().chain([Bytes::copy_from_slice(&self.open_buffer)]) {
@@ -101,7 +120,7 @@ impl KeyspaceChanges {
         rows
     }
 
-    /// Returns all rows. No row may be appended afterwards.
+    /// Returns the newest rows. No row may be appended afterwards.
     pub fn get_frozen_rows(&self) -> &RowMap {
         self.frozen_rows.get_or_init(|| self.collect_rows())
     }
@@ -121,20 +140,43 @@ pub(crate) struct ChangeSet {
     pub keyspaces: FxHashMap<KeyspaceId, KeyspaceChanges>,
     /// An upper estimate: it does not decrease when rows are replaced.
     pub memory_bytes: usize,
+    /// The most layers below the newest rows of any keyspace.
+    pub max_layer_count: usize,
 }
 
 impl ChangeSet {
-    /// Applies all of `batch` or, if it is malformed, nothing.
-    pub fn apply_batch(&mut self, batch: &[u8], cache: &BlockCache) -> Result<(), FormatError> {
-        let mut chunks = Vec::new();
-        visit_mutations(batch, |_, mutation| {
-            if let Mutation::Ingest { chunk } = mutation {
-                chunks.push(decode_chunk(&Bytes::copy_from_slice(chunk), cache.allocate_id())?);
+    /// Applies all of `batch` to this and to `staged` or, if it is malformed, nothing.
+    pub fn apply_batch(&mut self, batch: &[u8], staged: &mut StagedParts, cache: &BlockCache) -> Result<(), FormatError> {
+        let (mut chunks, mut staged_runs, mut staging_rows) = (Vec::new(), Vec::new(), Vec::new());
+        let mut new_staged = Cow::Borrowed(&*staged);
+        visit_mutations(batch, |keyspace, mutation| {
+            match mutation {
+                Mutation::Ingest { chunk } => {
+                    chunks.push(decode_chunk(&Bytes::copy_from_slice(chunk), cache.allocate_id())?);
+                }
+                Mutation::Stage { part, term, part_index } => {
+                    new_staged.to_mut().add_part(keyspace, term, part_index, part, &mut staging_rows)?;
+                }
+                Mutation::CommitStaged { part_count } => {
+                    let cache_id = cache.allocate_id();
+                    staged_runs.push(new_staged.to_mut().commit_parts(keyspace, part_count, cache_id, &mut staging_rows)?);
+                }
+                Mutation::Drop | Mutation::DiscardStaged if new_staged.contains_keyspace(keyspace) => {
+                    new_staged.to_mut().discard_parts(keyspace, &mut staging_rows);
+                }
+                _ => {}
             }
             Ok(())
         })?;
-        let (mut chunks, keyspace_count) = (chunks.into_iter(), self.keyspaces.len());
+        if let Cow::Owned(new_staged) = new_staged {
+            *staged = new_staged;
+        }
+        let (mut chunks, mut staged_runs) = (chunks.into_iter(), staged_runs.into_iter());
+        let keyspace_count = self.keyspaces.len();
         visit_mutations(batch, |keyspace, mutation| {
+            if matches!(mutation, Mutation::Stage { .. } | Mutation::DiscardStaged) {
+                return Ok(());
+            }
             let changes = self.keyspaces.entry(keyspace).or_default();
             match mutation {
                 Mutation::Write { key, value } => self.memory_bytes += changes.append_row(key, value),
@@ -142,12 +184,34 @@ impl ChangeSet {
                     changes.ingested_tables.extend(chunks.next().into_iter().flatten());
                     self.memory_bytes += chunk.len() + KEYSPACE_OVERHEAD_BYTES;
                 }
-                Mutation::Drop => *changes = KeyspaceChanges { is_dropped: true, ..KeyspaceChanges::default() },
+                Mutation::Drop => {
+                    let dropped = KeyspaceChanges { is_dropped: true, ..KeyspaceChanges::default() };
+                    hearthdb_base::drop_in_background(std::mem::replace(changes, dropped));
+                }
                 Mutation::Purge => changes.is_purge_requested = true,
+                Mutation::CommitStaged { .. } => {
+                    let run = staged_runs.next().expect("the first pass opened the run");
+                    self.memory_bytes += run.get_memory_bytes() + KEYSPACE_OVERHEAD_BYTES;
+                    changes.push_staged_run(run);
+                    self.max_layer_count = self.max_layer_count.max(changes.older_layers.len());
+                }
+                Mutation::Stage { .. } | Mutation::DiscardStaged => {}
             }
             Ok(())
         })?;
+        self.write_staging_rows(staging_rows);
         self.memory_bytes += (self.keyspaces.len() - keyspace_count) * KEYSPACE_OVERHEAD_BYTES;
         Ok(())
+    }
+
+    /// The rows are inserted without a copy, so they share their memory with `StagedParts`.
+    fn write_staging_rows(&mut self, rows: Vec<Row>) {
+        for row in rows {
+            let changes = self.keyspaces.entry(STAGING_KEYSPACE).or_default();
+            // A part that a checkpoint stored is a copy of a database's rows, which must not outlive that database.
+            changes.is_purge_requested |= row.get_value().is_none();
+            self.memory_bytes += ROW_OVERHEAD_BYTES + row.get_value().map_or(0, <[u8]>::len);
+            changes.indexed_rows.insert(row);
+        }
     }
 }

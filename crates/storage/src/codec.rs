@@ -68,10 +68,11 @@ impl<'a> Decoder<'a> {
         self.remainder
     }
 
-    pub fn check_version(&mut self, format_name: &str, expected: u8) -> Result<(), FormatError> {
+    /// Accepts the versions from 1 to `newest`.
+    pub fn check_version(&mut self, format_name: &str, newest: u8) -> Result<(), FormatError> {
         match self.read_byte()? {
-            actual if actual == expected => Ok(()),
-            actual => Err(FormatError(format!("unknown {format_name} version: expected={expected} actual={actual}"))),
+            actual if (1..=newest).contains(&actual) => Ok(()),
+            actual => Err(FormatError(format!("unknown {format_name} version: newest={newest} actual={actual}"))),
         }
     }
 

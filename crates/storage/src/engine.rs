@@ -78,6 +78,9 @@ pub trait Engine: Send {
     /// Applies the result of `WriteBatch::into_bytes`. Empty bytes only advance the index, which must not decrease.
     fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError>;
 
+    /// Discards the parts that leaders before `term` have staged. Call it after the `apply` of a term's first entry.
+    fn discard_staged_parts(&mut self, shard: ShardId, term: u64);
+
     /// Sets what later checkpoints and exports record. Call it together with the `apply` that changes the value.
     fn set_metadata(&mut self, shard: ShardId, metadata: Bytes);
 

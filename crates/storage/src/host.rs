@@ -14,7 +14,7 @@ mod scheduler;
 use crate::codec::verify_checksum;
 use crate::resources::Resources;
 use crate::shard_directory::ShardDirectory;
-use crate::{Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot};
+use crate::{Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot, WriteBatch};
 use bytes::Bytes;
 use cleanup::Cleanup;
 use health::Health;
@@ -131,10 +131,22 @@ impl Engine for Host {
     }
 
     fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError> {
-        let added_bytes = find_replica(&mut self.replicas, shard).apply_batch(log_index, batch)?;
+        let replica = find_replica(&mut self.replicas, shard);
+        let was_checkpoint_due = replica.is_checkpoint_due();
+        let added_bytes = replica.apply_batch(log_index, batch)?;
+        self.should_schedule |= replica.is_checkpoint_due() && !was_checkpoint_due;
         self.count_applied_bytes(added_bytes);
         self.health.applied_bytes += batch.len() as u64;
         Ok(())
+    }
+
+    fn discard_staged_parts(&mut self, shard: ShardId, term: u64) {
+        let replica = find_replica(&mut self.replicas, shard);
+        let (mut batch, log_index) = (WriteBatch::default(), replica.get_applied_index());
+        for keyspace in replica.staged_parts.list_keyspaces_before(term) {
+            batch.discard_staged(keyspace);
+        }
+        self.apply(shard, log_index, &batch.into_bytes()).expect("discarding parts does not fail");
     }
 
     fn set_metadata(&mut self, shard: ShardId, metadata: Bytes) {

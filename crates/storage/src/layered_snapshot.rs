@@ -2,13 +2,14 @@
 
 use crate::changes::KeyspaceChanges;
 use crate::error::{Result, StorageError};
+use crate::layer::{Layer, LayerCursor, open_merge_inputs};
 use crate::result_cache::CachedKeyspace;
-use crate::row_map::{Row, RowCursor, RowMap};
+use crate::row_map::RowMap;
 use crate::shard_directory::ShardDirectory;
 use crate::table::Table;
 use crate::table::chunk::encode_chunk;
 use crate::table::merge::MergeInput;
-use crate::table::reader::{RowVisitor, get_max_skipped_rows};
+use crate::table::reader::{Reader, RowVisitor, get_max_skipped_rows};
 use crate::{ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -16,10 +17,15 @@ use std::cmp::Ordering;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+/// A scan compares the next row of every layer, and opening a staged layer decodes a block.
+const MAX_NON_BLOCKING_LAYER_COUNT: usize = 64;
+/// Freeing more changed rows than this takes over 0.1 ms.
+const MAX_INLINE_FREED_BYTES: u64 = 128 << 10;
+
 pub(crate) struct LayeredSnapshot {
     directory: Arc<ShardDirectory>,
     /// Newest first.
-    changed_rows: SmallVec<[RowMap; 2]>,
+    layers: SmallVec<[Layer; 2]>,
     ingested_tables: Vec<Table>,
     stored: Option<Arc<CachedKeyspace>>,
     is_dropped: bool,
@@ -28,17 +34,15 @@ pub(crate) struct LayeredSnapshot {
 impl LayeredSnapshot {
     pub fn new(directory: &Arc<ShardDirectory>) -> Self {
         let directory = directory.clone();
-        Self { directory, changed_rows: SmallVec::new(), ingested_tables: Vec::new(), stored: None, is_dropped: false }
+        Self { directory, layers: SmallVec::new(), ingested_tables: Vec::new(), stored: None, is_dropped: false }
     }
 
-    /// Adds `changes`, whose rows are `rows`, below those added so far.
+    /// Adds `changes`, whose newest rows are `rows`, below those added so far.
     pub fn add_changes(&mut self, rows: RowMap, changes: &KeyspaceChanges) {
         if self.is_dropped {
             return;
         }
-        if !rows.is_empty() {
-            self.changed_rows.push(rows);
-        }
+        self.layers.extend(changes.iterate_layers(rows));
         if !changes.ingested_tables.is_empty() {
             self.ingested_tables.splice(..0, changes.ingested_tables.iter().cloned());
         }
@@ -72,7 +76,7 @@ impl LayeredSnapshot {
     }
 
     fn open_merge_inputs(&self, start: &[u8]) -> Result<Vec<MergeInput<'_>>> {
-        let mut inputs: Vec<_> = self.changed_rows.iter().map(|rows| MergeInput::from_row_map(rows, start)).collect();
+        let mut inputs = open_merge_inputs(&self.layers, start)?;
         inputs.push(MergeInput::from_tables(&self.ingested_tables, start)?);
         if let Some(cached) = &self.stored {
             inputs.extend(cached.stored.open_merge_inputs(start)?);
@@ -81,14 +85,26 @@ impl LayeredSnapshot {
     }
 }
 
+impl Drop for LayeredSnapshot {
+    /// A snapshot that outlived a checkpoint may be the last owner of the rows that the checkpoint stored.
+    fn drop(&mut self) {
+        let is_outdated = self.stored.as_ref().is_some_and(|stored| Arc::strong_count(stored) == 1);
+        if is_outdated && self.layers.iter().map(Layer::get_size_bytes).sum::<u64>() > MAX_INLINE_FREED_BYTES {
+            hearthdb_base::drop_in_background(std::mem::take(&mut self.layers));
+        }
+    }
+}
+
 impl Snapshot for LayeredSnapshot {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        if let Some(row) = self.changed_rows.iter().find_map(|rows| rows.get(key)) {
-            return Ok(row.share_value());
+        let reader = self.directory.resources.get_reader(mode);
+        for layer in &self.layers {
+            if let Some(value) = self.report_failure(layer.find_row(key, reader))? {
+                return Ok(value);
+            }
         }
         if self.ingested_tables.first().is_some_and(|table| key >= &table.summary.first_key[..]) {
-            return self
-                .report_failure(self.directory.resources.get_reader(mode).get([&self.ingested_tables[..]], key));
+            return self.report_failure(reader.get([&self.ingested_tables[..]], key));
         }
         self.report_failure(self.stored.as_ref().map_or(Ok(None), |stored| stored.get(key, mode)))
     }
@@ -98,9 +114,12 @@ impl Snapshot for LayeredSnapshot {
             return Ok(());
         }
         let initial_row_count = rows.len();
-        let mut scan = Scan::new(&self.changed_rows, range, mode, rows);
-        let result = self.scan_unchanged(range, mode, &mut |key, value| scan.emit_through(Some((key, value))));
-        let result = result.and_then(|flow| scan.finish(flow));
+        let mut scan = Scan::new(range, self.directory.resources.get_reader(mode), rows);
+        let result = scan.open_layers(&self.layers).and_then(|()| {
+            let flow = self.scan_unchanged(range, mode, &mut |key, value| scan.emit_through(Some((key, value))))?;
+            scan.finish(flow)
+        });
+        drop(scan);
         if result.is_err() {
             rows.truncate(initial_row_count);
         }
@@ -110,7 +129,7 @@ impl Snapshot for LayeredSnapshot {
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
         let stored_bytes = self.stored.as_ref().map_or(Ok(0), |cached| cached.stored.estimate_size_bytes(mode));
         let ingested_bytes: u64 = self.ingested_tables.iter().map(|table| table.summary.raw_bytes).sum();
-        let changed_bytes: u64 = self.changed_rows.iter().map(RowMap::get_size_bytes).sum();
+        let changed_bytes: u64 = self.layers.iter().map(Layer::get_size_bytes).sum();
         Ok(self.report_failure(stored_bytes)? + ingested_bytes + changed_bytes)
     }
 
@@ -125,44 +144,57 @@ impl Snapshot for LayeredSnapshot {
 /// Merges the changed rows into the stream of unchanged ones.
 struct Scan<'a> {
     range: ScanRange<'a>,
-    /// The next row and the remainder of each layer that is not exhausted, newest first.
-    layers: SmallVec<[(&'a Row, RowCursor<'a>); 2]>,
+    reader: Reader<'a>,
+    /// One for each layer that is not exhausted, newest first.
+    cursors: SmallVec<[LayerCursor<'a>; 2]>,
     rows: &'a mut Vec<(Bytes, Bytes)>,
     final_row_count: usize,
     remaining_skip_count: usize,
+    /// Why `emit_through` stopped before the limit.
+    error: Option<StorageError>,
 }
 
 impl<'a> Scan<'a> {
-    fn new(layers: &'a [RowMap], range: ScanRange<'a>, mode: ReadMode, rows: &'a mut Vec<(Bytes, Bytes)>) -> Self {
-        let cursors = layers.iter().map(|layer| layer.iterate_range(range));
+    fn new(range: ScanRange<'a>, reader: Reader<'a>, rows: &'a mut Vec<(Bytes, Bytes)>) -> Self {
         Self {
             range,
-            layers: cursors.filter_map(|mut cursor| Some((cursor.next()?, cursor))).collect(),
+            reader,
+            cursors: SmallVec::new(),
             final_row_count: rows.len().saturating_add(range.limit),
             rows,
-            remaining_skip_count: get_max_skipped_rows(mode),
+            remaining_skip_count: get_max_skipped_rows(reader.mode),
+            error: None,
         }
+    }
+
+    fn open_layers(&mut self, layers: &'a [Layer]) -> Result<()> {
+        if self.reader.mode == ReadMode::NonBlocking && layers.len() > MAX_NON_BLOCKING_LAYER_COUNT {
+            return Err(StorageError::WouldBlock);
+        }
+        for layer in layers {
+            if let Some(cursor) = layer.open_cursor(self.range, self.reader)? {
+                self.cursors.push(cursor);
+            }
+        }
+        Ok(())
     }
 
     /// Emits the changed rows that precede `unchanged_row`, or all if it is `None`, and then that row or its replacement.
     fn emit_through(&mut self, unchanged_row: Option<(Bytes, Bytes)>) -> ControlFlow<()> {
-        let range = self.range;
-        let compare_rows = |left: &&Row, right: &&Row| range.compare_keys(left.get_key(), right.get_key());
-        while let Some(row) = self.layers.iter().map(|(row, _)| *row).min_by(compare_rows) {
+        while let Some(newest_index) = self.find_next_cursor() {
+            let cursor = &self.cursors[newest_index];
             let order =
-                unchanged_row.as_ref().map_or(Ordering::Less, |(key, _)| range.compare_keys(row.get_key(), key));
+                unchanged_row.as_ref().map_or(Ordering::Less, |(key, _)| self.range.compare_keys(cursor.get_key(), key));
             if order.is_gt() {
                 break;
             }
-            match row.share_value() {
-                Some(value) => self.emit_row((row.share_key(), value))?,
-                None if self.remaining_skip_count == 0 => return ControlFlow::Break(()),
-                None => self.remaining_skip_count -= 1,
+            let row = cursor.share_row();
+            let is_tombstone = row.is_none();
+            row.map_or(ControlFlow::Continue(()), |row| self.emit_row(row))?;
+            if let Err(error) = self.advance_cursors(newest_index, is_tombstone) {
+                self.error = Some(error);
+                return ControlFlow::Break(());
             }
-            self.layers.retain(|(head, cursor)| {
-                let is_consumed = std::ptr::eq(*head, row) || head.get_key() == row.get_key();
-                !is_consumed || cursor.next().map(|next_row| *head = next_row).is_some()
-            });
             if order.is_eq() {
                 return ControlFlow::Continue(());
             }
@@ -170,14 +202,37 @@ impl<'a> Scan<'a> {
         unchanged_row.map_or(ControlFlow::Continue(()), |row| self.emit_row(row))
     }
 
+    /// Returns the newest of the cursors at the next key.
+    fn find_next_cursor(&self) -> Option<usize> {
+        let get_key = |index: &usize| self.cursors[*index].get_key();
+        (0..self.cursors.len()).min_by(|left, right| self.range.compare_keys(get_key(left), get_key(right)))
+    }
+
+    fn advance_cursors(&mut self, newest_index: usize, is_tombstone: bool) -> Result<()> {
+        let cursors = &mut self.cursors;
+        if is_tombstone {
+            let remaining_count = self.remaining_skip_count.checked_sub(cursors.len());
+            self.remaining_skip_count = remaining_count.ok_or(StorageError::WouldBlock)?;
+        }
+        for index in (newest_index..cursors.len()).rev() {
+            let is_consumed = index == newest_index || cursors[index].get_key() == cursors[newest_index].get_key();
+            if is_consumed && !cursors[index].advance(self.reader, &self.range)? {
+                cursors.remove(index);
+            }
+        }
+        Ok(())
+    }
+
     fn emit_row(&mut self, row: (Bytes, Bytes)) -> ControlFlow<()> {
         self.rows.push(row);
         if self.rows.len() < self.final_row_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     }
 
-    /// Takes the result of the last `emit_through`. A break before the limit means that too many rows were skipped.
-    fn finish(mut self, flow: ControlFlow<()>) -> Result<()> {
-        let is_stopped = flow.is_break() || self.emit_through(None).is_break();
-        if is_stopped && self.rows.len() < self.final_row_count { Err(StorageError::WouldBlock) } else { Ok(()) }
+    /// Takes the result of the last `emit_through`.
+    fn finish(&mut self, flow: ControlFlow<()>) -> Result<()> {
+        if flow.is_continue() {
+            let _ = self.emit_through(None);
+        }
+        self.error.take().map_or(Ok(()), Err)
     }
 }

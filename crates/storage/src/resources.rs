@@ -44,23 +44,33 @@ pub(crate) struct Sizes {
     pub merge_step_bytes: u64,
 }
 
-impl Resources {
-    pub fn new(options: EngineOptions) -> Self {
-        let worker_count = options.worker_count.max(1);
-        let budget_bytes = options.settings.memory_budget_bytes / worker_count;
+impl Sizes {
+    fn new(budget_bytes: usize, max_open_files: usize) -> Self {
         let table_bytes = (budget_bytes / 256).clamp(1 << 10, 512 << 10);
-        let sizes = Sizes {
+        Self {
             cache_bytes: budget_bytes / 4,
             max_pinned_bytes: budget_bytes / 8,
             max_cached_result_bytes: budget_bytes / 16,
             max_unwritten_bytes: budget_bytes / 2,
             max_resident_keyspaces: budget_bytes / 16 / 2048,
-            max_open_files: (options.settings.max_open_files / worker_count).max(1),
+            max_open_files: max_open_files.max(1),
             block_bytes: (table_bytes / 8).min(8 << 10),
             table_bytes,
             segment_bytes: table_bytes as u64 * 64,
             merge_step_bytes: table_bytes as u64 * 32,
-        };
+        }
+    }
+
+    /// For tables that are built outside an engine.
+    pub fn for_standard_tables() -> Self {
+        Self::new(128 << 20, 1)
+    }
+}
+
+impl Resources {
+    pub fn new(options: EngineOptions) -> Self {
+        let (settings, worker_count) = (&options.settings, options.worker_count.max(1));
+        let sizes = Sizes::new(settings.memory_budget_bytes / worker_count, settings.max_open_files / worker_count);
         Self {
             sizes,
             block_cache: BlockCache::new(sizes),

@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 /// Far above the largest row. A larger size counts as damage, so it causes no allocation or overflow.
 pub(crate) const MAX_TABLE_BYTES: u64 = 1 << 30;
+const NO_FILE_NUMBER: u64 = u64::MAX;
 
 /// Immutable bytes that contain tables.
 pub(crate) trait TableSource: Send + Sync {
@@ -87,21 +88,41 @@ pub(crate) struct Table {
 }
 
 impl Table {
+    pub fn in_memory(summary: TableSummary, source: Arc<dyn TableSource>, cache_id: u64, offset: u64) -> Self {
+        Self { summary, source, cache_id, file_number: NO_FILE_NUMBER, offset, root_block: Default::default() }
+    }
+
+    pub fn is_in_file(&self) -> bool {
+        self.file_number != NO_FILE_NUMBER
+    }
+
+    pub fn get_stored_range(&self) -> Range<u64> {
+        self.offset..self.offset + self.summary.stored_bytes
+    }
+
     /// Returns the contents after verifying every block, so that a copy cannot hide damage from the scrub.
     pub fn read_verified(&self) -> Result<Bytes> {
-        let (contents, index) = self.read_with_index()?;
+        let contents = self.source.read_range(self.get_stored_range(), ReadMode::Blocking)?;
+        self.verify_contents(&contents).map(|()| contents)
+    }
+
+    pub fn verify_contents(&self, contents: &Bytes) -> Result<()> {
+        let index = self.decode_index(contents)?;
         for block_index in 0..index.get_row_count() {
-            let stored_block = slice_checked(&contents, IndexEntry::decode(&index, block_index)?.stored_range)?;
+            let stored_block = slice_checked(contents, IndexEntry::decode(&index, block_index)?.stored_range)?;
             verify_checksum(&stored_block).map_err(|error| self.describe_damage(error))?;
         }
-        Ok(contents)
+        Ok(())
     }
 
     fn read_with_index(&self) -> Result<(Bytes, Block)> {
-        let contents =
-            self.source.read_range(self.offset..self.offset + self.summary.stored_bytes, ReadMode::Blocking)?;
-        let index = slice_checked(&contents, self.get_index_range()).and_then(|stored| Block::decode(&stored));
-        Ok((contents, index.map_err(|error| self.describe_damage(error))?))
+        let contents = self.source.read_range(self.get_stored_range(), ReadMode::Blocking)?;
+        self.decode_index(&contents).map(|index| (contents, index))
+    }
+
+    fn decode_index(&self, contents: &Bytes) -> Result<Block> {
+        let index = slice_checked(contents, self.get_index_range()).and_then(|stored| Block::decode(&stored));
+        index.map_err(|error| self.describe_damage(error))
     }
 
     /// Starts to read the whole table if it has at most `max_bytes`, and otherwise its index.

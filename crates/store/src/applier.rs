@@ -108,6 +108,8 @@ impl Applier {
                 }
             }
             if entry.data.is_empty() {
+                // The first entry of every term is empty.
+                host.engine.discard_staged_parts(shard, entry.term);
                 host.update_checkpoint_metadata(shard);
             }
             self.applied_bytes.increment(entry.data.len() as u64);

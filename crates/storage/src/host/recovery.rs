@@ -9,6 +9,7 @@ use crate::error::{Result, StorageError};
 use crate::image::ImageShard;
 use crate::resources::Resources;
 use crate::shard_directory::{Manifest, ManifestState, ShardDirectory};
+use crate::staging::StagedParts;
 use hearthdb_base::Instant;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -95,8 +96,10 @@ impl Host {
 
     fn open_replica(&mut self, directory: Arc<ShardDirectory>, manifest: Manifest) -> Result<Replica> {
         let mut obsolete_paths = Vec::new();
-        let stored = ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?;
+        let stored = Arc::new(ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?);
+        let mut replica = Replica::open(directory, stored, manifest.checkpoint);
+        replica.staged_parts = StagedParts::load(&replica.stored)?;
         self.cleanup.delete_later(obsolete_paths);
-        Ok(Replica::open(directory, Arc::new(stored), manifest.checkpoint))
+        Ok(replica)
     }
 }

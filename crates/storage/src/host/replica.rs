@@ -12,6 +12,7 @@ use crate::image::lazy_image::LazyImage;
 use crate::layered_snapshot::LayeredSnapshot;
 use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::{Manifest, ShardDirectory};
+use crate::staging::StagedParts;
 use crate::{Checkpoint, FormatError, KeyspaceId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -21,6 +22,8 @@ use std::sync::Arc;
 
 /// Changes are written after at most this many ticks, so that drops and deletes free their space.
 const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
+/// Each staged commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
+const MAX_LAYER_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -37,6 +40,12 @@ pub(super) struct FrozenChanges {
     needs_manifest: bool,
 }
 
+pub(super) struct FinishedWrite {
+    pub output: WriteOutput,
+    /// Those of an import, when it is installed.
+    pub staged_parts: Option<StagedParts>,
+}
+
 pub(super) struct Replica {
     pub directory: Arc<ShardDirectory>,
     pub role: Role,
@@ -48,6 +57,7 @@ pub(super) struct Replica {
     /// Oldest first. Only an export adds a second element.
     frozen: VecDeque<Arc<FrozenChanges>>,
     active: ChangeSet,
+    pub staged_parts: StagedParts,
     applied: Checkpoint,
     /// The ticks since something changed that is not frozen, or `None` if nothing did.
     unwritten_tick_count: Option<u32>,
@@ -78,6 +88,7 @@ impl Replica {
             resident_keyspaces: FxHashMap::default(),
             frozen: VecDeque::new(),
             active: ChangeSet::default(),
+            staged_parts: StagedParts::default(),
             applied: checkpoint,
             unwritten_tick_count: None,
             is_checkpoint_requested: false,
@@ -103,10 +114,15 @@ impl Replica {
         }
         let (applied_index, initial_bytes) = (self.applied.applied_index, self.active.memory_bytes);
         assert!(log_index >= applied_index, "log_index={log_index} precedes applied_index={applied_index}");
-        self.active.apply_batch(batch, &self.directory.resources.block_cache)?;
+        self.active.apply_batch(batch, &mut self.staged_parts, &self.directory.resources.block_cache)?;
+        self.is_checkpoint_requested |= self.active.max_layer_count > MAX_LAYER_COUNT;
         self.applied.applied_index = log_index;
         self.unwritten_tick_count.get_or_insert(0);
         Ok(self.active.memory_bytes - initial_bytes)
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied.applied_index
     }
 
     pub fn set_metadata(&mut self, metadata: Bytes) {
@@ -186,28 +202,30 @@ impl Replica {
     }
 
     /// Returns the body of a job that writes the oldest frozen changes, after freezing the active ones if none are.
-    pub fn start_write(&mut self, is_maintenance: bool) -> impl FnOnce() -> Result<WriteOutput> + Send + use<> {
+    pub fn start_write(&mut self, is_maintenance: bool) -> impl FnOnce() -> Result<FinishedWrite> + Send + use<> {
         if is_maintenance {
             self.push_frozen(ChangeSet::default(), self.written.clone());
         } else if self.frozen.is_empty() {
             self.freeze_changes();
         }
         let (directory, stored, frozen) = (self.directory.clone(), self.stored.clone(), self.frozen[0].clone());
-        let has_directory = self.has_directory;
+        let (has_directory, is_installing) = (self.has_directory, self.role == Role::Installing);
         move || {
             if !has_directory {
                 directory.create_durably()?;
             }
             let output = write_checkpoint(&stored, &frozen.changes)?;
-            if frozen.needs_manifest {
+            let write_manifest = || {
+                let staged_parts = is_installing.then(|| StagedParts::load(&output.stored)).transpose()?;
                 let root = output.stored.encode_root();
-                let result = directory.write_manifest(&Manifest { checkpoint: frozen.checkpoint.clone(), root });
-                if let Err(StorageError::Exhausted(_)) = result {
-                    directory.remove_unused_files(&output.created_paths);
-                }
-                result?;
+                directory.write_manifest(&Manifest { checkpoint: frozen.checkpoint.clone(), root })?;
+                Ok(staged_parts)
+            };
+            let result = if frozen.needs_manifest { write_manifest() } else { Ok(None) };
+            if let Err(StorageError::Exhausted(_)) = result {
+                directory.remove_unused_files(&output.created_paths);
             }
-            Ok(output)
+            Ok(FinishedWrite { output, staged_parts: result? })
         }
     }
 

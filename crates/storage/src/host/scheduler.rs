@@ -3,9 +3,8 @@
 use super::Host;
 use super::cleanup::CleanupOutput;
 use super::health::HealthOutput;
-use super::replica::{Replica, Role};
+use super::replica::{FinishedWrite, Replica, Role};
 use crate::error::{Result, StorageError};
-use crate::image::checkpoint::WriteOutput;
 use crate::shard_directory::ShardDirectory;
 use crate::{Engine, EngineEvent, Pressure};
 use hearthdb_base::{Instant, Job, JobClass};
@@ -16,7 +15,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_WRITE_JOB_COUNT: usize = 2;
 
 pub(super) enum FinishedJob {
-    Write { directory: Arc<ShardDirectory>, reason: WriteReason, result: Result<WriteOutput> },
+    Write { directory: Arc<ShardDirectory>, reason: WriteReason, result: Result<FinishedWrite> },
     Cleanup(CleanupOutput),
     Health(HealthOutput),
 }
@@ -114,14 +113,14 @@ impl Host {
         }
     }
 
-    fn finish_write(&mut self, directory: &ShardDirectory, reason: WriteReason, result: Result<WriteOutput>) {
+    fn finish_write(&mut self, directory: &ShardDirectory, reason: WriteReason, result: Result<FinishedWrite>) {
         self.writing_generations.remove(&directory.generation);
         let Some(replica) = self.find_generation(directory).filter(|replica| replica.role != Role::Damaged) else {
             return;
         };
         let shard = directory.shard;
-        let output = match result {
-            Ok(output) => output,
+        let FinishedWrite { output, staged_parts } = match result {
+            Ok(finished) => finished,
             Err(error) => {
                 if !replica.has_failed_write && matches!(error, StorageError::Exhausted(_)) {
                     tracing::warn!(%shard, %error, "a checkpoint failed and will be retried");
@@ -138,6 +137,7 @@ impl Host {
         if has_manifest && role == Role::Installing {
             let mut import = self.imports.remove(&shard).expect("an installing replica is an import");
             import.role = Role::Serving;
+            import.staged_parts = staged_parts.expect("the installing write loads the staged parts");
             let replaced = self.replicas.insert(shard, import);
             self.retire_replica(replaced);
             self.events.push_back(EngineEvent::ImportInstalled { shard, checkpoint });

@@ -10,6 +10,7 @@ use super::segment_writer::{Lifetime, SegmentWriter};
 use super::size_estimate::estimate_new_size_bytes;
 use crate::changes::{ChangeSet, KeyspaceChanges};
 use crate::error::{Result, StorageError};
+use crate::layer::{Layer, open_merge_inputs};
 use crate::resources::Sizes;
 use crate::row_map::{Row, RowMap};
 use crate::shard_directory::ObsoletePath;
@@ -96,7 +97,8 @@ impl CheckpointWriter<'_> {
         self.keyspace = None;
         self.remaining_merge_bytes = self.remaining_merge_bytes.max(1);
         self.release_tables(&shard.keyspace_table)?;
-        self.update_image(&mut shard.keyspace_table, &descriptors)?;
+        let layers = (!descriptors.is_empty()).then_some(Layer::Rows(descriptors));
+        self.update_image(&mut shard.keyspace_table, layers.as_slice())?;
 
         if let Some(number) = self.collected_segments.iter().find(|number| self.live_bytes[number] > 0) {
             return Err(describe_wrong_usage(*number));
@@ -140,7 +142,8 @@ impl CheckpointWriter<'_> {
         for table in changes.iter().flat_map(|changes| &changes.ingested_tables) {
             self.append_ingested_table(image, table)?;
         }
-        self.update_image(image, &changes.map(KeyspaceChanges::collect_rows).unwrap_or_default())
+        let layers: Vec<_> = changes.iter().flat_map(|changes| changes.iterate_layers(changes.collect_rows())).collect();
+        self.update_image(image, &layers)
     }
 
     /// Counts the tables of `image` as dead. `update_image` counts those that remain as live again.
@@ -154,9 +157,9 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
-    fn update_image(&mut self, image: &mut Image, rows: &RowMap) -> Result<()> {
-        if !rows.is_empty() {
-            self.write_rows(image, rows)?;
+    fn update_image(&mut self, image: &mut Image, layers: &[Layer]) -> Result<()> {
+        if !layers.is_empty() {
+            self.write_rows(image, layers)?;
         }
         while let Some(run_index) = policy::find_run_to_merge(image, &self.sizes)
             && (self.remaining_merge_bytes > 0 || image.runs.len() > policy::MAX_RUN_COUNT)
@@ -200,14 +203,15 @@ impl CheckpointWriter<'_> {
         if has_new_table { self.segments.write_buffers() } else { Ok(()) }
     }
 
-    /// Replaces the newest runs, if they are small, by one run that also holds `rows`.
-    fn write_rows(&mut self, image: &mut Image, rows: &RowMap) -> Result<()> {
+    /// Replaces the newest runs, if they are small, by one run that also holds `layers`.
+    fn write_rows(&mut self, image: &mut Image, layers: &[Layer]) -> Result<()> {
         self.prepare_reads(image)?;
         let reader = self.shard.directory.resources.get_reader(ReadMode::Blocking);
         let get_value = |key: &[u8]| reader.get(image.get_runs(), key);
-        image.live_bytes = estimate_new_size_bytes(image.live_bytes, rows, self.sizes.merge_step_bytes, get_value)?;
-        let run_count = policy::count_runs_to_merge(image, rows.get_size_bytes(), &self.sizes);
-        let (mut inputs, mut raw_bytes) = (vec![MergeInput::from_row_map(rows, &[])], rows.get_size_bytes());
+        image.live_bytes = estimate_new_size_bytes(image.live_bytes, layers, self.sizes.merge_step_bytes, get_value)?;
+        let mut raw_bytes = layers.iter().map(Layer::get_size_bytes).sum();
+        let run_count = policy::count_runs_to_merge(image, raw_bytes, &self.sizes);
+        let mut inputs = open_merge_inputs(layers, &[])?;
         for run in &image.runs[..run_count] {
             inputs.push(MergeInput::from_tables(&run.tables, &[])?);
             raw_bytes += run.get_raw_bytes();

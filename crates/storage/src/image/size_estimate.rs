@@ -1,40 +1,69 @@
 //! Tracks the live bytes of a keyspace between the merges that measure them exactly.
 
 use crate::error::Result;
-use crate::row_map::{Row, RowMap};
+use crate::layer::{Layer, open_merge_inputs};
+use crate::table::merge::visit_merged_rows;
 use bytes::Bytes;
+use std::ops::ControlFlow;
 
-/// Estimates the size of a keyspace of `size_bytes` after `rows` are written to it.
+const ROWS_PER_SAMPLE: usize = 64;
+
+/// Selects evenly spaced rows among either the puts or the deletes.
+#[derive(Default)]
+struct Sample {
+    row_count: usize,
+    sample_count: usize,
+    visited_row_count: usize,
+    selected_count: usize,
+    replaced_bytes: usize,
+}
+
+impl Sample {
+    fn select_next_row(&mut self) -> bool {
+        let is_selected = self.selected_count < self.sample_count
+            && self.visited_row_count == (2 * self.selected_count + 1) * self.row_count / (2 * self.sample_count);
+        self.visited_row_count += 1;
+        self.selected_count += usize::from(is_selected);
+        is_selected
+    }
+}
+
+/// Estimates the size of a keyspace of `size_bytes` after `layers` are written to it.
 ///
 /// Writes do not read, so the sizes of the replaced rows are unknown, and `get_value` looks up a sample of them. Below
 /// `min_sampled_bytes` overwrites count as inserts, which spares the many small databases that read.
 pub(super) fn estimate_new_size_bytes(
     size_bytes: u64,
-    rows: &RowMap,
+    layers: &[Layer],
     min_sampled_bytes: u64,
     get_value: impl Fn(&[u8]) -> Result<Option<Bytes>>,
 ) -> Result<u64> {
-    const ROWS_PER_SAMPLE: usize = 64;
     let is_large = size_bytes >= min_sampled_bytes;
     let min_sample_count = if is_large { 64 } else { 2 };
-    let (mut added_bytes, mut puts, mut deletes) = (0, Vec::new(), Vec::new());
-    for row in rows.iterate_from(&[]) {
-        match row.get_value() {
+    let (mut added_bytes, mut puts, mut deletes) = (0, Sample::default(), Sample::default());
+    let _ = visit_merged_rows(open_merge_inputs(layers, &[])?, |key, value| {
+        match value {
             Some(value) => {
-                added_bytes += (row.get_key().len() + value.len()) as u64;
-                puts.extend(is_large.then_some(row));
+                added_bytes += (key.len() + value.len()) as u64;
+                puts.row_count += usize::from(is_large);
             }
-            None => deletes.push(row),
+            None => deletes.row_count += 1,
         }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    if size_bytes == 0 || puts.row_count + deletes.row_count == 0 {
+        return Ok(size_bytes + added_bytes);
     }
-    let estimate_replaced_bytes = |rows: &[&Row]| -> Result<u64> {
-        let sample_count = (rows.len() / ROWS_PER_SAMPLE).max(min_sample_count).min(rows.len());
-        let mut sampled_bytes = 0;
-        for sample_index in 0..sample_count {
-            let key = rows[(2 * sample_index + 1) * rows.len() / (2 * sample_count)].get_key();
-            sampled_bytes += get_value(key)?.map_or(0, |value| key.len() + value.len());
+    for sample in [&mut puts, &mut deletes] {
+        sample.sample_count = (sample.row_count / ROWS_PER_SAMPLE).max(min_sample_count).min(sample.row_count);
+    }
+    let _ = visit_merged_rows(open_merge_inputs(layers, &[])?, |key, value| {
+        let sample = if value.is_some() { &mut puts } else { &mut deletes };
+        if sample.select_next_row() {
+            sample.replaced_bytes += get_value(key)?.map_or(0, |value| key.len() + value.len());
         }
-        Ok((sampled_bytes * rows.len() / sample_count.max(1)) as u64)
-    };
-    Ok(size_bytes.saturating_sub(estimate_replaced_bytes(&puts)? + estimate_replaced_bytes(&deletes)?) + added_bytes)
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let extrapolate = |sample: Sample| (sample.replaced_bytes * sample.row_count / sample.sample_count.max(1)) as u64;
+    Ok(size_bytes.saturating_sub(extrapolate(puts) + extrapolate(deletes)) + added_bytes)
 }

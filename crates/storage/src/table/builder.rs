@@ -152,7 +152,7 @@ impl<O: TableOutput> MergeOutput for RunBuilder<'_, O> {
 
     fn offer_table(&mut self, table: &Table) -> Result<bool> {
         let is_suitable = is_reusable(&table.summary, &self.sizes) && !(self.is_oldest && table.summary.has_tombstones);
-        if !is_suitable || self.output.get_shared_tables().is_none() {
+        if !is_suitable || !table.is_in_file() || self.output.get_shared_tables().is_none() {
             return Ok(false);
         }
         self.finish_table()?;

@@ -14,8 +14,14 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-/// Decoding a larger block would hold the worker's thread for more than about 0.2 ms.
+/// Decoding more would hold the worker's thread for more than about 0.2 ms.
 const MAX_NON_BLOCKING_RAW_BYTES: u64 = 512 << 10;
+
+/// Counts what one read has decoded from one run, because a cached block costs nothing and any other costs its size.
+#[derive(Default)]
+pub(crate) struct DecodeBudget {
+    decoded_bytes: u64,
+}
 
 /// The cache id of a table source, and an offset in it.
 type BlockKey = (u64, u64);
@@ -85,7 +91,7 @@ impl BlockCache {
             return Ok(Cow::Borrowed(block));
         }
         let range = if table.summary.is_single_block { 0..table.summary.index_offset } else { table.get_index_range() };
-        let block = self.get_block(table, range, 0, mode)?;
+        let block = self.get_block(table, range, 0, mode, &mut DecodeBudget::default())?;
         if self.pinned_bytes.load(Ordering::Relaxed) < self.max_pinned_bytes
             && table.root_block.0.set((block.clone(), self.pinned_bytes.clone())).is_ok()
         {
@@ -95,13 +101,14 @@ impl BlockCache {
     }
 
     /// Returns the block that is stored at `range` of `table`, and decodes to about `raw_bytes`.
-    pub fn get_block(&self, table: &Table, range: Range<u64>, raw_bytes: u64, mode: ReadMode) -> Result<Arc<Block>> {
+    pub fn get_block(&self, table: &Table, range: Range<u64>, raw_bytes: u64, mode: ReadMode, budget: &mut DecodeBudget) -> Result<Arc<Block>> {
         let range = table.offset.saturating_add(range.start)..table.offset.saturating_add(range.end);
         let key = (table.cache_id, range.start);
         if let Some(block) = self.blocks.get(&key) {
             return Ok(block);
         }
-        if mode == ReadMode::NonBlocking && raw_bytes > MAX_NON_BLOCKING_RAW_BYTES {
+        budget.decoded_bytes += raw_bytes;
+        if mode == ReadMode::NonBlocking && budget.decoded_bytes > MAX_NON_BLOCKING_RAW_BYTES {
             return Err(StorageError::WouldBlock);
         }
         let stored = table.source.read_range(range, mode)?;

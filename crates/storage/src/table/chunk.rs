@@ -69,14 +69,7 @@ pub(crate) fn decode_chunk(chunk: &Bytes, cache_id: u64) -> Result<Vec<Table>, F
         let summary = TableSummary::decode(&mut decoder, chunk)?;
         let offset = (payload.len() - decoder.get_remainder().len()) as u64;
         decoder.read_slice(summary.stored_bytes as usize)?;
-        tables.push(Table {
-            summary,
-            source: source.clone(),
-            cache_id,
-            file_number: 0,
-            offset,
-            root_block: Default::default(),
-        });
+        tables.push(Table::in_memory(summary, source.clone(), cache_id, offset));
     }
     Ok(tables)
 }

@@ -10,6 +10,7 @@ use crate::codec::verify_checksum;
 use crate::error::Result;
 use crate::row_map::{Row, RowCursor, RowMap};
 use bytes::Bytes;
+use std::ops::ControlFlow;
 
 /// Receives ascending, distinct keys.
 pub(crate) trait MergeOutput {
@@ -52,6 +53,36 @@ pub(crate) fn merge_inputs(mut inputs: Vec<MergeInput<'_>>, output: &mut impl Me
         } else {
             first.write_until(second.get_key(), output)?;
         }
+    }
+}
+
+/// Passes the newest row of each key to `visit`, given `inputs` newest first, until it returns `Break`.
+pub(crate) fn visit_merged_rows(
+    inputs: Vec<MergeInput<'_>>,
+    visit: impl FnMut(&[u8], Option<&[u8]>) -> Result<ControlFlow<()>>,
+) -> Result<ControlFlow<()>> {
+    let mut output = VisitorOutput { visit, flow: ControlFlow::Continue(()) };
+    merge_inputs(inputs, &mut output)?;
+    Ok(output.flow)
+}
+
+struct VisitorOutput<F> {
+    visit: F,
+    flow: ControlFlow<()>,
+}
+
+impl<F: FnMut(&[u8], Option<&[u8]>) -> Result<ControlFlow<()>>> MergeOutput for VisitorOutput<F> {
+    fn add_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.flow = (self.visit)(key, value)?;
+        Ok(())
+    }
+
+    fn offer_block(&mut self, _: &IndexEntry<'_>, _: &[u8]) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn is_full(&self) -> bool {
+        self.flow.is_break()
     }
 }
 

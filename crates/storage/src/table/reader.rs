@@ -1,7 +1,7 @@
 //! Point reads and scans over runs, through the block cache. Runs are always given newest first.
 
 use super::block::Block;
-use super::cache::{BlockCache, BlockReference};
+use super::cache::{BlockCache, BlockReference, DecodeBudget};
 use super::{IndexEntry, Table, filter, find_table};
 use crate::error::{Result, StorageError};
 use crate::{ReadMode, ScanRange};
@@ -30,6 +30,11 @@ pub(crate) struct Reader<'a> {
 
 impl Reader<'_> {
     pub fn get<'t>(self, runs: impl IntoIterator<Item = &'t [Table]>, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.find_row(runs, key)?.flatten())
+    }
+
+    /// Returns `Some(None)` for a tombstone.
+    pub fn find_row<'t>(self, runs: impl IntoIterator<Item = &'t [Table]>, key: &[u8]) -> Result<Option<Option<Bytes>>> {
         let key_hash = filter::hash_key(key);
         for run in runs {
             let Some(table) = run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key) else {
@@ -41,11 +46,11 @@ impl Reader<'_> {
                 if key < entry.first_key || !filter::may_contain(entry.filter, key_hash) {
                     continue;
                 }
-                block = Cow::Owned(self.get_block(table, entry)?);
+                block = Cow::Owned(self.get_block(table, entry, &mut DecodeBudget::default())?);
             }
             let row_index = block.find_row(key);
             if row_index < block.get_row_count() && block.get_key(row_index) == key {
-                return Ok(block.share_value(row_index));
+                return Ok(Some(block.share_value(row_index)));
             }
         }
         Ok(None)
@@ -71,9 +76,8 @@ impl Reader<'_> {
             let Some(newest_index) = (0..cursors.len()).min_by(compare_cursors) else {
                 return Ok(ControlFlow::Continue(()));
             };
-            let BlockPosition { block, row_index, .. } = &cursors[newest_index].position;
-            if let Some(value) = block.share_value(*row_index) {
-                if visit(block.share_key(*row_index), value).is_break() {
+            if let Some((key, value)) = cursors[newest_index].share_row() {
+                if visit(key, value).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
             } else {
@@ -88,8 +92,8 @@ impl Reader<'_> {
         }
     }
 
-    fn get_block(self, table: &Table, entry: IndexEntry<'_>) -> Result<Arc<Block>> {
-        self.cache.get_block(table, entry.stored_range, entry.raw_bytes, self.mode)
+    fn get_block(self, table: &Table, entry: IndexEntry<'_>, budget: &mut DecodeBudget) -> Result<Arc<Block>> {
+        self.cache.get_block(table, entry.stored_range, entry.raw_bytes, self.mode, budget)
     }
 }
 
@@ -112,6 +116,7 @@ struct RemainingBlocks<'t> {
     /// The current table, its index and the rows of that index.
     open_table: Option<(&'t Table, BlockReference<'t>, Range<usize>)>,
     tables: std::slice::Iter<'t, Table>,
+    budget: DecodeBudget,
 }
 
 impl<'t> RemainingBlocks<'t> {
@@ -127,7 +132,8 @@ impl<'t> RemainingBlocks<'t> {
                     if range.is_reverse && entry.first_key >= range.end {
                         continue;
                     }
-                    return Ok(BlockPosition::find_first_row(Cow::Owned(reader.get_block(table, entry)?), range));
+                    let block = reader.get_block(table, entry, &mut self.budget)?;
+                    return Ok(BlockPosition::find_first_row(Cow::Owned(block), range));
                 }
             }
             let Some(table) = range.take_next(&mut self.tables) else { return Ok(None) };
@@ -152,25 +158,32 @@ fn find_scanned_rows(block: &Block, range: &ScanRange<'_>, extra_row_count: usiz
 }
 
 /// A row of one run that lies in the range of the scan.
-struct RunCursor<'t> {
+pub(crate) struct RunCursor<'t> {
     position: BlockPosition<'t>,
     blocks: RemainingBlocks<'t>,
 }
 
 impl<'t> RunCursor<'t> {
-    fn open(reader: Reader<'_>, run: &'t [Table], range: &ScanRange<'_>) -> Result<Option<Self>> {
+    pub fn open(reader: Reader<'_>, run: &'t [Table], range: &ScanRange<'_>) -> Result<Option<Self>> {
         let run = &run[find_table(run, range.start)..];
         let run = &run[..run.partition_point(|table| &table.summary.first_key[..] < range.end)];
-        let mut blocks = RemainingBlocks { open_table: None, tables: run.iter() };
+        let mut blocks = RemainingBlocks { open_table: None, tables: run.iter(), budget: DecodeBudget::default() };
         Ok(blocks.open_next(reader, range)?.map(|position| Self { position, blocks }))
     }
 
-    fn get_key(&self) -> &[u8] {
+    /// Returns `None` for a tombstone.
+    #[inline]
+    pub fn share_row(&self) -> Option<(Bytes, Bytes)> {
+        let BlockPosition { block, row_index, .. } = &self.position;
+        block.share_value(*row_index).map(|value| (block.share_key(*row_index), value))
+    }
+
+    pub fn get_key(&self) -> &[u8] {
         self.position.block.get_key(self.position.row_index)
     }
 
     /// Returns `false` if the run has no further row in `range`.
-    fn advance(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<bool> {
+    pub fn advance(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<bool> {
         if let Some(row_index) = range.take_next(&mut self.position.remaining_rows) {
             self.position.row_index = row_index;
             return Ok(!range.ends_before(self.get_key()));

@@ -112,7 +112,7 @@ fn malformed_batch_changes_nothing() {
         batch.into_bytes()
     };
     let batch = encode_batch(&chunk);
-    let unknown_version = Bytes::from([&[2], &batch[1..]].concat());
+    let unknown_version = Bytes::from([&[200], &batch[1..]].concat());
     for malformed in [encode_batch(&chunk[1..]), batch.slice(..batch.len() - 1), unknown_version] {
         assert!(driver.engine.apply(SHARD, 10, &malformed).is_err());
         assert_eq!(driver.read_keyspace(8), Ok(Vec::new()));
