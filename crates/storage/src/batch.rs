@@ -119,8 +119,14 @@ pub(crate) enum Mutation<'a> {
     },
     Drop,
     Purge,
-    Stage { part: &'a [u8], term: u64, part_index: usize },
-    CommitStaged { part_count: usize },
+    Stage {
+        part: &'a [u8],
+        term: u64,
+        part_index: usize,
+    },
+    CommitStaged {
+        part_count: usize,
+    },
     DiscardStaged,
 }
 

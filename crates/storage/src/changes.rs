@@ -146,7 +146,12 @@ pub(crate) struct ChangeSet {
 
 impl ChangeSet {
     /// Applies all of `batch` to this and to `staged` or, if it is malformed, nothing.
-    pub fn apply_batch(&mut self, batch: &[u8], staged: &mut StagedParts, cache: &BlockCache) -> Result<(), FormatError> {
+    pub fn apply_batch(
+        &mut self,
+        batch: &[u8],
+        staged: &mut StagedParts,
+        cache: &BlockCache,
+    ) -> Result<(), FormatError> {
         let (mut chunks, mut staged_runs, mut staging_rows) = (Vec::new(), Vec::new(), Vec::new());
         let mut new_staged = Cow::Borrowed(&*staged);
         visit_mutations(batch, |keyspace, mutation| {
@@ -159,7 +164,12 @@ impl ChangeSet {
                 }
                 Mutation::CommitStaged { part_count } => {
                     let cache_id = cache.allocate_id();
-                    staged_runs.push(new_staged.to_mut().commit_parts(keyspace, part_count, cache_id, &mut staging_rows)?);
+                    staged_runs.push(new_staged.to_mut().commit_parts(
+                        keyspace,
+                        part_count,
+                        cache_id,
+                        &mut staging_rows,
+                    )?);
                 }
                 Mutation::Drop | Mutation::DiscardStaged if new_staged.contains_keyspace(keyspace) => {
                     new_staged.to_mut().discard_parts(keyspace, &mut staging_rows);

@@ -41,7 +41,9 @@ impl Layer {
                 let mut cursor = rows.iterate_range(range);
                 cursor.next().map(|row| LayerCursor::Rows(row, cursor))
             }
-            Self::Staged(run) => RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Staged),
+            Self::Staged(run) => {
+                RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Staged)
+            }
         })
     }
 }

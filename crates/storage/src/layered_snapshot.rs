@@ -183,8 +183,9 @@ impl<'a> Scan<'a> {
     fn emit_through(&mut self, unchanged_row: Option<(Bytes, Bytes)>) -> ControlFlow<()> {
         while let Some(newest_index) = self.find_next_cursor() {
             let cursor = &self.cursors[newest_index];
-            let order =
-                unchanged_row.as_ref().map_or(Ordering::Less, |(key, _)| self.range.compare_keys(cursor.get_key(), key));
+            let order = unchanged_row
+                .as_ref()
+                .map_or(Ordering::Less, |(key, _)| self.range.compare_keys(cursor.get_key(), key));
             if order.is_gt() {
                 break;
             }

@@ -113,7 +113,7 @@ impl ShardDirectory {
     pub fn report_error(&self, error: StorageError) -> ReadError {
         match error {
             StorageError::WouldBlock => ReadError::WouldBlock,
-            StorageError::Exhausted(reason) => ReadError::Damaged(reason),
+            StorageError::Exhausted(reason) => ReadError::Unavailable(reason),
             StorageError::Damaged(reason) => {
                 self.damage.get_or_init(|| reason.clone());
                 self.resources.has_new_damage.store(true, Ordering::Release);

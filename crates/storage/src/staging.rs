@@ -173,8 +173,12 @@ impl StagedRun {
         let summaries = self.source.copy_range(start..end)?;
         let (mut decoder, mut tables, mut offset) = (Decoder::new(&summaries), Vec::new(), 0);
         while !decoder.is_empty() {
-            let table =
-                Table::in_memory(TableSummary::decode(&mut decoder, &summaries)?, self.source.clone(), self.cache_id, offset);
+            let table = Table::in_memory(
+                TableSummary::decode(&mut decoder, &summaries)?,
+                self.source.clone(),
+                self.cache_id,
+                offset,
+            );
             offset += table.summary.stored_bytes;
             tables.push(table);
         }
@@ -195,10 +199,11 @@ impl StagedParts {
     pub fn load(stored: &Arc<ImageShard>) -> Result<Self> {
         let range = ScanRange { start: &[], end: &[0xff; 17], is_reverse: false, limit: usize::MAX };
         let mut rows = Vec::new();
-        let _ = LazyImage::new(stored.clone(), STAGING_KEYSPACE).scan(range, ReadMode::Blocking, &mut |key, value| {
-            rows.push((key, value));
-            ControlFlow::Continue(())
-        })?;
+        let _ =
+            LazyImage::new(stored.clone(), STAGING_KEYSPACE).scan(range, ReadMode::Blocking, &mut |key, value| {
+                rows.push((key, value));
+                ControlFlow::Continue(())
+            })?;
         let mut staged = Self::default();
         for (mut key, mut value) in rows {
             let read_number = |bytes: &mut Bytes| bytes.try_get_u64().map_err(|_| describe_truncation());
@@ -216,7 +221,13 @@ impl StagedParts {
         self.0.iter().filter(|(_, (staged_term, _))| *staged_term < term).map(|(keyspace, _)| *keyspace).collect()
     }
 
-    fn push_part(&mut self, keyspace: KeyspaceId, term: u64, part_index: usize, part: Bytes) -> Result<(), FormatError> {
+    fn push_part(
+        &mut self,
+        keyspace: KeyspaceId,
+        term: u64,
+        part_index: usize,
+        part: Bytes,
+    ) -> Result<(), FormatError> {
         let (staged_term, joined) = self.0.entry(keyspace).or_insert_with(|| (term, JoinedParts::default()));
         if (term, part_index) != (*staged_term, joined.parts.len()) {
             return Err(FormatError(format!(

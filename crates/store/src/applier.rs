@@ -6,14 +6,19 @@
 use crate::host::Host;
 use crate::leaders::Leaders;
 use crate::snapshot_receiver::SnapshotReceiver;
-use hearthdb_base::ShardId;
+use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::worker::Context;
 use hearthdb_storage::Pressure;
 use metrics::{Counter, counter};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 const LEADER_BUDGET_BYTES: usize = 4 << 20;
 const FOLLOWER_BUDGET_BYTES: usize = 1 << 20;
+/// Ends either budget early, because small rows cost much more per byte than large ones.
+const BUDGET_DURATION: Duration = Duration::from_millis(1);
+/// Below this the clock is not read. It guarantees progress to a worker whose iterations are long.
+const MIN_TIMED_BYTES: usize = 128 << 10;
 /// Charged to the budget for each entry, in addition to its data.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// What followers still apply in memory while the disk is full, so that they reach the entries that free space.
@@ -23,6 +28,22 @@ const MAX_FULL_DISK_BYTES: usize = 64 << 20;
 pub(crate) enum Role {
     Leader,
     Follower,
+}
+
+/// What one flush may still apply in one role.
+struct Budget {
+    max_bytes: usize,
+    used_bytes: usize,
+    deadline: Instant,
+    is_exhausted: bool,
+}
+
+impl Budget {
+    fn charge_entry(&mut self, context: &dyn Context, entry_bytes: usize) {
+        self.used_bytes += entry_bytes + ENTRY_OVERHEAD_BYTES;
+        self.is_exhausted = self.used_bytes >= self.max_bytes
+            || (self.used_bytes >= MIN_TIMED_BYTES && context.get_time() >= self.deadline);
+    }
 }
 
 pub(crate) struct Applier {
@@ -59,39 +80,39 @@ impl Applier {
             return false;
         }
         let pressure = host.engine.get_pressure();
-        let budget_bytes = match (role, pressure) {
+        let max_bytes = match (role, pressure) {
             (Role::Leader, _) => LEADER_BUDGET_BYTES,
             (Role::Follower, Pressure::Overloaded) => return false,
             (Role::Follower, Pressure::DiskFull) if self.full_disk_bytes >= MAX_FULL_DISK_BYTES => return false,
             (Role::Follower, _) => FOLLOWER_BUDGET_BYTES,
         };
-        let mut used_bytes = 0;
+        let deadline = context.get_time() + BUDGET_DURATION;
+        let mut budget = Budget { max_bytes, used_bytes: 0, deadline, is_exhausted: false };
         for _ in 0..self.pending_shards.len() {
-            let Some(shard) = self.pending_shards.pop_front_if(|_| used_bytes < budget_bytes) else { break };
+            let Some(shard) = self.pending_shards.pop_front_if(|_| !budget.is_exhausted) else { break };
             let is_skipped = host.is_leader(shard) != (role == Role::Leader) || receiver.is_installing(shard);
             if !is_skipped {
-                used_bytes += self.apply_shard_entries(context, host, leaders, shard, budget_bytes - used_bytes);
+                self.apply_shard_entries(context, host, leaders, shard, &mut budget);
             }
-            if is_skipped || used_bytes >= budget_bytes {
+            if is_skipped || budget.is_exhausted {
                 self.pending_shards.push_back(shard);
             }
         }
-        self.full_disk_bytes = if pressure == Pressure::DiskFull { self.full_disk_bytes + used_bytes } else { 0 };
-        used_bytes >= budget_bytes
+        self.full_disk_bytes =
+            if pressure == Pressure::DiskFull { self.full_disk_bytes + budget.used_bytes } else { 0 };
+        budget.is_exhausted
     }
 
-    /// Returns the bytes to charge to the budget.
     fn apply_shard_entries(
         &self,
         context: &mut dyn Context,
         host: &mut Host,
         leaders: &mut Leaders,
         shard: ShardId,
-        budget_bytes: usize,
-    ) -> usize {
+        budget: &mut Budget,
+    ) {
         let mut service_term = leaders.get_term(shard);
-        let mut used_bytes = 0;
-        while used_bytes < budget_bytes
+        while !budget.is_exhausted
             && host.failure.is_none()
             && let Some(entry) = host.replication.take_committed_entry(shard)
         {
@@ -113,9 +134,8 @@ impl Applier {
                 host.update_checkpoint_metadata(shard);
             }
             self.applied_bytes.increment(entry.data.len() as u64);
-            used_bytes += entry.data.len() + ENTRY_OVERHEAD_BYTES;
+            budget.charge_entry(context, entry.data.len());
         }
         leaders.report_applied(context, host, shard);
-        used_bytes
     }
 }

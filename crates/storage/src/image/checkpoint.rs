@@ -142,7 +142,8 @@ impl CheckpointWriter<'_> {
         for table in changes.iter().flat_map(|changes| &changes.ingested_tables) {
             self.append_ingested_table(image, table)?;
         }
-        let layers: Vec<_> = changes.iter().flat_map(|changes| changes.iterate_layers(changes.collect_rows())).collect();
+        let layers: Vec<_> =
+            changes.iter().flat_map(|changes| changes.iterate_layers(changes.collect_rows())).collect();
         self.update_image(image, &layers)
     }
 

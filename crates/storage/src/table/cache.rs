@@ -101,7 +101,14 @@ impl BlockCache {
     }
 
     /// Returns the block that is stored at `range` of `table`, and decodes to about `raw_bytes`.
-    pub fn get_block(&self, table: &Table, range: Range<u64>, raw_bytes: u64, mode: ReadMode, budget: &mut DecodeBudget) -> Result<Arc<Block>> {
+    pub fn get_block(
+        &self,
+        table: &Table,
+        range: Range<u64>,
+        raw_bytes: u64,
+        mode: ReadMode,
+        budget: &mut DecodeBudget,
+    ) -> Result<Arc<Block>> {
         let range = table.offset.saturating_add(range.start)..table.offset.saturating_add(range.end);
         let key = (table.cache_id, range.start);
         if let Some(block) = self.blocks.get(&key) {

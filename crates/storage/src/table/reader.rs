@@ -34,7 +34,11 @@ impl Reader<'_> {
     }
 
     /// Returns `Some(None)` for a tombstone.
-    pub fn find_row<'t>(self, runs: impl IntoIterator<Item = &'t [Table]>, key: &[u8]) -> Result<Option<Option<Bytes>>> {
+    pub fn find_row<'t>(
+        self,
+        runs: impl IntoIterator<Item = &'t [Table]>,
+        key: &[u8],
+    ) -> Result<Option<Option<Bytes>>> {
         let key_hash = filter::hash_key(key);
         for run in runs {
             let Some(table) = run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key) else {
