@@ -43,7 +43,12 @@ pub(crate) fn append_record(output: Vec<u8>, record: &impl serde::Serialize) -> 
 }
 
 pub(crate) fn decode_record<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
-    postcard::from_bytes(bytes).map_err(|error| FormatError(format!("malformed record: {error}")))
+    decode_record_prefix(bytes).map(|(record, _)| record)
+}
+
+/// Also returns the bytes that follow the record.
+pub(crate) fn decode_record_prefix<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), FormatError> {
+    postcard::take_from_bytes(bytes).map_err(|error| FormatError(format!("malformed record: {error}")))
 }
 
 #[cold]

@@ -112,6 +112,10 @@ pub trait Engine: Send {
 
     fn cancel_import(&mut self, shard: ShardId);
 
+    /// Tells the engine the wall clock, which dates the periodic purge across restarts. Call it before the first
+    /// `poll_job`, and then about once per second.
+    fn set_unix_time_ms(&mut self, unix_time_ms: i64);
+
     /// Call until it returns `None`, after each batch of events and at least once per second. It is cheap when idle.
     fn poll_job(&mut self, now: Instant) -> Option<Job>;
 

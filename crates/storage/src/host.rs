@@ -12,6 +12,7 @@ mod replica;
 mod scheduler;
 
 use crate::codec::verify_checksum;
+use crate::image::erasure::Clock;
 use crate::resources::Resources;
 use crate::shard_directory::ShardDirectory;
 use crate::{Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot, WriteBatch};
@@ -42,6 +43,11 @@ pub(crate) struct Host {
     /// Something has happened that may allow a job to start.
     should_schedule: bool,
     next_tick: Instant,
+    clock: Clock,
+    /// The generation whose write job runs for an erasure.
+    erasing_generation: Option<u64>,
+    /// No paced step of a purge pass has started since the last tick.
+    can_advance_pass: bool,
 }
 
 fn find_replica(replicas: &mut BTreeMap<ShardId, Replica>, shard: ShardId) -> &mut Replica {
@@ -83,7 +89,7 @@ impl Host {
     /// Forgets the table lists and cached results of the shard that has the most, as its next checkpoint would.
     fn evict_resident_keyspaces(&mut self) {
         let largest = self.replicas.values_mut().max_by_key(|replica| replica.resident_keyspaces.len());
-        self.cleanup.drop_later(largest.map(|replica| std::mem::take(&mut replica.resident_keyspaces)));
+        self.cleanup.drop_later(largest.map(Replica::evict_resident_keyspaces));
         self.update_totals();
     }
 
@@ -217,7 +223,12 @@ impl Engine for Host {
         self.retire_replica(import);
     }
 
+    fn set_unix_time_ms(&mut self, unix_time_ms: i64) {
+        self.clock.unix_time_ms = unix_time_ms;
+    }
+
     fn poll_job(&mut self, now: Instant) -> Option<Job> {
+        self.clock.now = now;
         if now >= self.next_tick {
             self.handle_tick(now);
         }

@@ -5,22 +5,29 @@
 //! table* maps each keyspace to the descriptor of its image. It is an image too, and the manifest describes it.
 //!
 //! # Invariants
-//! - A segment is never modified after the checkpoint that created it.
+//! - A segment is never modified after the checkpoint that created it, except that `erasure` zeroes its dead tables.
+//! - Segment numbers are never reused, because descriptors may name deleted segments in their dead ranges.
 //! - `SegmentUsage::live_bytes` is the total size of the segment's tables that some image refers to, and is not 0.
 
 pub mod checkpoint;
+mod dead_range;
+pub mod erasure;
 mod keyspace;
 pub mod lazy_image;
 mod policy;
-mod segment;
+mod purge;
+pub mod readers;
+mod scrub;
+pub mod segment;
 mod segment_writer;
 mod size_estimate;
 
-use crate::codec::{append_record, decode_record, describe_truncation};
+use crate::codec::{append_record, decode_record, decode_record_prefix, describe_truncation};
 use crate::error::{Result, StorageError};
 use crate::shard_directory::{ObsoletePath, ShardDirectory};
 use crate::{KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
+use erasure::{Clock, ErasureState, PassUrgency};
 use keyspace::Image;
 use segment::{Segment, SegmentMap, SegmentUsage};
 use serde::{Deserialize, Serialize};
@@ -32,7 +39,7 @@ use std::sync::atomic::Ordering;
 /// A larger size of a segment or an image counts as damage, so that sums of sizes cannot overflow.
 const MAX_STORED_BYTES: u64 = 1 << 48;
 
-/// What the manifest holds to open an `ImageShard`.
+/// What the manifest holds to open an `ImageShard`. Since version 2, the next segment number and an `ErasureState` follow.
 #[derive(Serialize, Deserialize)]
 struct Root {
     segments: Vec<(u64, SegmentUsage)>,
@@ -47,6 +54,9 @@ pub(crate) struct ImageShard {
     keyspace_table: Image,
     /// The keyspaces that have a merge left to do.
     merging_keyspaces: BTreeSet<KeyspaceId>,
+    erasure: ErasureState,
+    /// The number of checkpoints since the shard was opened.
+    version: u64,
 }
 
 impl ImageShard {
@@ -56,15 +66,24 @@ impl ImageShard {
             segments: SegmentMap::new(),
             keyspace_table: Image::default(),
             merging_keyspaces: BTreeSet::new(),
+            erasure: ErasureState::default(),
+            version: 0,
         }
     }
 
     /// Opens no segment. Adds those that `root` does not list to `obsolete_paths`.
     pub fn open(directory: Arc<ShardDirectory>, root: &[u8], obsolete_paths: &mut Vec<ObsoletePath>) -> Result<Self> {
-        let root: Root = decode_record(root)?;
+        let (root, extension): (Root, _) = decode_record_prefix(root)?;
+        let extension: Option<(u64, ErasureState)> =
+            (!extension.is_empty()).then(|| decode_record(extension)).transpose()?;
         let names = directory.get_file_system().list_directory(&directory.path)?;
         let mut unlisted_numbers: BTreeSet<_> = names.iter().filter_map(|name| Segment::parse_name(name)).collect();
-        directory.next_file_number.store(unlisted_numbers.last().map_or(0, |number| number + 1), Ordering::Relaxed);
+        let unused_number = unlisted_numbers.last().map_or(0, |number| number.saturating_add(1));
+        let next_file_number = extension.as_ref().map_or(0, |(number, _)| *number).max(unused_number);
+        if next_file_number > MAX_STORED_BYTES {
+            return Err(StorageError::Damaged(format!("impossible next_file_number={next_file_number}")));
+        }
+        directory.next_file_number.store(next_file_number, Ordering::Relaxed);
         let mut segments = SegmentMap::new();
         for (number, usage) in root.segments {
             let segment = Segment::new(&directory, number);
@@ -79,7 +98,9 @@ impl ImageShard {
         let keyspace_table = Image::decode(&root.keyspace_table, &segments)?;
         obsolete_paths
             .extend(unlisted_numbers.iter().map(|number| Segment::new(&directory, *number).get_obsolete_path()));
-        Ok(Self { directory, segments, keyspace_table, merging_keyspaces: root.merging_keyspaces })
+        let mut erasure = extension.map_or_else(|| ErasureState::for_version_1(&segments), |(_, erasure)| erasure);
+        erasure.retain_segments(&segments);
+        Ok(Self { directory, segments, keyspace_table, merging_keyspaces: root.merging_keyspaces, erasure, version: 0 })
     }
 
     fn load_image(&self, keyspace: KeyspaceId, mode: ReadMode) -> Result<Image> {
@@ -91,15 +112,27 @@ impl ImageShard {
 
     /// Returns the first keyspace from `start` on. Blocks.
     pub fn find_keyspace(&self, start: KeyspaceId) -> Result<Option<KeyspaceId>> {
+        self.visit_descriptors(start, |_, _| Ok(ControlFlow::Break(())))
+    }
+
+    /// Visits the keyspaces from `start` on, and returns the one at which `visit` breaks. Blocks.
+    fn visit_descriptors(
+        &self,
+        start: KeyspaceId,
+        mut visit: impl FnMut(KeyspaceId, &[u8]) -> Result<ControlFlow<()>>,
+    ) -> Result<Option<KeyspaceId>> {
         self.directory.check_intact()?;
-        let range = ScanRange { start: &start.0.to_be_bytes(), end: &[0xff; 9], is_reverse: false, limit: 1 };
-        let (reader, mut first_key) = (self.directory.resources.get_reader(ReadMode::Blocking), None);
-        let _ = reader.scan(self.keyspace_table.get_runs(), range, &mut |key, _| {
-            first_key = Some(key);
-            ControlFlow::Break(())
+        let range = ScanRange { start: &start.0.to_be_bytes(), end: &[0xff; 9], is_reverse: false, limit: usize::MAX };
+        let mut visit_row = |key: Bytes, descriptor: Bytes| {
+            let keyspace = KeyspaceId(u64::from_be_bytes(*key.first_chunk().ok_or_else(describe_truncation)?));
+            Ok(visit(keyspace, &descriptor)?.is_break().then_some(keyspace))
+        };
+        let (reader, mut result) = (self.directory.resources.get_reader(ReadMode::Blocking), Ok(None));
+        let _ = reader.scan(self.keyspace_table.get_runs(), range, &mut |key, descriptor| {
+            result = visit_row(key, descriptor);
+            if matches!(result, Ok(None)) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        let Some(key) = first_key else { return Ok(None) };
-        Ok(Some(KeyspaceId(u64::from_be_bytes(*key.first_chunk().ok_or_else(describe_truncation)?))))
+        result
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
@@ -114,26 +147,22 @@ impl ImageShard {
             || !policy::select_segments_to_collect(&self.segments, sizes).is_empty()
     }
 
+    /// Returns whether a checkpoint must run, even without changes, to meet the erasure deadline.
+    pub fn is_erasure_due(&self, clock: Clock) -> bool {
+        self.keyspace_table.is_purging() || self.erasure.is_job_due(clock, &self.directory.resources.options.settings)
+    }
+
+    pub fn get_pass_urgency(&self, clock: Clock) -> PassUrgency {
+        self.erasure.get_pass_urgency(clock, &self.directory.resources.options.settings)
+    }
+
     pub fn encode_root(&self) -> Bytes {
         let root = Root {
             segments: self.segments.iter().map(|(number, (_, usage))| (*number, *usage)).collect(),
             keyspace_table: self.keyspace_table.encode().into(),
             merging_keyspaces: self.merging_keyspaces.clone(),
         };
-        append_record(Vec::new(), &root).into()
-    }
-
-    /// Verifies about `target_bytes` from `position` on. Returns the next position, or `None` at the end. Blocks.
-    pub fn scrub(&self, position: Option<Bytes>, mut target_bytes: u64) -> Result<Option<Bytes>> {
-        let (first_number, first_offset): (u64, u64) = position.map_or(Ok((0, 0)), |bytes| decode_record(&bytes))?;
-        for (number, (segment, usage)) in self.segments.range(first_number..) {
-            let start = if *number == first_number { first_offset } else { 0 };
-            let end = segment.verify_extents(usage, start..start + target_bytes)?;
-            if end < usage.data_bytes {
-                return Ok(Some(append_record(Vec::new(), &(number, end)).into()));
-            }
-            target_bytes = target_bytes.saturating_sub(end - start);
-        }
-        Ok(None)
+        let next_file_number = self.directory.next_file_number.load(Ordering::Relaxed);
+        append_record(Vec::new(), &(root, next_file_number, &self.erasure)).into()
     }
 }

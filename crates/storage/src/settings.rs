@@ -38,13 +38,18 @@ impl Default for StorageSettings {
 impl StorageSettings {
     /// Every interval of the erasure is a fraction of this. A short purge period shortens it, because the periodic
     /// purge ends with an erasure.
-    pub(crate) fn get_erasure_deadline(&self) -> Duration {
+    fn get_erasure_deadline(&self) -> Duration {
         Duration::from_secs(self.erasure_deadline_seconds).min(Duration::from_secs(self.purge_period_seconds) / 4)
+    }
+
+    /// Returns how long each step of an erasure waits for more work. The longest path has about seven such waits.
+    pub(crate) fn get_erasure_step_interval(&self) -> Duration {
+        self.get_erasure_deadline() / 10
     }
 
     /// Returns how long the Raft log may keep an entry. The rest of the deadline is for its checkpoint and deletion.
     pub fn get_max_log_age(&self) -> Duration {
-        self.get_erasure_deadline() / 10 * 7
+        self.get_erasure_step_interval() * 7
     }
 }
 

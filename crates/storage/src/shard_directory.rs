@@ -6,6 +6,8 @@
 
 use crate::codec::{append_checksum, append_record, decode_record, verify_checksum};
 use crate::error::{Result, StorageError};
+use crate::image::readers::ReaderRegistry;
+use crate::image::segment::Segment;
 use crate::resources::Resources;
 use crate::{Checkpoint, ReadError};
 use bytes::Bytes;
@@ -17,7 +19,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 /// Also the version of every format that the manifest leads to: segments, tables and keyspace descriptors.
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 extends the root and the descriptors for erasure, so that each of version 1 is a valid one of version 2.
+const FORMAT_VERSION: u8 = 2;
 const MANIFEST_NAME: &str = "manifest";
 const NEW_MANIFEST_NAME: &str = "manifest.new";
 
@@ -34,11 +37,10 @@ pub(crate) enum ManifestState {
     Valid(Manifest),
 }
 
-/// A file or directory to delete once nothing reads it.
-pub(crate) struct ObsoletePath {
-    pub path: String,
-    pub is_directory: bool,
-    pub readers: Weak<dyn Send + Sync>,
+/// A file or directory to delete, and what may still read it.
+pub(crate) enum ObsoletePath {
+    Segment { path: String, readers: Weak<Segment> },
+    Generation { path: String, readers: Weak<ShardDirectory> },
 }
 
 pub(crate) struct ShardDirectory {
@@ -48,6 +50,7 @@ pub(crate) struct ShardDirectory {
     pub resources: Arc<Resources>,
     /// Above the number of every file in the directory, including those that failed checkpoints have left.
     pub next_file_number: AtomicU64,
+    pub readers: ReaderRegistry,
     damage: OnceLock<String>,
 }
 
@@ -59,6 +62,7 @@ impl ShardDirectory {
             path: format!("{}/{shard}-{}-{generation}", resources.options.directory, shard.worker),
             resources: resources.clone(),
             next_file_number: AtomicU64::new(0),
+            readers: ReaderRegistry::default(),
             damage: OnceLock::new(),
         })
     }
@@ -132,7 +136,7 @@ impl ShardDirectory {
             let mut contents = vec![0; file.get_length()? as usize];
             file.read_exact_at(&mut contents, 0)?;
             match verify_checksum(&contents)? {
-                [FORMAT_VERSION, record @ ..] => Ok(ManifestState::Valid(decode_record(record)?)),
+                [1..=FORMAT_VERSION, record @ ..] => Ok(ManifestState::Valid(decode_record(record)?)),
                 [version, ..] => Ok(ManifestState::UnknownVersion(*version)),
                 [] => Err(StorageError::Damaged("the file is empty".into())),
             }

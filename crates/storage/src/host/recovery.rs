@@ -31,6 +31,14 @@ fn check_settings(options: &EngineOptions) -> io::Result<()> {
             return Err(io::Error::new(ErrorKind::InvalidInput, message));
         }
     }
+    for (name, value) in [
+        ("purge_period_seconds", settings.purge_period_seconds),
+        ("erasure_deadline_seconds", settings.erasure_deadline_seconds),
+    ] {
+        if value == 0 {
+            return Err(io::Error::new(ErrorKind::InvalidInput, format!("storage.{name}=0 is below 1, the minimum")));
+        }
+    }
     Ok(())
 }
 
@@ -59,6 +67,9 @@ impl Host {
             events: VecDeque::new(),
             should_schedule: true,
             next_tick: Instant::default(),
+            clock: Default::default(),
+            erasing_generation: None,
+            can_advance_pass: true,
         };
         for directory in directories {
             let is_superseded = host.replicas.contains_key(&directory.shard);

@@ -4,11 +4,14 @@
 //! while the worker's thread goes on. When the job ends, its result replaces the stored state and those changes at once.
 
 use super::export::ReplicaExport;
+use super::scheduler::TICK_INTERVAL;
 use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
 use crate::image::ImageShard;
 use crate::image::checkpoint::{WriteOutput, write_checkpoint};
+use crate::image::erasure::Clock;
 use crate::image::lazy_image::LazyImage;
+use crate::image::readers::EvictedKeyspaces;
 use crate::layered_snapshot::LayeredSnapshot;
 use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::{Manifest, ShardDirectory};
@@ -20,7 +23,8 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-/// Changes are written after at most this many ticks, so that drops and deletes free their space.
+/// Changes are written after at most this many ticks, so that drops and deletes free their space. A short erasure
+/// deadline lowers it.
 const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
 /// Each staged commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
 const MAX_LAYER_COUNT: usize = 16;
@@ -186,7 +190,9 @@ impl Replica {
         self.is_waiting_for_tick = false;
         if let Some(tick_count) = &mut self.unwritten_tick_count {
             *tick_count += 1;
-            self.is_checkpoint_requested |= *tick_count >= MAX_UNWRITTEN_TICK_COUNT;
+            let erasure_interval = self.directory.resources.options.settings.get_erasure_step_interval();
+            self.is_checkpoint_requested |=
+                *tick_count >= MAX_UNWRITTEN_TICK_COUNT || TICK_INTERVAL * *tick_count >= erasure_interval;
         }
     }
 
@@ -202,8 +208,14 @@ impl Replica {
     }
 
     /// Returns the body of a job that writes the oldest frozen changes, after freezing the active ones if none are.
-    pub fn start_write(&mut self, is_maintenance: bool) -> impl FnOnce() -> Result<FinishedWrite> + Send + use<> {
+    pub fn start_write(
+        &mut self,
+        is_maintenance: bool,
+        clock: Clock,
+        should_advance_pass: bool,
+    ) -> impl FnOnce() -> Result<FinishedWrite> + Send + use<> {
         if is_maintenance {
+            assert!(self.frozen.is_empty(), "a write without changes would follow frozen ones");
             self.push_frozen(ChangeSet::default(), self.written.clone());
         } else if self.frozen.is_empty() {
             self.freeze_changes();
@@ -214,7 +226,7 @@ impl Replica {
             if !has_directory {
                 directory.create_durably()?;
             }
-            let output = write_checkpoint(&stored, &frozen.changes)?;
+            let output = write_checkpoint(&stored, &frozen.changes, clock, should_advance_pass)?;
             let write_manifest = || {
                 let staged_parts = is_installing.then(|| StagedParts::load(&output.stored)).transpose()?;
                 let root = output.stored.encode_root();
@@ -235,9 +247,13 @@ impl Replica {
         self.written = frozen.checkpoint.clone();
         self.needs_maintenance = stored.needs_maintenance();
         (self.has_directory, self.has_failed_write) = (true, false);
-        (
-            frozen.needs_manifest,
-            (frozen, mem::replace(&mut self.stored, stored), mem::take(&mut self.resident_keyspaces)),
-        )
+        let evicted_keyspaces = self.evict_resident_keyspaces();
+        self.stored = stored;
+        (frozen.needs_manifest, (frozen, evicted_keyspaces))
+    }
+
+    /// A job must drop the result.
+    pub fn evict_resident_keyspaces(&mut self) -> EvictedKeyspaces {
+        EvictedKeyspaces { shard: self.stored.clone(), keyspaces: mem::take(&mut self.resident_keyspaces) }
     }
 }

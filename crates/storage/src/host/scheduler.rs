@@ -5,13 +5,14 @@ use super::cleanup::CleanupOutput;
 use super::health::HealthOutput;
 use super::replica::{FinishedWrite, Replica, Role};
 use crate::error::{Result, StorageError};
+use crate::image::erasure::PassUrgency;
 use crate::shard_directory::ShardDirectory;
 use crate::{Engine, EngineEvent, Pressure};
 use hearthdb_base::{Instant, Job, JobClass};
 use std::sync::Arc;
 use std::time::Duration;
 
-const TICK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_WRITE_JOB_COUNT: usize = 2;
 
 pub(super) enum FinishedJob {
@@ -36,7 +37,7 @@ impl Host {
 
     pub(super) fn handle_tick(&mut self, now: Instant) {
         self.next_tick = now + TICK_INTERVAL;
-        self.should_schedule = true;
+        (self.should_schedule, self.can_advance_pass) = (true, true);
         let is_disk_full = self.get_pressure() == Pressure::DiskFull;
         for replica in self.replicas.values_mut().chain(self.imports.values_mut()) {
             replica.handle_tick();
@@ -53,7 +54,7 @@ impl Host {
     }
 
     pub(super) fn start_next_job(&mut self) -> Option<Job> {
-        let job = self.cleanup.start_job(&self.resources, &self.writing_generations);
+        let job = self.cleanup.start_job(&self.resources, &self.writing_generations, self.clock.now);
         job.or_else(|| self.start_write_job()).or_else(|| self.health.start_job(&self.replicas))
     }
 
@@ -74,32 +75,56 @@ impl Host {
         candidates.into_iter().find(|replica| replica.directory.generation == directory.generation)
     }
 
-    /// Under memory pressure only the shard with the most changes is written, which spreads checkpoints over time.
-    /// Otherwise the shard that has waited longest is, so that none starves.
-    fn select_write(&self) -> Option<(WriteReason, Arc<ShardDirectory>)> {
+    fn should_advance_pass(&self, replica: &Replica) -> bool {
+        let min_urgency = if self.can_advance_pass { PassUrgency::Paced } else { PassUrgency::Late };
+        replica.role == Role::Serving && replica.stored.get_pass_urgency(self.clock) >= min_urgency
+    }
+
+    fn needs_erasure(&self, replica: &Replica) -> bool {
+        (replica.role == Role::Serving && replica.stored.is_erasure_due(self.clock))
+            || self.should_advance_pass(replica)
+    }
+
+    /// One job at a time goes first to a shard with an erasure, because that has a deadline. Under memory pressure only
+    /// the shard with the most changes is written, which spreads checkpoints over time. Otherwise the shard that has
+    /// waited longest is, so that none starves. Also returns whether the job is the one for erasures.
+    fn select_write(&self) -> Option<(WriteReason, bool, Arc<ShardDirectory>)> {
         let max_active_bytes = self.iterate_replicas().map(Replica::get_active_bytes).max()?;
-        let get_reason = |replica: &Replica| match replica {
+        let get_reason = |replica: &Replica, is_erasure: bool| match replica {
             _ if self.needs_memory() && replica.get_active_bytes() == max_active_bytes => Some(WriteReason::Memory),
             _ if replica.is_checkpoint_due() => Some(WriteReason::Due),
-            _ if replica.needs_maintenance && self.writing_generations.is_empty() => Some(WriteReason::Maintenance),
+            _ if is_erasure || (replica.needs_maintenance && self.writing_generations.is_empty()) => {
+                Some(WriteReason::Maintenance)
+            }
             _ => None,
         };
-        let candidates = self.iterate_replicas().filter_map(|replica| Some((get_reason(replica)?, replica)));
-        let (reason, replica) = candidates
-            .filter(|(_, replica)| self.can_write(replica))
-            .max_by_key(|(reason, replica)| (*reason, std::cmp::Reverse(replica.last_write_number)))?;
-        Some((reason, replica.directory.clone()))
+        let candidates = self.iterate_replicas().filter_map(|replica| {
+            let is_erasure = self.erasing_generation.is_none() && self.needs_erasure(replica);
+            Some((get_reason(replica, is_erasure)?, is_erasure, replica))
+        });
+        let (reason, is_erasure, replica) = candidates.filter(|(.., replica)| self.can_write(replica)).max_by_key(
+            |(reason, is_erasure, replica)| {
+                (*is_erasure, (!is_erasure).then_some(*reason), std::cmp::Reverse(replica.last_write_number))
+            },
+        )?;
+        Some((reason, is_erasure, replica.directory.clone()))
     }
 
     fn start_write_job(&mut self) -> Option<Job> {
         if self.writing_generations.len() >= MAX_WRITE_JOB_COUNT {
             return None;
         }
-        let (reason, directory) = self.select_write()?;
+        let (reason, is_erasure, directory) = self.select_write()?;
+        let should_advance_pass = is_erasure && self.should_advance_pass(&self.replicas[&directory.shard]);
+        self.can_advance_pass &= !should_advance_pass;
+        if is_erasure {
+            self.erasing_generation = Some(directory.generation);
+        }
+        let clock = self.clock;
         let write_number = self.iterate_replicas().map(|replica| replica.last_write_number).max()? + 1;
         let replica = self.find_generation(&directory)?;
         replica.last_write_number = write_number;
-        let write = replica.start_write(reason == WriteReason::Maintenance);
+        let write = replica.start_write(reason == WriteReason::Maintenance, clock, should_advance_pass);
         self.writing_generations.insert(directory.generation);
         self.update_totals();
         Some(Job::new(JobClass::Background, move || FinishedJob::Write { directory, reason, result: write() }))
@@ -115,6 +140,7 @@ impl Host {
 
     fn finish_write(&mut self, directory: &ShardDirectory, reason: WriteReason, result: Result<FinishedWrite>) {
         self.writing_generations.remove(&directory.generation);
+        self.erasing_generation.take_if(|generation| *generation == directory.generation);
         let Some(replica) = self.find_generation(directory).filter(|replica| replica.role != Role::Damaged) else {
             return;
         };

@@ -1,11 +1,14 @@
-//! The one job that writes a shard: it stores changes, merges runs and collects segments.
+//! The one job that writes a shard: it stores changes, merges runs, collects segments and erases.
 //!
 //! It visits each affected keyspace once, in ascending order, and the keyspace table last. A shard runs one such job at
-//! a time and the job modifies nothing that exists, so readers need no locks and a failed job leaves no trace.
+//! a time and the job modifies nothing that can be read, so readers need no locks and a failed job leaves no trace.
 
 use super::ImageShard;
+use super::dead_range::{SegmentRange, coalesce_ranges, decode_ranges, encode_ranges};
+use super::erasure::{Clock, ErasureState};
 use super::keyspace::{Image, Run};
 use super::policy;
+use super::purge::{MAX_PURGED_KEYSPACE_COUNT, may_have_dead_rows, select_pass_step};
 use super::segment_writer::{Lifetime, SegmentWriter};
 use super::size_estimate::estimate_new_size_bytes;
 use crate::changes::{ChangeSet, KeyspaceChanges};
@@ -19,10 +22,13 @@ use crate::table::merge::{MergeInput, merge_inputs};
 use crate::table::{Table, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The job reads this far ahead, so that it does not wait for the disk once per cold keyspace.
 const PREFETCHED_KEYSPACE_COUNT: usize = 32;
+/// An image keeps this many dead ranges, and one for each table, before it releases them without a purge.
+const MAX_DEAD_RANGE_COUNT: usize = 64;
 
 pub(crate) struct WriteOutput {
     pub stored: Arc<ImageShard>,
@@ -33,17 +39,43 @@ pub(crate) struct WriteOutput {
 }
 
 /// Writes and syncs the successor of `shard`, except its manifest, with a bounded amount of maintenance. Blocks.
-pub(crate) fn write_checkpoint(shard: &ImageShard, changes: &ChangeSet) -> Result<WriteOutput> {
-    let sizes = shard.directory.resources.sizes;
+pub(crate) fn write_checkpoint(
+    shard: &Arc<ImageShard>,
+    changes: &ChangeSet,
+    clock: Clock,
+    should_advance_pass: bool,
+) -> Result<WriteOutput> {
+    shard.directory.readers.register_shard(shard);
+    let (sizes, mut erasure) = (shard.directory.resources.sizes, shard.erasure.clone());
+    erasure.erase_ranges(shard, clock)?;
+    let mut collected_segments = policy::select_segments_to_collect(&shard.segments, &sizes);
+    collected_segments.extend(policy::select_condemned_segments(&shard.segments, &erasure.condemned_segments, &sizes));
+    let mut pass_keyspaces = Vec::new();
+    if should_advance_pass
+        && erasure.purging_keyspaces.is_empty()
+        && let Some(start) = erasure.resume_pass()
+    {
+        let next_keyspace;
+        (pass_keyspaces, next_keyspace) = select_pass_step(shard, start)?;
+        erasure.advance_pass(next_keyspace, clock);
+    }
+    if !changes.keyspaces.is_empty() {
+        erasure.record_change(clock);
+    }
     let mut writer = CheckpointWriter {
         shard,
         sizes,
+        clock,
         segments: SegmentWriter::new(&shard.directory),
         buffers: TableBuffers::default(),
         keyspace: None,
-        collected_segments: policy::select_segments_to_collect(&shard.segments, &sizes),
+        keyspace_ranges: Vec::new(),
+        collected_segments,
         live_bytes: shard.segments.iter().map(|(number, (_, usage))| (*number, usage.live_bytes)).collect(),
         remaining_merge_bytes: policy::get_maintenance_bytes(&sizes),
+        remaining_purge_bytes: policy::get_maintenance_bytes(&sizes),
+        erasure,
+        pass_keyspaces,
     };
     writer.write_shard(changes).inspect_err(|_| shard.directory.remove_unused_files(&writer.segments.created_paths))
 }
@@ -55,14 +87,22 @@ fn describe_wrong_usage(number: u64) -> StorageError {
 struct CheckpointWriter<'a> {
     shard: &'a ImageShard,
     sizes: Sizes,
+    clock: Clock,
     segments: SegmentWriter<'a>,
     buffers: TableBuffers,
     /// The keyspace that is being written, or `None` for the keyspace table.
     keyspace: Option<KeyspaceId>,
+    /// The tables that the keyspace had at the start of the job, and those written for it since.
+    keyspace_ranges: Vec<SegmentRange>,
     collected_segments: BTreeSet<u64>,
     /// By segment number.
     live_bytes: BTreeMap<u64, u64>,
     remaining_merge_bytes: u64,
+    /// Purges have a budget of their own, so that ordinary merges cannot delay them.
+    remaining_purge_bytes: u64,
+    erasure: ErasureState,
+    /// What this job's step of the periodic pass purges, in ascending order.
+    pass_keyspaces: Vec<KeyspaceId>,
 }
 
 impl CheckpointWriter<'_> {
@@ -70,6 +110,8 @@ impl CheckpointWriter<'_> {
         let mut shard = self.shard.clone();
         let mut keyspaces = std::mem::take(&mut shard.merging_keyspaces);
         keyspaces.append(&mut changes.keyspaces.keys().copied().collect());
+        keyspaces.extend(self.erasure.purging_keyspaces.iter().take(MAX_PURGED_KEYSPACE_COUNT));
+        keyspaces.extend(&self.pass_keyspaces);
         for number in &self.collected_segments {
             let (segment, usage) = &shard.segments[number];
             keyspaces.extend(segment.read_footer(usage)?.keyspaces);
@@ -87,7 +129,10 @@ impl CheckpointWriter<'_> {
             let Some((keyspace, mut image)) = prefetched.pop_front() else { break };
             self.keyspace = Some(keyspace);
             self.write_keyspace(&mut image, changes.keyspaces.get(&keyspace))?;
-            if policy::find_run_to_merge(&image, &self.sizes).is_some() {
+            self.erasure.purging_keyspaces.remove(&keyspace);
+            if image.is_purging() {
+                self.erasure.purging_keyspaces.insert(keyspace);
+            } else if policy::find_run_to_merge(&image, &self.sizes).is_some() {
                 shard.merging_keyspaces.insert(keyspace);
             }
             let descriptor = (!image.runs.is_empty()).then(|| image.encode());
@@ -96,9 +141,12 @@ impl CheckpointWriter<'_> {
 
         self.keyspace = None;
         self.remaining_merge_bytes = self.remaining_merge_bytes.max(1);
+        self.remaining_purge_bytes = policy::get_maintenance_bytes(&self.sizes);
         self.release_tables(&shard.keyspace_table)?;
         let layers = (!descriptors.is_empty()).then_some(Layer::Rows(descriptors));
-        self.update_image(&mut shard.keyspace_table, layers.as_slice())?;
+        let settings = &self.shard.directory.resources.options.settings;
+        let should_purge = self.erasure.take_keyspace_table_purge(self.clock, settings);
+        self.update_image(&mut shard.keyspace_table, layers.as_slice(), should_purge)?;
 
         if let Some(number) = self.collected_segments.iter().find(|number| self.live_bytes[number] > 0) {
             return Err(describe_wrong_usage(*number));
@@ -111,6 +159,9 @@ impl CheckpointWriter<'_> {
             replaced_paths.extend((!is_live).then(|| segment.get_obsolete_path()));
             is_live
         });
+        shard.version += 1;
+        shard.erasure = std::mem::take(&mut self.erasure);
+        shard.erasure.retain_segments(&shard.segments);
         let created_paths = std::mem::take(&mut self.segments.created_paths);
         Ok(WriteOutput { stored: Arc::new(shard), replaced_paths, created_paths })
     }
@@ -121,7 +172,10 @@ impl CheckpointWriter<'_> {
         let count_runs =
             |changes: &KeyspaceChanges| policy::count_runs_to_merge(&image, changes.estimate_row_bytes(), &self.sizes);
         let merged_run_count = changes.filter(|changes| !changes.is_dropped).map_or(0, count_runs);
-        let mut needs_work = changes.is_some() || self.shard.merging_keyspaces.contains(&keyspace);
+        let mut needs_work = changes.is_some()
+            || self.shard.merging_keyspaces.contains(&keyspace)
+            || self.erasure.purging_keyspaces.contains(&keyspace)
+            || self.pass_keyspaces.binary_search(&keyspace).is_ok();
         for (run_index, run) in image.get_runs().enumerate() {
             for table in run {
                 let is_collected = self.collected_segments.contains(&table.file_number);
@@ -136,20 +190,27 @@ impl CheckpointWriter<'_> {
 
     fn write_keyspace(&mut self, image: &mut Image, changes: Option<&KeyspaceChanges>) -> Result<()> {
         self.release_tables(image)?;
-        if changes.is_some_and(|changes| changes.is_dropped) {
-            *image = Image::default();
+        let is_dropped = changes.is_some_and(|changes| changes.is_dropped);
+        if is_dropped {
+            image.runs.clear();
+            image.normalize();
         }
         for table in changes.iter().flat_map(|changes| &changes.ingested_tables) {
             self.append_ingested_table(image, table)?;
         }
         let layers: Vec<_> =
             changes.iter().flat_map(|changes| changes.iterate_layers(changes.collect_rows())).collect();
-        self.update_image(image, &layers)
+        let should_purge = is_dropped
+            || changes.is_some_and(|changes| changes.is_purge_requested)
+            || self.keyspace.is_some_and(|keyspace| self.pass_keyspaces.binary_search(&keyspace).is_ok());
+        self.update_image(image, &layers, should_purge)
     }
 
     /// Counts the tables of `image` as dead. `update_image` counts those that remain as live again.
     fn release_tables(&mut self, image: &Image) -> Result<()> {
+        self.keyspace_ranges.clear();
         for table in image.get_runs().flatten() {
+            self.keyspace_ranges.push(SegmentRange::of_table(table));
             let live_bytes = self.live_bytes.entry(table.file_number).or_default();
             *live_bytes = live_bytes
                 .checked_sub(table.summary.stored_bytes)
@@ -158,26 +219,85 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
-    fn update_image(&mut self, image: &mut Image, layers: &[Layer]) -> Result<()> {
+    fn update_image(&mut self, image: &mut Image, layers: &[Layer], should_purge: bool) -> Result<()> {
+        let is_purged = should_purge || image.is_purging();
         if !layers.is_empty() {
             self.write_rows(image, layers)?;
         }
-        while let Some(run_index) = policy::find_run_to_merge(image, &self.sizes)
-            && (self.remaining_merge_bytes > 0 || image.runs.len() > policy::MAX_RUN_COUNT)
-        {
-            self.merge_step(image, run_index)?;
+        if should_purge {
+            self.prepare_reads(image)?;
+            let is_purging = may_have_dead_rows(image, &self.shard.directory.resources)?;
+            image.runs.iter_mut().for_each(|run| run.is_purging = is_purging);
         }
+        self.merge_runs(image)?;
         for table in image.runs.iter_mut().flat_map(|run| &mut run.tables) {
             if self.collected_segments.contains(&table.file_number) {
                 *table = self.copy_table(table)?;
             }
             *self.live_bytes.entry(table.file_number).or_default() += table.summary.stored_bytes;
         }
+        self.record_dead_ranges(image, is_purged)
+    }
+
+    /// Runs the merge steps that the job's budgets allow.
+    fn merge_runs(&mut self, image: &mut Image) -> Result<()> {
+        loop {
+            let remaining_bytes =
+                if image.is_purging() { self.remaining_purge_bytes } else { self.remaining_merge_bytes };
+            let has_budget = remaining_bytes > 0 || image.runs.len() > policy::MAX_RUN_COUNT;
+            if let Some(oldest_index) = image.runs.iter().position(|run| run.is_purging)
+                && oldest_index + 1 == image.runs.len()
+            {
+                let Some(range) = policy::select_tombstone_step(&image.runs[oldest_index].tables, &self.sizes) else {
+                    image.runs[oldest_index].is_purging = false;
+                    continue;
+                };
+                if has_budget {
+                    self.remove_tombstones(image, range)?;
+                    continue;
+                }
+            }
+            match policy::find_run_to_merge(image, &self.sizes) {
+                Some(run_index) if has_budget => self.merge_step(image, run_index)?,
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Adds the tables that the job has replaced to the dead ranges of `image`, or releases all of those for erasure.
+    fn record_dead_ranges(&mut self, image: &mut Image, is_purged: bool) -> Result<()> {
+        let mut live_ranges: Vec<_> = image.get_runs().flatten().map(SegmentRange::of_table).collect();
+        live_ranges.sort_unstable();
+        let mut dead_ranges = decode_ranges(&image.encoded_dead_ranges)?;
+        dead_ranges.extend(self.keyspace_ranges.iter().filter(|range| live_ranges.binary_search(range).is_err()));
+        let last_old_number = self.shard.segments.keys().next_back();
+        dead_ranges.retain(|SegmentRange { segment_number: number, .. }| {
+            let is_old = Some(number) <= last_old_number;
+            !is_old || (self.shard.segments.contains_key(number) && !self.collected_segments.contains(number))
+        });
+        coalesce_ranges(&mut dead_ranges);
+        // An image without runs has no descriptor in which to keep them.
+        let is_purged = is_purged || image.runs.is_empty();
+        if is_purged || dead_ranges.len() > MAX_DEAD_RANGE_COUNT + live_ranges.len() {
+            self.erasure.release_ranges(self.keyspace, &dead_ranges, self.shard.version + 1, self.clock);
+            dead_ranges.clear();
+        }
+        if is_purged && self.keyspace.is_some() && !self.keyspace_ranges.is_empty() {
+            self.erasure.mark_keyspace_table_stale(self.clock);
+        }
+        image.encoded_dead_ranges = encode_ranges(&dead_ranges).into();
         Ok(())
     }
 
     fn copy_table(&mut self, table: &Table) -> Result<Table> {
-        self.segments.append_table(self.keyspace, Lifetime::Long, table.summary.clone(), &table.read_verified()?)
+        let copy = self.segments.append_table(
+            self.keyspace,
+            Lifetime::Long,
+            table.summary.clone(),
+            &table.read_verified()?,
+        )?;
+        self.keyspace_ranges.push(SegmentRange::of_table(&copy));
+        Ok(copy)
     }
 
     fn append_ingested_table(&mut self, image: &mut Image, table: &Table) -> Result<()> {
@@ -221,7 +341,8 @@ impl CheckpointWriter<'_> {
         // The next merge would decompress a block this small again.
         let should_compress = is_oldest || raw_bytes >= self.sizes.block_bytes as u64 / 2;
         let tables = self.write_run(inputs, is_oldest, should_compress)?;
-        image.runs.splice(..run_count, [Run { tables, is_merging: false }]);
+        let is_purging = image.runs[..run_count].iter().any(|run| run.is_purging);
+        image.runs.splice(..run_count, [Run { tables, is_merging: false, is_purging }]);
         image.normalize();
         Ok(())
     }
@@ -236,6 +357,9 @@ impl CheckpointWriter<'_> {
             MergeInput::from_tables(&newer.tables[..newer_count], &[])?,
             MergeInput::from_tables(&older.tables[older_range.clone()], &[])?,
         ];
+        if older.is_purging {
+            self.charge_purge(newer.tables[..newer_count].iter().chain(&older.tables[older_range.clone()]));
+        }
         let tables = self.write_run(inputs, is_oldest, true)?;
         older.tables.splice(older_range, tables);
         newer.tables.drain(..newer_count);
@@ -246,13 +370,32 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
+    /// Rewrites the tables at `range` of the oldest run.
+    fn remove_tombstones(&mut self, image: &mut Image, range: Range<usize>) -> Result<()> {
+        self.prepare_reads(image)?;
+        let run = image.runs.last_mut().expect("the image is being purged");
+        self.charge_purge(&run.tables[range.clone()]);
+        let tables = self.write_run(vec![MergeInput::from_tables(&run.tables[range.clone()], &[])?], true, true)?;
+        run.tables.splice(range, tables);
+        image.normalize();
+        Ok(())
+    }
+
+    /// Charges the input, because a purge may write nothing.
+    fn charge_purge<'t>(&mut self, tables: impl IntoIterator<Item = &'t Table>) {
+        let stored_bytes = tables.into_iter().map(|table| table.summary.stored_bytes).sum();
+        self.remaining_purge_bytes = self.remaining_purge_bytes.saturating_sub(stored_bytes);
+    }
+
     fn write_run(&mut self, inputs: Vec<MergeInput<'_>>, is_oldest: bool, should_compress: bool) -> Result<Vec<Table>> {
         let Self { segments, buffers, keyspace, sizes, .. } = self;
         let output = RunOutput { segments, keyspace: *keyspace, sizes, is_oldest, tables: Vec::new() };
         let remaining_bytes = usize::MAX;
         let mut builder = RunBuilder { buffers, output, sizes: *sizes, is_oldest, should_compress, remaining_bytes };
         merge_inputs(inputs, &mut builder)?;
-        Ok(builder.finish()?.tables)
+        let tables = builder.finish()?.tables;
+        self.keyspace_ranges.extend(tables.iter().map(SegmentRange::of_table));
+        Ok(tables)
     }
 }
 

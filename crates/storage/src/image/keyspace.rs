@@ -1,9 +1,10 @@
 //! The image of one keyspace, and its descriptor.
 //!
 //! ```text
-//! descriptor:  varint(live bytes), then the runs, newest first
-//! run:         byte(1 if it is being merged), varint(table count), then the tables
+//! descriptor:  varint(live bytes), the runs, newest first, then optionally byte(0x80) and the dead ranges
+//! run:         byte(1 if it is being merged + 2 if it is being purged), varint(table count), then the tables
 //! table:       varint(segment number), varint(offset), table summary
+//! dead range:  varint(segment number), varint(offset), varint(length)
 //! ```
 
 use super::MAX_STORED_BYTES;
@@ -13,12 +14,18 @@ use crate::error::{Result, StorageError};
 use crate::table::{Table, TableSummary};
 use bytes::Bytes;
 
+const MERGING_FLAG: u8 = 1;
+const PURGING_FLAG: u8 = 2;
+const DEAD_RANGES_TAG: u8 = 0x80;
+
 #[derive(Clone, Default)]
 pub(super) struct Run {
     /// Not empty.
     pub tables: Vec<Table>,
     /// Some of its tables have been merged into the next older run, and the others are to follow.
     pub is_merging: bool,
+    /// It holds rows from before a purge request. Such runs are the oldest, and are merged into one without tombstones.
+    pub is_purging: bool,
 }
 
 impl Run {
@@ -37,6 +44,8 @@ pub(super) struct Image {
     pub runs: Vec<Run>,
     /// The estimated raw bytes of the rows that are neither replaced nor deleted. Exact if there is one run.
     pub live_bytes: u64,
+    /// Where the tables that the image has replaced still lie. Reads do not need them decoded.
+    pub encoded_dead_ranges: Bytes,
 }
 
 impl Image {
@@ -46,6 +55,14 @@ impl Image {
 
     pub fn get_raw_bytes(&self) -> u64 {
         self.runs.iter().map(Run::get_raw_bytes).sum()
+    }
+
+    pub fn has_tombstones(&self) -> bool {
+        self.get_runs().flatten().any(|table| table.summary.has_tombstones)
+    }
+
+    pub fn is_purging(&self) -> bool {
+        self.runs.last().is_some_and(|run| run.is_purging)
     }
 
     /// Restores the invariants of the fields after a merge.
@@ -62,7 +79,7 @@ impl Image {
         let mut output = Vec::with_capacity(512);
         put_varint(&mut output, self.live_bytes);
         for run in &self.runs {
-            output.push(run.is_merging.into());
+            output.push(u8::from(run.is_merging) * MERGING_FLAG + u8::from(run.is_purging) * PURGING_FLAG);
             put_varint(&mut output, run.tables.len() as u64);
             for table in &run.tables {
                 put_varint(&mut output, table.file_number);
@@ -70,15 +87,24 @@ impl Image {
                 table.summary.encode(&mut output);
             }
         }
+        if !self.encoded_dead_ranges.is_empty() {
+            output.push(DEAD_RANGES_TAG);
+            output.extend_from_slice(&self.encoded_dead_ranges);
+        }
         output
     }
 
     pub fn decode(descriptor: &[u8], segments: &SegmentMap) -> Result<Self> {
         let descriptor = Bytes::copy_from_slice(descriptor);
         let mut decoder = Decoder::new(&descriptor);
-        let mut image = Self { runs: Vec::new(), live_bytes: decoder.read_varint()? };
+        let mut image = Self { live_bytes: decoder.read_varint()?, ..Self::default() };
         while !decoder.is_empty() {
-            let (is_merging, table_count) = (decoder.read_byte()? != 0, decoder.read_varint()? as usize);
+            let flags = decoder.read_byte()?;
+            if flags == DEAD_RANGES_TAG {
+                image.encoded_dead_ranges = descriptor.slice_ref(decoder.get_remainder());
+                break;
+            }
+            let table_count = decoder.read_varint()? as usize;
             let mut tables = Vec::with_capacity(table_count.min(descriptor.len()));
             for _ in 0..table_count {
                 let (number, offset) = (decoder.read_varint()?, decoder.read_varint()?);
@@ -96,7 +122,11 @@ impl Image {
                 }
                 tables.push(segment.get_table(offset, summary));
             }
-            image.runs.push(Run { tables, is_merging });
+            image.runs.push(Run {
+                tables,
+                is_merging: flags & MERGING_FLAG != 0,
+                is_purging: flags & PURGING_FLAG != 0,
+            });
         }
         if image.live_bytes > MAX_STORED_BYTES || image.runs.iter().any(|run| run.tables.is_empty()) {
             return Err(StorageError::Damaged("a descriptor has an empty run or impossible live_bytes".into()));

@@ -30,7 +30,12 @@ impl LazyImage {
         Self { image: OnceLock::new(), resources, keyspace, is_prefetched, shard: Mutex::new(Some(shard)) }
     }
 
-    fn get_image(&self, mode: ReadMode) -> Result<&Image> {
+    /// Loads the descriptor, unless that fails, in which case the next read reports the error. Blocks.
+    pub fn release_shard(&self) {
+        let _ = self.load_image(ReadMode::Blocking);
+    }
+
+    fn load_image(&self, mode: ReadMode) -> Result<&Image> {
         if self.image.get().is_none() {
             let lock_shard = || self.shard.lock().unwrap_or_else(PoisonError::into_inner);
             let shard = lock_shard().clone();
@@ -40,7 +45,11 @@ impl LazyImage {
                 lock_shard().take();
             }
         }
-        let image = self.image.get().expect("the shard is released only after the image is set");
+        Ok(self.image.get().expect("the shard is released only after the image is set"))
+    }
+
+    fn get_image(&self, mode: ReadMode) -> Result<&Image> {
+        let image = self.load_image(mode)?;
         // A blocking read suggests that the keyspace is cold, and that reads of its other tables will follow.
         if mode == ReadMode::Blocking && !self.is_prefetched.swap(true, Ordering::Relaxed) {
             image.get_runs().flatten().take(MAX_PREFETCHED_TABLES).for_each(|table| table.prefetch(MAX_PREFETCH_BYTES));

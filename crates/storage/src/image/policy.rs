@@ -47,7 +47,7 @@ pub(super) fn find_run_to_merge(image: &Image, sizes: &Sizes) -> Option<usize> {
     let should_merge_all = is_mostly_dead(image.get_raw_bytes(), image.live_bytes, sizes);
     image.runs.array_windows().position(|[newer, older]| {
         let is_small = older.get_raw_bytes() <= newer.get_raw_bytes() * SIZE_RATIO;
-        newer.is_merging || (!older.is_merging && (is_small || should_merge_all))
+        newer.is_merging || (!older.is_merging && (is_small || should_merge_all || newer.is_purging))
     })
 }
 
@@ -64,6 +64,28 @@ pub(super) fn select_merge_step(newer: &[Table], older: &[Table], sizes: &Sizes)
         end += overlap_count;
     }
     (newer_count, start..end)
+}
+
+/// Returns the first tables with tombstones of the oldest run. It has any only if the run below it became empty.
+pub(super) fn select_tombstone_step(tables: &[Table], sizes: &Sizes) -> Option<Range<usize>> {
+    let start = tables.iter().position(|table| table.summary.has_tombstones)?;
+    let max_table_count = (sizes.merge_step_bytes / sizes.table_bytes as u64) as usize;
+    Some(start..tables.len().min(start + max_table_count))
+}
+
+/// Returns as many of the `condemned` segments as one job may move.
+pub(super) fn select_condemned_segments(
+    segments: &SegmentMap,
+    condemned: &BTreeSet<u64>,
+    sizes: &Sizes,
+) -> BTreeSet<u64> {
+    let mut moved_bytes = 0;
+    let selected_numbers = condemned.iter().take_while(|number| {
+        let has_budget = moved_bytes < get_maintenance_bytes(sizes);
+        moved_bytes += segments[number].1.live_bytes;
+        has_budget
+    });
+    selected_numbers.copied().collect()
 }
 
 /// Returns the segments whose live tables the next job should move, emptiest first, so that they can be deleted.

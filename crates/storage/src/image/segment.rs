@@ -2,20 +2,21 @@
 //!
 //! A segment is tables of many keyspaces, zeros up to a multiple of `DIRECT_IO_ALIGNMENT`, a `Footer` record and the
 //! footer's CRC-32C. Reads verify the checksums of the blocks. The footer's checksums let the scrub verify every byte
-//! sequentially, without knowing which tables are live.
+//! sequentially, without knowing which tables are live, until a range of the segment is erased.
 
+use super::dead_range::SegmentRange;
 use crate::codec::{compute_checksum, decode_record, verify_checksum};
 use crate::error::{Result, StorageError};
 use crate::shard_directory::{ObsoletePath, ShardDirectory};
 use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
-use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, OpenOptions};
+use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, OpenOptions, is_transient_error};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// The bytes that one checksum of the footer covers.
 pub(super) const EXTENT_BYTES: usize = 1 << 20;
@@ -39,12 +40,14 @@ pub(super) struct SegmentUsage {
 /// By segment number.
 pub(super) type SegmentMap = BTreeMap<u64, (Arc<Segment>, SegmentUsage)>;
 
-/// The file is not deleted while this exists.
-pub(super) struct Segment {
+/// The file stays readable while this exists.
+pub(crate) struct Segment {
     pub number: u64,
     pub path: String,
     pub cache_id: u64,
     directory: Arc<ShardDirectory>,
+    /// Set before the file loses its name.
+    pinned_file: OnceLock<Arc<dyn File>>,
 }
 
 impl Segment {
@@ -55,6 +58,7 @@ impl Segment {
             path,
             cache_id: directory.resources.block_cache.allocate_id(),
             directory: directory.clone(),
+            pinned_file: OnceLock::new(),
         })
     }
 
@@ -74,27 +78,47 @@ impl Segment {
     }
 
     pub fn get_obsolete_path(self: &Arc<Self>) -> ObsoletePath {
-        ObsoletePath { path: self.path.clone(), is_directory: false, readers: Arc::<Self>::downgrade(self) }
+        ObsoletePath::Segment { path: self.path.clone(), readers: Arc::downgrade(self) }
     }
 
-    pub fn read_footer(&self, usage: &SegmentUsage) -> Result<Footer> {
+    /// Keeps the file open for the remaining readers, so that its name can be removed. Blocks.
+    pub fn pin_file(&self) -> io::Result<Arc<dyn File>> {
+        let file = self.open_file()?;
+        Ok(self.pinned_file.get_or_init(|| file).clone())
+    }
+
+    /// Makes `ranges` durably read as zeros. A crash may leave any part of them, but changes no byte outside them.
+    pub(super) fn erase_ranges(&self, usage: &SegmentUsage, ranges: &[SegmentRange]) -> Result<()> {
+        let file = self.open_file().map_err(|error| self.describe_error(error, 0))?;
+        for Range { start, end } in ranges.iter().map(SegmentRange::get_offsets) {
+            if start >= end || end > usage.data_bytes {
+                return Err(
+                    self.describe_error(StorageError::Damaged(format!("impossible dead range: end={end}")), start)
+                );
+            }
+            let result = match file.punch_hole(start, end - start) {
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => write_zeros(&*file, start..end),
+                result => result,
+            };
+            result.map_err(|error| self.describe_error(error, start))?;
+            metrics::counter!("hearthdb_storage_erased_bytes_total").increment(end - start);
+        }
+        // After a failed sync, the live bytes that share a block with a range may be lost.
+        file.sync_data().map_err(|error| self.describe_error(StorageError::Damaged(error.to_string()), 0))
+    }
+
+    pub(super) fn read_footer(&self, usage: &SegmentUsage) -> Result<Footer> {
         let stored = self.read_range(usage.data_bytes..usage.data_bytes + usage.footer_bytes, ReadMode::Blocking)?;
         verify_checksum(&stored).and_then(decode_record).map_err(|error| self.describe_error(error, usage.data_bytes))
     }
 
     /// Verifies the extents that start in `range`, bypassing the page cache. Returns the offset that follows them.
-    pub fn verify_extents(&self, usage: &SegmentUsage, range: Range<u64>) -> Result<u64> {
+    pub(super) fn verify_extents(&self, usage: &SegmentUsage, range: Range<u64>) -> Result<u64> {
         let footer = self.read_footer(usage)?;
-        let options = OpenOptions { is_direct: true, ..OpenOptions::default() };
-        let file = self.directory.get_file_system().open_file(&self.path, options);
-        let file = file.map_err(|error| self.describe_error(error, range.start))?;
-        let mut buffer = vec![0; EXTENT_BYTES.min(usage.data_bytes as usize) + DIRECT_IO_ALIGNMENT];
-        let buffer_start = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
         let mut offset = range.start;
-        while offset < range.end.min(usage.data_bytes) {
-            let extent = &mut buffer[buffer_start..][..EXTENT_BYTES.min((usage.data_bytes - offset) as usize)];
-            file.read_exact_at(extent, offset).map_err(|error| self.describe_error(error, offset))?;
-            if footer.extent_checksums.get(offset as usize / EXTENT_BYTES) != Some(&compute_checksum(extent)) {
+        while offset < range.end {
+            let extent = self.read_uncached(offset..usage.data_bytes.min(offset + EXTENT_BYTES as u64))?;
+            if footer.extent_checksums.get(offset as usize / EXTENT_BYTES) != Some(&compute_checksum(&extent)) {
                 return Err(self.describe_error(StorageError::Damaged("checksum mismatch".into()), offset));
             }
             offset += extent.len() as u64;
@@ -102,13 +126,47 @@ impl Segment {
         Ok(offset)
     }
 
+    /// Reads past the page cache. `range` ends before the footer.
+    pub(super) fn read_uncached(&self, range: Range<u64>) -> Result<Bytes> {
+        let (skipped_bytes, length) = (range.start as usize % DIRECT_IO_ALIGNMENT, (range.end - range.start) as usize);
+        let aligned_length = (skipped_bytes + length).next_multiple_of(DIRECT_IO_ALIGNMENT);
+        let mut buffer = vec![0; aligned_length + DIRECT_IO_ALIGNMENT];
+        let buffer_start = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
+        let mut read_file = || {
+            // A segment without a name is no longer part of its shard, and is read only because the scrub is slow.
+            let file = match self.open_path(OpenOptions { is_direct: true, ..OpenOptions::default() }) {
+                Err(error) => self.pinned_file.get().cloned().ok_or(error)?,
+                Ok(file) => file,
+            };
+            file.read_exact_at(&mut buffer[buffer_start..][..aligned_length], range.start - skipped_bytes as u64)
+        };
+        read_file().map_err(|error| self.describe_error(error, range.start))?;
+        Ok(Bytes::from(buffer).slice(buffer_start + skipped_bytes..).slice(..length))
+    }
+
     fn describe_error(&self, error: impl Into<StorageError>, offset: u64) -> StorageError {
         error.into().add_location(format_args!("{} offset={offset}", self.path))
     }
 
+    fn open_path(&self, options: OpenOptions) -> io::Result<Arc<dyn File>> {
+        self.directory.get_file_system().open_file(&self.path, options)
+    }
+
     fn open_file(&self) -> io::Result<Arc<dyn File>> {
-        let open_file = || self.directory.get_file_system().open_file(&self.path, OpenOptions::default());
-        self.directory.resources.open_files.get_or_insert_with(&self.cache_id, open_file)
+        let open_files = &self.directory.resources.open_files;
+        let open_file = || {
+            open_files.get_or_insert_with(&self.cache_id, || {
+                self.open_path(OpenOptions::default()).or_else(|error| self.pinned_file.get().cloned().ok_or(error))
+            })
+        };
+        open_file().or_else(|error| {
+            if !is_transient_error(&error) {
+                return Err(error);
+            }
+            // The process may lack descriptors, and the cached ones are the only ones that the engine can do without.
+            open_files.clear();
+            open_file()
+        })
     }
 
     fn read_into(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> Result<()> {
@@ -120,6 +178,12 @@ impl Segment {
             _ => Err(StorageError::WouldBlock),
         }
     }
+}
+
+fn write_zeros(file: &dyn File, range: Range<u64>) -> io::Result<()> {
+    let zeros = vec![0; EXTENT_BYTES.min((range.end - range.start) as usize)];
+    let write_part = |offset: u64| file.write_all_at(&zeros[..zeros.len().min((range.end - offset) as usize)], offset);
+    range.clone().step_by(zeros.len()).try_for_each(write_part)
 }
 
 impl TableSource for Segment {

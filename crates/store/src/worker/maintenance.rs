@@ -52,6 +52,7 @@ impl StoreWorker {
         }
         let condition = self.get_condition();
         let host = &mut self.host;
+        host.engine.set_unix_time_ms(context.get_unix_time_ms());
         // A map shows that the region exists, even if the other founders have left it.
         self.founding.take_if(|_| host.get_map().version > 0);
         if let Some(founding) = &self.founding {
