@@ -1,7 +1,8 @@
 //! The stored format of the log.
 //!
-//! A segment file is a sequence of frames. A frame is one write: a header, the postcard encoding of a `Vec<Record>`,
-//! and zeros up to the next multiple of 4,096 bytes. The header's integers are little-endian:
+//! A segment file is a sequence of frames. A frame is one write: a header, the postcard encoding of a
+//! `Vec<StoredRecord>`, and zeros up to the next multiple of 4,096 bytes.
+//! The header's integers are little-endian:
 //!
 //! | Bytes | Field |
 //! | --- | --- |
@@ -19,7 +20,7 @@ use hearthdb_protocol::replication::{Entry, LogPosition, SnapshotMetadata};
 use serde::{Deserialize, Serialize};
 use std::ops::{Deref, DerefMut, Range};
 
-/// Version 2 adds `Record::Time`.
+/// Version 2 adds `Record::Time`, and registrations and overrides to memberships.
 pub const FORMAT_VERSION: u32 = 2;
 const CHECKED_HEADER_BYTES: usize = 32;
 const HEADER_BYTES: usize = CHECKED_HEADER_BYTES + 4;
@@ -28,6 +29,7 @@ const HEADER_BYTES: usize = CHECKED_HEADER_BYTES + 4;
 pub type FrameNumber = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "crate::stored::StoredRecord", into = "crate::stored::StoredRecord")]
 pub enum Record {
     /// Replaces the shard's entries from `index` on.
     Entry {
@@ -44,7 +46,7 @@ pub enum Record {
 }
 
 /// Everything about a replica except its entries, of which it keeps those in `base.position.index + 1..=last_index`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StateRecord {
     pub shard: ShardId,
     pub term: u64,
