@@ -8,6 +8,7 @@ use icu_collator::preferences::{CollationCaseFirst, CollationNumericOrdering};
 use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
 use icu_locale_core::Locale;
 
+use crate::locales::is_supported_locale;
 use crate::{Document, OwnedValue, Result, Value, build_document};
 
 pub struct Collation {
@@ -26,12 +27,30 @@ impl PartialEq for Collation {
 const COMPATIBLE_VERSION: &str = "57.1";
 
 impl Collation {
-    /// Returns `None` for the locale `simple`, which compares bytes.
+    /// Parses a client's collation. Returns `None` for the locale `simple`, which compares bytes.
     pub fn parse(specification: Document<'_>) -> Result<Option<Arc<Self>>> {
         let locale_name = specification.get("locale").require_str("collation.locale")?;
-        if locale_name == "simple" {
-            return Ok(None);
+        // Only a listing has a version, and whatever is stored must be restorable from its listing.
+        let is_listed = specification.get("version").as_str().is_some_and(|version| version.parse::<f32>().is_ok());
+        if !is_listed && !specification.get("version").is_nullish() {
+            fail!(BadValue, "collation version {} is not supported", specification.get("version"));
         }
+        if locale_name == "simple" {
+            return Self::create_collator("en", specification).map(|_| None);
+        }
+        if !is_listed && !is_supported_locale(locale_name) {
+            fail!(BadValue, "collation locale {} is invalid or not supported", Value::from(locale_name));
+        }
+        Self::parse_stored(specification)
+    }
+
+    /// Like `parse`, but accepts any well-formed locale, as format version 1 of the definitions does.
+    pub fn parse_stored(specification: Document<'_>) -> Result<Option<Arc<Self>>> {
+        let locale_name = specification.get("locale").require_str("collation.locale")?;
+        (locale_name != "simple").then(|| Self::create_collator(locale_name, specification)).transpose()
+    }
+
+    fn create_collator(locale_name: &str, specification: Document<'_>) -> Result<Arc<Self>> {
         let language_tag = locale_name
             .replace('_', "-")
             .replace("@collation=", "-u-co-")
@@ -46,6 +65,7 @@ impl Collation {
         for (name, value) in specification.iter_named() {
             match (name, value.as_str()) {
                 ("locale" | "version", Some(_)) => {}
+                _ if value == Value::Null => {}
                 ("normalization", _) => _ = value.require_flag(name)?,
                 ("backwards", _) if value.require_flag(name)? == is_backwards => {}
                 ("strength", _) if (1..=5).contains(&value.require_count(name)?) => {
@@ -88,7 +108,7 @@ impl Collation {
             "backwards" => is_backwards,
             "version" => COMPATIBLE_VERSION,
         };
-        Ok(Some(Arc::new(Self { collator, specification })))
+        Ok(Arc::new(Self { collator, specification }))
     }
 
     pub fn get_specification(&self) -> Value<'_> {

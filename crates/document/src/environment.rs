@@ -7,7 +7,11 @@ use crate::key_encoding::{KeyBuffer, encode_key};
 use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value, compare_values};
 
 /// Work is reported to the meter once this much has accumulated.
-const WORK_REPORT_INTERVAL_NS: usize = 20_000;
+pub(crate) const WORK_REPORT_INTERVAL_NS: usize = 20_000;
+/// Work that is charged in one piece and estimated to take longer is a blocking call.
+const MAX_NONBLOCKING_WORK_NS: usize = 300_000;
+/// Beyond this, growing or freeing a statement's buffers can take a millisecond, so all of it is a blocking call.
+const MAX_NONBLOCKING_MEMORY_BYTES: usize = 2 << 20;
 
 /// A statement may use this much memory without a reservation.
 pub const UNRESERVED_MEMORY_BYTES: usize = 256 << 10;
@@ -48,7 +52,11 @@ pub struct Environment<'a> {
     max_memory_bytes: usize,
     /// The part of `max_memory_bytes` that the meter has granted.
     granted_memory_bytes: Cell<usize>,
+    /// The sum of the `MemoryReservation`s and of `retained_memory_bytes`.
     used_memory_bytes: Cell<usize>,
+    retained_memory_bytes: Cell<usize>,
+    is_blocking: Cell<bool>,
+    is_parsing_stored_definitions: Cell<bool>,
     has_clock_dependency: Cell<bool>,
     random_state: Cell<u64>,
     object_id_counter: Cell<Option<u64>>,
@@ -71,6 +79,9 @@ impl<'a> Environment<'a> {
             max_memory_bytes,
             granted_memory_bytes: Cell::new(max_memory_bytes.min(UNRESERVED_MEMORY_BYTES)),
             used_memory_bytes: Cell::new(0),
+            retained_memory_bytes: Cell::new(0),
+            is_blocking: Cell::new(false),
+            is_parsing_stored_definitions: Cell::new(false),
             has_clock_dependency: Cell::new(false),
             random_state: Cell::new(random_seed),
             object_id_counter: Cell::new(None),
@@ -90,7 +101,7 @@ impl<'a> Environment<'a> {
         source().map(Value::Timestamp)
     }
 
-    /// Accounts for an estimated `duration_ns` of CPU time.
+    /// Accounts for an estimated `duration_ns` of CPU time. It must precede the work, unless that is short.
     #[inline]
     pub fn charge_work(&self, duration_ns: usize) -> Result<()> {
         let total_ns = self.unreported_work_ns.get().saturating_add(duration_ns);
@@ -98,8 +109,53 @@ impl<'a> Environment<'a> {
             self.unreported_work_ns.set(total_ns);
             return Ok(());
         }
+        self.report_work(total_ns)
+    }
+
+    #[inline(never)]
+    fn report_work(&self, duration_ns: usize) -> Result<()> {
         self.unreported_work_ns.set(0);
-        self.meter.charge_work_ns(total_ns as u64)
+        self.check_blocking_duration(duration_ns)?;
+        self.meter.charge_work_ns(duration_ns as u64)
+    }
+
+    /// Precedes work that may run for `duration_ns` without a report.
+    #[inline]
+    pub fn check_blocking_duration(&self, duration_ns: usize) -> Result<()> {
+        if duration_ns > MAX_NONBLOCKING_WORK_NS { self.begin_blocking_call() } else { Ok(()) }
+    }
+
+    /// Precedes work that may run for more than a millisecond without a report.
+    #[cold]
+    pub fn begin_blocking_call(&self) -> Result<()> {
+        if !self.is_blocking.get() {
+            self.meter.begin_blocking_call()?;
+            self.is_blocking.set(true);
+        }
+        Ok(())
+    }
+
+    /// Runs `parse` on definitions that were checked before they were stored, possibly under older rules.
+    pub fn parse_stored_definitions<T>(&self, parse: impl FnOnce() -> T) -> T {
+        let (was_parsing, had_clock_dependency) =
+            (self.is_parsing_stored_definitions.replace(true), self.has_clock_dependency.get());
+        let result = parse();
+        self.is_parsing_stored_definitions.set(was_parsing);
+        // A validator's `$$NOW` is not the command's.
+        self.has_clock_dependency.set(had_clock_dependency);
+        result
+    }
+
+    pub fn is_parsing_stored_definitions(&self) -> bool {
+        self.is_parsing_stored_definitions.get()
+    }
+
+    /// Runs `function` with the random numbers that follow from `seed`.
+    pub fn run_with_seed<T>(&self, seed: u64, function: impl FnOnce() -> T) -> T {
+        let state = self.random_state.replace(seed);
+        let result = function();
+        self.random_state.set(state);
+        result
     }
 
     /// Notes that a specification uses the current time.
@@ -133,6 +189,9 @@ impl<'a> Environment<'a> {
                 self.max_memory_bytes
             );
         }
+        if total_bytes > MAX_NONBLOCKING_MEMORY_BYTES {
+            self.begin_blocking_call()?;
+        }
         // The margin keeps the number of calls logarithmic.
         let granted_bytes = self.max_memory_bytes.min(total_bytes + UNRESERVED_MEMORY_BYTES.max(total_bytes / 8));
         self.meter.reserve_memory(granted_bytes)?;
@@ -145,7 +204,13 @@ impl<'a> Environment<'a> {
     pub fn retain_memory(&self, size_bytes: usize) -> Result<()> {
         self.check_memory(size_bytes)?;
         self.used_memory_bytes.update(|used_bytes| used_bytes + size_bytes);
+        self.retained_memory_bytes.update(|retained_bytes| retained_bytes + size_bytes);
         Ok(())
+    }
+
+    /// Returns how much more memory the statement's own limit allows.
+    pub fn get_available_memory_bytes(&self) -> usize {
+        self.max_memory_bytes.saturating_sub(self.used_memory_bytes.get())
     }
 
     /// Accounts for parsing one node of a specification, which can be much larger in memory than in the command.
@@ -155,12 +220,13 @@ impl<'a> Environment<'a> {
         self.charge_work(50)
     }
 
-    /// Runs `function`, and then releases the memory that it has retained. It must not resize an older reservation.
+    /// Runs `function`, and then releases the memory that it has retained.
     #[inline]
     pub fn run_scoped<T>(&self, function: impl FnOnce() -> T) -> T {
-        let used_bytes = self.used_memory_bytes.get();
+        let retained_bytes = self.retained_memory_bytes.get();
         let result = function();
-        self.used_memory_bytes.set(used_bytes);
+        let released_bytes = self.retained_memory_bytes.replace(retained_bytes) - retained_bytes;
+        self.used_memory_bytes.update(|used_bytes| used_bytes - released_bytes);
         result
     }
 

@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p hearthdb-query --example time_statements [NAME_FILTER]`
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 #[path = "../tests/support/mod.rs"]
 mod support;
 

@@ -140,7 +140,7 @@ pub enum CommandClass {
     Write,
     /// Needs `readWrite`, and never writes to an empty database, so it does not create a missing one.
     WriteExisting,
-    /// Needs `dbOwner`, and never writes to an empty database.
+    /// Needs `dbOwner`, and does not create a missing database.
     Admin,
 }
 

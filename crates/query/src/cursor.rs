@@ -16,6 +16,9 @@ pub(crate) const DEFAULT_FIRST_BATCH_SIZE: usize = 101;
 /// The limit on a reply's documents, and on a single result, unless stored documents may be larger.
 pub(crate) const MAX_RESULT_BYTES: usize = 16 << 20;
 
+/// A larger cursor can have too many results or visited keys to free them on an event loop.
+const MAX_INLINE_DROP_BYTES: usize = 128 << 10;
+
 /// The state of an open cursor. Cloning it copies no results.
 #[derive(Clone, Debug)]
 pub struct Cursor {
@@ -29,10 +32,19 @@ struct CursorState {
     command: Bytes,
     collection_name: String,
     now_ms: i64,
+    variable_seed: u64,
     /// They precede the results of `scan`.
     pending_results: Vec<Bytes>,
     scan: Option<Scan>,
     memory_bytes: usize,
+}
+
+impl Drop for CursorState {
+    fn drop(&mut self) {
+        if self.memory_bytes > MAX_INLINE_DROP_BYTES {
+            hearthdb_base::drop_in_background((std::mem::take(&mut self.pending_results), self.scan.take()));
+        }
+    }
 }
 
 impl Cursor {
@@ -65,6 +77,7 @@ impl Cursor {
             return Ok(batch.build_output(&self.state.collection_name, Some(cursor)));
         }
         let command = Document::new(&self.state.command);
+        statement.variable_seed.set(self.state.variable_seed);
         let scan = self.state.scan.clone().map_or(Ok(None), |scan| resume_scan(command, scan, &mut batch))?;
         Ok(batch.finish(&self.state.collection_name, command, scan))
     }
@@ -149,6 +162,7 @@ impl<'s, 'a> Batch<'s, 'a> {
                 command: Bytes::copy_from_slice(command.as_bytes()),
                 collection_name: collection_name.to_owned(),
                 now_ms: self.statement.context.now_ms,
+                variable_seed: self.statement.variable_seed.get(),
                 pending_results: std::mem::take(&mut self.pending_results),
                 scan: scan.map(|scan| *scan),
                 memory_bytes: size_of::<CursorState>() + command.as_bytes().len() + self.pending_bytes + scan_bytes,

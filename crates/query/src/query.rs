@@ -1,8 +1,8 @@
 //! What every command that selects documents has in common, from its options to the start of the scan.
 
 use hearthdb_document::{
-    Collation, CollectionReader, Document, DocumentSink, Filter, KeyPattern, Result, Scope, Selection, Value,
-    VariableDefinitions,
+    Collation, CollectionReader, CommandError, Document, DocumentSink, Filter, KeyPattern, Result, Scope, Selection,
+    Value, VariableDefinitions,
 };
 
 use crate::description::PlanSummary;
@@ -23,6 +23,8 @@ pub(crate) struct Query<'a> {
     pub hint: Value<'a>,
     pub collation: Document<'a>,
     pub variables: Document<'a>,
+    /// The result does not depend on the order in which the documents are read.
+    pub ignores_order: bool,
 }
 
 /// A collection with the collation, the variables and the hint of one query.
@@ -31,7 +33,8 @@ pub(crate) struct Source<'s, 'a> {
     /// A collection that does not exist has no documents.
     pub collection: Option<&'s Collection<'s>>,
     pub scope: Scope<'s>,
-    hint: Hint<'s>,
+    pub hint: Hint<'s>,
+    pub ignores_order: bool,
 }
 
 impl<'a> Query<'a> {
@@ -53,27 +56,22 @@ impl<'a> Query<'a> {
             let (definitions, variables);
             if !self.variables.is_empty() {
                 definitions = VariableDefinitions::parse(self.variables, &scope)?;
-                variables = definitions.evaluate_retained(Document::EMPTY, &scope)?;
+                let evaluate = || definitions.evaluate_retained(Document::EMPTY, &scope);
+                variables = scope.environment.run_with_seed(statement.variable_seed.get(), evaluate)?;
                 scope = Scope::new(scope.environment, scope.collation, &variables);
             }
-            function(&Source { statement, collection, scope, hint })
+            function(&Source { statement, collection, scope, hint, ignores_order: self.ignores_order })
         })
-    }
-
-    /// Returns whether the sort is `{$natural: direction}`, which is the same as that hint.
-    #[inline]
-    fn has_natural_sort(&self) -> bool {
-        self.sort.starts_with_operator() && matches!(self.sort.get_only_field(), Some(("$natural", _)))
     }
 
     #[inline]
     fn resolve_hint<'s>(&self, collection: Option<&'s Collection<'s>>) -> Result<Hint<'s>> {
-        let hint = if self.has_natural_sort() { self.sort.into() } else { self.hint };
+        let hint = self.hint;
         match (hint, collection) {
             (Value::Missing | Value::Document(Document::EMPTY), _) => Ok(Hint::None),
             (Value::Document(pattern), _) if let Some(("$natural", direction)) = pattern.get_only_field() => {
                 match direction.to_exact_integer() {
-                    Some(direction @ (1 | -1)) => Ok(Hint::Natural { is_reverse: direction < 0 }),
+                    Some(1 | -1) => Ok(Hint::CollectionScan),
                     _ => fail!(BadValue, "$natural must be 1 or -1, but is {direction}"),
                 }
             }
@@ -89,22 +87,34 @@ impl<'a> Query<'a> {
 
     #[inline]
     pub fn parse_selection(&self, scope: &Scope<'_>) -> Result<Selection<'a>> {
+        if !self.sort.is_empty() && !self.sort.get("$natural").is_missing() {
+            return Err(build_natural_order_error());
+        }
         Ok(Selection {
             filter: Filter::parse(self.filter, scope)?,
-            sort: if self.has_natural_sort() { KeyPattern::default() } else { KeyPattern::parse_sort(self.sort)? },
+            sort: KeyPattern::parse_sort(self.sort)?,
             skip: self.skip,
             limit: if self.limit == 0 { usize::MAX } else { self.limit },
         })
     }
 }
 
+/// Documents are stored by `_id`, and their insertion order is not recorded.
+#[cold]
+fn build_natural_order_error() -> CommandError {
+    build_error!(NotImplemented, "the $natural order (insertion order) is not supported; sort by _id or another field")
+}
+
 impl<'s, 'a> Source<'s, 'a> {
     fn without_hint(statement: &'s Statement<'a>, collection: Option<&'s Collection<'s>>, scope: &Scope<'s>) -> Self {
-        Self { statement, collection, scope: *scope, hint: Hint::None }
+        Self { statement, collection, scope: *scope, hint: Hint::None, ignores_order: false }
     }
 
     #[inline]
     pub fn start_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
+        if matches!(self.hint, Hint::CollectionScan) && selection.sort.fields.is_empty() && !self.ignores_order {
+            return Err(build_natural_order_error());
+        }
         let scan = self.plan_scan(selection)?;
         self.report_plan(&scan);
         Ok(scan)

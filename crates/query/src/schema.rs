@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use hearthdb_document::{CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, validate_bson};
+use hearthdb_document::{CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, Value, Writer, validate_bson};
 
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    Collection, CollectionRecord, Definitions, IndexRecord, VALIDATION_OPTIONS, merge_options,
+    Collection, CollectionRecord, Definitions, IndexRecord, VALIDATION_OPTIONS, check_index_options, merge_options,
     normalize_index_specification,
 };
 use crate::statement::Statement;
@@ -15,6 +15,16 @@ use crate::statement::Statement;
 /// Bounds the estimated time to parse a schema, which a store spends whenever its cache misses.
 const MAX_PARSE_WORK_US: u64 = 200_000;
 const MAX_PARSE_MEMORY_BYTES: usize = 16 << 20;
+
+/// Wraps a schema of which only the validators apply. No collection can have this name.
+const VALIDATORS_ONLY_FIELD: &str = "$validatorsOnly";
+
+/// Returns input for `apply_schema` that sets the validators of `collections`, and leaves every index as it is.
+pub fn build_validators_only_schema(collections: &[u8]) -> Vec<u8> {
+    let mut schema = Writer::with_capacity(collections.len() + 32);
+    schema.append(VALIDATORS_ONLY_FIELD, Document::new(collections));
+    schema.into_bytes()
+}
 
 /// Checks the `collections` document of `applySchema`.
 pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
@@ -35,7 +45,11 @@ pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
             fail!(BadValue, "the schema declares collection {name:?} twice");
         }
         environment.charge_work(20_000 + 20 * declaration.get_payload_bytes())?;
-        let record = apply_declaration(CollectionRecord::new(name), Some(declaration.require_document(name)?))
+        let declaration = declaration.require_document(name)?;
+        let mut indexes = declaration.get("indexes").iter_flattened().filter_map(Value::as_document);
+        let record = indexes
+            .try_for_each(check_index_options)
+            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration)))
             .and_then(|record| Collection::parse(&record, &[], &environment).map(drop).map(|()| record));
         records.push(
             record.map_err(|error| CommandError::new(error.code, format!("collection {name:?}: {}", error.message)))?,
@@ -45,6 +59,9 @@ pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
 }
 
 pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>) -> Result<()> {
+    if let Value::Document(collections) = collections.get(VALIDATORS_ONLY_FIELD) {
+        return apply_validators(statement, collections);
+    }
     let metadata = statement.get_metadata();
     for record in metadata.get_records().iter().filter(|record| collections.get(&record.name).is_missing()) {
         statement.define_collection(apply_declaration(record.clone(), None)?)?;
@@ -54,6 +71,21 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>)
             metadata.copy_record(name),
             Some(declaration.require_document(name)?),
         )?)?;
+    }
+    Ok(())
+}
+
+fn apply_validators(statement: &Statement<'_>, collections: Document<'_>) -> Result<()> {
+    let metadata = statement.get_metadata();
+    for record in metadata.get_records().iter().filter(|record| collections.get(&record.name).is_missing()) {
+        // The collection stays declared as long as it has indexes of the previous version.
+        let has_declared_index = record.indexes.iter().any(|index| index.is_from_schema);
+        let schema_options = has_declared_index.then(|| Document::EMPTY.as_bytes().into());
+        statement.define_collection(CollectionRecord { schema_options, ..record.clone() })?;
+    }
+    for (name, declaration) in collections.iter_named() {
+        let schema_options = Some(merge_options(Document::EMPTY, declaration.require_document(name)?)?);
+        statement.define_collection(CollectionRecord { schema_options, ..metadata.copy_record(name) })?;
     }
     Ok(())
 }
@@ -68,7 +100,7 @@ fn apply_declaration(mut record: CollectionRecord, declaration: Option<Document<
     }
     record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
     record.indexes.iter_mut().for_each(|index| index.is_from_schema = false);
-    let specifications = fields.get("indexes").replace_missing(hearthdb_document::Value::Array(Document::EMPTY));
+    let specifications = fields.get("indexes").replace_missing(Value::Array(Document::EMPTY));
     let mut declared = CollectionRecord::new(&record.name);
     for specification in specifications.require_array("indexes")?.iter_values() {
         let specification = normalize_index_specification(

@@ -25,6 +25,8 @@ pub(crate) struct Statement<'a> {
     pub environment: &'a Environment<'a>,
     pub statistics_changes: RefCell<Statistics>,
     pub maintenance: Cell<Option<Maintenance>>,
+    /// Seeds `$rand` in the command's `let`, which is evaluated again for each entry and for each batch of a cursor.
+    pub variable_seed: Cell<u64>,
     cache: &'a QueryCache,
     metadata: RefCell<Arc<Metadata>>,
 }
@@ -45,14 +47,13 @@ impl Statement<'_> {
                 .with_timestamp_source(&timestamp_source);
         let result = keyspace.get(METADATA_KEY).and_then(|encoded| {
             let metadata = cache.metadata.borrow_mut().load_metadata(&encoded.unwrap_or_default(), environment)?;
-            // A validator's `$$NOW` is not the command's.
-            environment.take_clock_dependency();
             function(&Statement {
                 keyspace,
                 context,
                 environment,
                 statistics_changes: RefCell::default(),
                 maintenance: Cell::new(None),
+                variable_seed: Cell::new(!context.random_seed),
                 cache,
                 metadata: RefCell::new(metadata),
             })

@@ -115,13 +115,14 @@ fn stop_expensive_statements() {
         build_evaluation("{$map: {input: {$range: [0, 50000]}, in: {$sum: {$range: [0, 50000]}}}}"),
         format!("{{aggregate: 'items', pipeline: [{unwind} {{$count: 'n'}}]}}"),
         r"{find: 'items', filter: {text: {$regex: '^(a|aa)+\\1(?!a|$)'}}}".to_owned(),
-        "{delete: 'items', deletes: [{q: {text: {$regex: '[ab]*a[ab]{900}c'}}, limit: 0}], ordered: false}".to_owned(),
+        "{delete: 'items', deletes: [{q: {text: {$regex: '[ab]*a[ab]{900}[cd]'}}, limit: 0}], ordered: false}".to_owned(),
     ] {
         assert!(database.execute_command(&parse_document(&command)).is_err(), "{command}");
     }
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "only a new thread has a stack of a chosen size")]
 fn run_the_deepest_commands_on_a_small_stack() {
     let nest = |depth, innermost: Bson, wrap: fn(Bson) -> Bson| (0..depth).fold(innermost, |inner, _| wrap(inner));
     let deep_stages = [

@@ -227,6 +227,7 @@ impl<'a> Node<'a> {
             }
             Signature::UntilNull => Self::parse_all(operand.iter_flattened(), scope)?,
             Signature::Named(..) if name == "$getField" && !has_names => vec![Self::parse(operand, scope)?, Self::Root],
+            Signature::Named([], _) if operand == Value::Array(Document::EMPTY) => Vec::new(),
             Signature::Named(names, required_count) => parse_named(names, required_count)?,
             Signature::DatePart if has_names => parse_named(&["date", "timezone"], 1)?,
             Signature::DatePart => Self::parse_positional(name, operand, (1, 1), scope)?,

@@ -41,7 +41,7 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$rtrim", TRIM, trim_string),
     Operator::new("$replaceOne", REPLACE, |call| replace_matches(call, 1)),
     Operator::new("$replaceAll", REPLACE, |call| replace_matches(call, usize::MAX)),
-    Operator::new("$regexMatch", REGEX, |call| match parse_regex_operands(call, false)? {
+    Operator::new("$regexMatch", REGEX, |call| match parse_regex_operands(call)? {
         Some((text, regex)) => Ok(regex.is_match(text.as_bytes(), call.scope.environment)?.into()),
         None => Ok(false.into()),
     }),
@@ -144,7 +144,7 @@ fn replace_matches(call: &Call<'_>, limit: usize) -> Result<OwnedValue> {
 }
 
 /// Returns `None` if the input or the pattern is null.
-fn parse_regex_operands<'a>(call: &Call<'a>, needs_offsets: bool) -> Result<Option<(&'a str, std::sync::Arc<Regex>)>> {
+fn parse_regex_operands<'a>(call: &Call<'a>) -> Result<Option<(&'a str, Regex)>> {
     let text = (!call.get(0).is_nullish()).then(|| call.get_string(0, 51104)).transpose()?;
     let (pattern, mut options) = match call.get(1) {
         Value::Regex(source) => split_regex(source),
@@ -155,13 +155,13 @@ fn parse_regex_operands<'a>(call: &Call<'a>, needs_offsets: bool) -> Result<Opti
         call.check_operand(options.is_empty(), 2, 51107, "omitted if the regular expression has options")?;
         options = call.get_string(2, 51106)?.as_bytes();
     }
-    let regex = Regex::compile(pattern, options, needs_offsets, call.scope.environment)?;
+    let regex = Regex::compile(pattern, options, call.scope.environment)?;
     Ok(text.map(|text| (text, regex)))
 }
 
 fn find_regex_matches(call: &Call<'_>, limit: usize) -> Result<OwnedValue> {
     let mut matches = ArrayWriter::default();
-    let Some((text, regex)) = parse_regex_operands(call, true)? else { return Ok(matches.into_value()) };
+    let Some((text, regex)) = parse_regex_operands(call)? else { return Ok(matches.into_value()) };
     // `index` is the number of code points before the byte offset `counted_bytes`.
     let (mut offset, mut counted_bytes, mut index) = (0, 0, 0);
     for _ in 0..limit {

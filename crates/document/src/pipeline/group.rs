@@ -1,5 +1,10 @@
 //! `$group`, and the grouping of `$bucket` and `$sortByCount`. Groups are emitted in order of first appearance.
 
+#![expect(
+    clippy::disallowed_types,
+    reason = "clients choose the keys, so the hash is seeded; the map is never iterated"
+)]
+
 use std::collections::HashMap;
 
 use super::{DocumentSink, DocumentSource, finish_document};
@@ -101,7 +106,6 @@ impl<'a> Group<'a> {
     }
 
     pub fn run(&self, input: &mut DocumentSource<'_>, scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        // Clients choose the keys, so the hash is randomized. Nothing iterates over this map.
         let mut group_indexes: HashMap<KeyBuffer, usize> = HashMap::new();
         let mut keys: Vec<OwnedValue> = Vec::new();
         // The states of each group's fields are adjacent.

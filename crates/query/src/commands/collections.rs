@@ -1,13 +1,16 @@
 //! `create`, `collMod`, `drop`, `renameCollection` and `listCollections`.
 
-use hearthdb_document::{Document, Filter, Result, Value, Writer, compare_values};
+use hearthdb_document::{Collation, Document, Filter, Result, Value, Writer, compare_values};
 use sha2::{Digest, Sha256};
 
 use super::read::open_list_cursor;
-use super::{check_option_names, iter_options, parse_collection_name, refuse_option};
+use super::{check_option_names, get_option, iter_options, parse_collection_name, parse_flag, refuse_option};
 use crate::StatementOutput;
 use crate::definition::check_new_collection_name;
-use crate::metadata::{Collection, CollectionRecord, VALIDATION_OPTIONS, merge_options, normalize_index_specification};
+use crate::metadata::{
+    Collection, CollectionRecord, VALIDATION_OPTIONS, check_validation_options, merge_options,
+    normalize_index_specification,
+};
 use crate::statement::Statement;
 
 const UUID_SUBTYPE: u8 = 4;
@@ -19,6 +22,8 @@ fn are_equal_options(left: &[u8], right: &[u8]) -> bool {
 pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let name = parse_collection_name(command)?;
     let options = merge_options(Document::EMPTY, command)?;
+    get_option(command, "collation").as_document().map(Collation::parse).transpose()?;
+    check_validation_options(command, statement.environment)?;
     for (option, value) in iter_options(command) {
         match option {
             b"validator" | b"validationLevel" | b"validationAction" | b"collation" => {}
@@ -49,6 +54,7 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
     check_option_names(command, &[&VALIDATION_OPTIONS[..], &["index"]].concat())?;
     let metadata = statement.get_metadata();
     let collection = metadata.require_collection(parse_collection_name(command)?)?;
+    check_validation_options(command, statement.environment)?;
     let mut record = collection.record.clone();
     let current_options = collection.build_options()?;
     let options = merge_options(Document::new(&current_options), command)?;
@@ -58,7 +64,7 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
         fail!(IllegalOperation, "the validator of {:?} comes from the database's schema; use applySchema", record.name);
     }
     let mut reply = Writer::default();
-    if !command.get("index").is_missing() {
+    if !get_option(command, "index").is_missing() {
         change_expiry(collection, command.get("index").require_document("index")?, &mut record, &mut reply)?;
     }
     statement.define_collection(record)?;
@@ -138,7 +144,7 @@ pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>
         Some(_) if source_name == target_name => {
             fail!(IllegalOperation, "cannot rename collection {source_name:?} to itself")
         }
-        Some(target) if command.get("dropTarget").is_truthy() => statement.drop_collection(target.record)?,
+        Some(target) if parse_flag(command, "dropTarget")? => statement.drop_collection(target.record)?,
         Some(_) => fail!(NamespaceExists, "target namespace exists: {target_name:?}"),
         None => {}
     }
@@ -154,6 +160,9 @@ pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>
 
 pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     check_option_names(command, &["filter", "nameOnly", "authorizedCollections", "cursor", "excludeSchema"])?;
+    let (is_name_only, excludes_schema) = (parse_flag(command, "nameOnly")?, parse_flag(command, "excludeSchema")?);
+    // A role applies to all collections of a database.
+    parse_flag(command, "authorizedCollections")?;
     let scope = statement.create_scope(&None);
     let filter = command.get("filter");
     let filter = if filter.is_nullish() {
@@ -164,12 +173,12 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
     let mut results = Vec::new();
     for collection in statement.get_metadata().get_collections() {
         let name = collection.record.name.as_str();
+        statement.environment.charge_work(1500 + collection.record.options.len())?;
         // Deriving the UUID from the namespace keeps the stored definitions equal across databases.
         let digest = Sha256::digest(statement.format_namespace(name));
         let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &digest[..16]) };
         let (options, id_index) = (collection.build_options()?, collection.get_primary_index().build_specification());
-        let options: &[u8] =
-            if command.get("excludeSchema").is_truthy() { &collection.record.options } else { &options };
+        let options: &[u8] = if excludes_schema { &collection.record.options } else { &options };
         let description = build_document! {
             "name" => name,
             "type" => "collection",
@@ -178,7 +187,6 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
             "idIndex" => id_index.as_value(),
         };
         if filter.matches_document(description.as_document(), &scope)? {
-            let is_name_only = command.get("nameOnly").is_truthy();
             results.push(if is_name_only {
                 build_document! { "name" => name, "type" => "collection" }
             } else {

@@ -16,7 +16,7 @@ use crate::statement::Statement;
 
 /// Parses the options of either command.
 pub(super) fn parse_query(command: Document<'_>) -> Result<Query<'_>> {
-    let mut query = Query::from_command(command)?;
+    let mut query = Query { ignores_order: true, ..Query::from_command(command)? };
     for (name, value) in iter_options(command) {
         match (super::get_command_name(command), name) {
             (_, b"query") => query.filter = value.require_document(name)?,

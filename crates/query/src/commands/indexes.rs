@@ -3,11 +3,13 @@
 use hearthdb_document::{Document, Result, Value, Writer};
 
 use super::read::open_list_cursor;
-use super::{check_option_names, parse_collection_name};
+use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
 use crate::definition::check_index_count;
 use crate::index_build::BuildStatus;
-use crate::metadata::{Collection, Index, IndexRecord, UNASSIGNED_ID, normalize_index_specification};
+use crate::metadata::{
+    Collection, Index, IndexRecord, UNASSIGNED_ID, check_index_options, normalize_index_specification,
+};
 use crate::statement::Statement;
 
 /// Writes nothing if all the indexes exist.
@@ -18,12 +20,14 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     if specifications.is_empty() {
         fail!(BadValue, "'indexes' must specify at least one index");
     }
-    let ignores_unknown_options = command.get("ignoreUnknownIndexOptions").is_truthy();
+    let ignores_unknown_options = parse_flag(command, "ignoreUnknownIndexOptions")?;
     let mut record = metadata.copy_record(name);
     let previous_count = record.indexes.len();
     for specification in specifications.iter_values() {
-        statement.environment.charge_work(2000)?;
+        statement.environment.charge_work(5000 + 500 * record.indexes.len())?;
         let specification = specification.require_document("indexes")?;
+        statement.environment.charge_work(4 * specification.as_bytes().len())?;
+        check_index_options(specification)?;
         let specification =
             normalize_index_specification(specification, Document::new(&record.options), ignores_unknown_options)?;
         let index = specification.map(|specification| IndexRecord::new(specification, false));
@@ -112,7 +116,7 @@ pub(super) fn drop_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
 pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     check_option_names(command, &["cursor", "excludeSchema"])?;
     let (name, metadata) = (parse_collection_name(command)?, statement.get_metadata());
-    let (collection, excludes_schema) = (metadata.require_collection(name)?, command.get("excludeSchema").is_truthy());
+    let (collection, excludes_schema) = (metadata.require_collection(name)?, parse_flag(command, "excludeSchema")?);
     let is_only_from_schema =
         |id| collection.record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
     let indexes = collection.indexes.iter().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));

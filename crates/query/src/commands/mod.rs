@@ -94,6 +94,21 @@ fn iter_options(command: Document<'_>) -> impl Iterator<Item = (&[u8], Value<'_>
     command.iter().skip(1).filter(|option| !matches!(option.1, Value::Null))
 }
 
+/// Returns `Missing` for a null option.
+fn get_option<'a>(command: Document<'a>, name: &str) -> Value<'a> {
+    Some(command.get(name)).filter(|value| *value != Value::Null).unwrap_or_default()
+}
+
+fn parse_flag(command: Document<'_>, name: &str) -> Result<bool> {
+    get_option(command, name).replace_missing(false.into()).require_flag(name)
+}
+
+/// Returns whether any `bypassDocumentValidation` of a write is truthy, whichever of them the write would obey.
+#[inline]
+pub(crate) fn bypasses_validation(command: Document<'_>) -> bool {
+    command.iter_elements().any(|field| field.name == b"bypassDocumentValidation" && field.get_value().is_truthy())
+}
+
 #[cold]
 fn refuse_option(command: Document<'_>, name: &[u8]) -> Result<()> {
     fail!(40415, "field '{}' of '{}' is unknown or not supported", to_text(name), to_text(get_command_name(command)))

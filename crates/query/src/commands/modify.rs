@@ -70,6 +70,7 @@ impl<'a> Modification<'a> {
         if self.query.limit > 1 {
             fail!(FailedToParse, "the limit of a delete must be 0 or 1, but is {}", self.query.limit);
         }
+        self.query.ignores_order = self.query.limit == 0;
         if is_update && self.update.is_missing() {
             self.update.require_document("u")?;
         }

@@ -3,9 +3,9 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use hearthdb_document::{Document, DocumentSink, OwnedValue, Pipeline, Projection, Result, Writer};
+use hearthdb_document::{Document, DocumentSink, OwnedValue, Pipeline, Projection, Result, Value, Writer};
 
-use super::{check_option_names, get_command_name, iter_options, statistics};
+use super::{check_option_names, get_command_name, get_option, iter_options, statistics};
 use crate::cursor::{Batch, DEFAULT_FIRST_BATCH_SIZE};
 use crate::query::{Query, Source};
 use crate::scan::Scan;
@@ -50,7 +50,8 @@ pub(crate) fn get_more(statement: &Statement<'_>, cursor: &Cursor, command: Docu
 
 /// Parses `cursor: {batchSize}`.
 fn parse_cursor_options(options: Document<'_>, default_batch_size: usize) -> Result<usize> {
-    options.iter_named().try_fold(default_batch_size, |_, (name, value)| match name {
+    options.iter_named().try_fold(default_batch_size, |batch_size, (name, value)| match name {
+        "batchSize" if value == Value::Null => Ok(batch_size),
         "batchSize" => value.require_count(name),
         _ => fail!(40415, "field 'cursor.{name}' is unknown"),
     })
@@ -63,7 +64,8 @@ pub(super) fn open_list_cursor(
     collection_name: &str,
     results: impl IntoIterator<Item = OwnedValue>,
 ) -> Result<StatementOutput> {
-    let batch_size = parse_cursor_options(command.get("cursor").as_document().unwrap_or_default(), usize::MAX)?;
+    let options = get_option(command, "cursor").replace_missing(Document::EMPTY.into());
+    let batch_size = parse_cursor_options(options.require_document("cursor")?, usize::MAX)?;
     let mut batch = Batch::new(statement, "firstBatch", batch_size);
     for result in results {
         batch.push(result.as_document(), Bytes::copy_from_slice)?;
@@ -101,7 +103,7 @@ impl<'a> ReadRequest<'a> {
                 b"batchSize" => self.batch_size = value.require_count(name)?,
                 b"singleBatch" => self.is_single_batch = value.require_flag(name)?,
                 // These only grant permissions.
-                b"allowDiskUse" | b"allowPartialResults" => {}
+                b"allowDiskUse" | b"allowPartialResults" => _ = value.require_flag(name)?,
                 b"tailable" | b"awaitData" | b"noCursorTimeout" | b"returnKey" | b"showRecordId" | b"oplogReplay"
                     if !value.is_truthy() => {}
                 _ => self.query.set_common_option(command, name, value)?,
@@ -115,7 +117,9 @@ impl<'a> ReadRequest<'a> {
         for (name, value) in iter_options(command) {
             match name {
                 b"cursor" => self.batch_size = parse_cursor_options(value.require_document(name)?, self.batch_size)?,
-                b"pipeline" | b"explain" | b"allowDiskUse" | b"bypassDocumentValidation" => {}
+                b"pipeline" => {}
+                // No supported stage writes, so there is nothing to validate.
+                b"explain" | b"allowDiskUse" | b"bypassDocumentValidation" => _ = value.require_flag(name)?,
                 _ => self.query.set_common_option(command, name, value)?,
             }
         }
@@ -187,6 +191,7 @@ impl<'a> ReadRequest<'a> {
         }
         let mut pipeline = Pipeline::parse(stages.iter_values(), scope)?;
         let selection = pipeline.extract_selection();
+        let source = &Source { ignores_order: pipeline.ignores_documents(), ..*source };
         let mut scan = source.resume_scan(scan, &selection)?;
         scan.needs_documents = !pipeline.ignores_documents();
         let is_resumable = scan.is_resumable() && pipeline.is_stateless();

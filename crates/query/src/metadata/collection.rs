@@ -23,13 +23,13 @@ pub(crate) struct Collection<'a> {
 
 /// Returns `options` with the values from `changes`, in a fixed order so that equal options have equal bytes.
 pub(crate) fn merge_options(options: Document<'_>, changes: Document<'_>) -> Result<Bytes> {
-    let get_option = |name: &str| changes.get(name).replace_missing(options.get(name));
+    let get_option = |name: &str| if changes.get(name).is_nullish() { options.get(name) } else { changes.get(name) };
     let mut merged = Writer::default();
     for name in VALIDATION_OPTIONS.into_iter().filter(|name| get_option(name) != Document::EMPTY.into()) {
         merged.append(name, get_option(name));
     }
     if !get_option("collation").is_missing()
-        && let Some(collation) = Collation::parse(get_option("collation").require_document("collation")?)?
+        && let Some(collation) = Collation::parse_stored(get_option("collation").require_document("collation")?)?
     {
         merged.append("collation", collation.get_specification());
     }
@@ -40,6 +40,23 @@ fn get_validation_options(record: &CollectionRecord) -> Document<'_> {
     Document::new(record.schema_options.as_ref().filter(|_| record.has_schema_validator()).unwrap_or(&record.options))
 }
 
+/// Returns the validator, its level and its action.
+fn parse_validation_options<'a>(options: Document<'a>, scope: &Scope<'_>) -> Result<(Filter<'a>, &'a str, &'a str)> {
+    let get_option = |name, default| Some(options.get(name)).filter(|value| !value.is_nullish()).unwrap_or(default);
+    let validator = get_option("validator", Document::EMPTY.into()).require_document("validator")?;
+    let level = get_option("validationLevel", "strict".into()).require_str("validationLevel")?;
+    let action = get_option("validationAction", "error".into()).require_str("validationAction")?;
+    if !matches!((level, action), ("off" | "moderate" | "strict", "warn" | "error")) {
+        fail!(BadValue, "invalid validationLevel={level:?} or validationAction={action:?}");
+    }
+    Ok((Filter::parse(validator, scope)?, level, action))
+}
+
+/// Checks the validation options of a command. `Collection::parse` accepts more, because it reads stored ones.
+pub(crate) fn check_validation_options(command: Document<'_>, environment: &Environment<'_>) -> Result<()> {
+    parse_validation_options(command, &Scope::new(environment, None, &[])).map(drop)
+}
+
 impl<'a> Collection<'a> {
     pub fn parse(
         record: &'a CollectionRecord,
@@ -47,15 +64,9 @@ impl<'a> Collection<'a> {
         environment: &Environment<'_>,
     ) -> Result<Self> {
         let collation =
-            Document::new(&record.options).get("collation").as_document().map_or(Ok(None), Collation::parse)?;
-        let [validator, level, action] = VALIDATION_OPTIONS.map(|name| get_validation_options(record).get(name));
-        let validator = validator.replace_missing(Document::EMPTY.into()).require_document("validator")?;
-        let validator = Filter::parse(validator, &Scope::new(environment, collation.as_deref(), &[]))?;
-        let level = level.replace_missing("strict".into()).require_str("validationLevel")?;
-        let action = action.replace_missing("error".into()).require_str("validationAction")?;
-        if !matches!((level, action), ("off" | "moderate" | "strict", "warn" | "error")) {
-            fail!(BadValue, "invalid validationLevel={level:?} or validationAction={action:?}");
-        }
+            Document::new(&record.options).get("collation").as_document().map_or(Ok(None), Collation::parse_stored)?;
+        let scope = Scope::new(environment, collation.as_deref(), &[]);
+        let (validator, level, action) = parse_validation_options(get_validation_options(record), &scope)?;
         let mut indexes = vec![Index::create_primary(record.id, collation.clone())];
         for index in &record.indexes {
             indexes.push(Index::parse(index, collation.as_deref(), environment)?);

@@ -69,7 +69,7 @@ impl<'a> Index<'a> {
         let specification = Document::new(&record.specification);
         let key = specification.get("key").require_document("key")?;
         let pattern = KeyPattern { fields: parse_key_fields(key)?, is_sparse: specification.get("sparse").is_truthy() };
-        let collation = specification.get("collation").as_document().map_or(Ok(None), Collation::parse)?;
+        let collation = specification.get("collation").as_document().map_or(Ok(None), Collation::parse_stored)?;
         let scope = Scope::new(environment, collation.as_deref(), &[]);
         let partial_filter =
             specification.get("partialFilterExpression").as_document().map(|filter| Filter::parse(filter, &scope));
@@ -115,7 +115,13 @@ impl<'a> Index<'a> {
     /// Returns the specification as `listIndexes` reports it.
     pub fn build_specification(&self) -> OwnedValue {
         if !self.is_primary {
-            return Value::Document(self.specification).to_owned_value();
+            let mut specification = Writer::default();
+            specification.append_fields(self.specification);
+            // Without this, an index created from the listing would inherit the collection's collation.
+            if self.collation.is_none() && !self.has_collection_collation {
+                specification.append("collation", build_document! { "locale" => "simple" }.as_value());
+            }
+            return specification.into_value();
         }
         let collation = self.get_collation_specification();
         build_document! { "v" => 2, "key" => self.key, "name" => self.name, "collation" => collation }
@@ -129,7 +135,9 @@ impl IndexRecord {
 
     fn has_equal_fields(&self, other: &Self, names: &[&str]) -> bool {
         let (left, right) = (Document::new(&self.specification), Document::new(&other.specification));
-        names.iter().all(|name| compare_values(left.get(name), right.get(name), None).is_eq())
+        let is_default = |value| matches!(value, Value::Missing | Value::Boolean(false));
+        let mut values = names.iter().map(|name| (left.get(name), right.get(name)));
+        values.all(|(left, right)| (is_default(left) && is_default(right)) || compare_values(left, right, None).is_eq())
     }
 
     /// Returns whether both indexes have the same entries for any documents.
@@ -161,6 +169,18 @@ fn parse_key_fields(key: Document<'_>) -> Result<Vec<KeyField<'_>>> {
     fields.collect()
 }
 
+/// Checks what `normalize_index_specification` tolerates in the indexes of a stored schema.
+pub(crate) fn check_index_options(specification: Document<'_>) -> Result<()> {
+    specification.iter_named().try_for_each(|(name, value)| match name {
+        "v" if !matches!(value.to_exact_integer(), Some(1 | 2)) => {
+            fail!(CannotCreateIndex, "index version v={value} is not supported")
+        }
+        "background" | "dropDups" | "hidden" | "prepareUnique" | "clustered" => value.require_flag(name).map(drop),
+        "collation" => Collation::parse(value.require_document(name)?).map(drop),
+        _ => Ok(()),
+    })
+}
+
 /// Returns a client's specification with defaults filled in, in a fixed order, or `None` if it is that of the
 /// primary index. `Index::parse` checks the partial filter.
 pub(crate) fn normalize_index_specification(
@@ -183,13 +203,13 @@ pub(crate) fn normalize_index_specification(
     }
     let collation = specification.get("collation").replace_missing(collection_options.get("collation"));
     let collation =
-        if collation.is_missing() { None } else { Collation::parse(collation.require_document("collation")?)? };
+        if collation.is_missing() { None } else { Collation::parse_stored(collation.require_document("collation")?)? };
     let collation = collation.as_ref().map_or(Value::Missing, |collation| collation.get_specification());
-    let options = ["unique", "sparse", "partialFilterExpression", "expireAfterSeconds"]
+    let options = ["unique", "background", "sparse", "partialFilterExpression", "expireAfterSeconds"]
         .map(|name| (name, specification.get(name)));
     let mut options = options.into_iter().filter(|option| !option.1.is_missing());
     if compare_values(key.into(), Document::new(PRIMARY_KEY).into(), None).is_eq() {
-        return match options.next() {
+        return match options.find(|option| option.0 != "background") {
             Some((name, _)) => fail!(InvalidIndexSpecificationOption, "option '{name}' is not valid for the _id index"),
             None if collation != collection_options.get("collation") => {
                 fail!(BadValue, "the _id index must have the collection's collation")
@@ -205,7 +225,8 @@ pub(crate) fn normalize_index_specification(
         fail!(CannotCreateIndex, "{name:?} is not a valid name for the index on {key:?}");
     }
     let mut normalized = Writer::default();
-    normalized.append_fields(build_document! { "v" => 2, "key" => key, "name" => name }.as_document());
+    let version = if specification.get("v").to_exact_integer() == Some(1) { 1 } else { 2 };
+    normalized.append_fields(build_document! { "v" => version, "key" => key, "name" => name }.as_document());
     for (option, value) in options {
         match (option, value.to_truncated_integer().map(i32::try_from)) {
             ("partialFilterExpression", _) if specification.get("sparse").is_truthy() => {
@@ -221,6 +242,9 @@ pub(crate) fn normalize_index_specification(
                     "TTL index {name:?} needs one field and expireAfterSeconds in 0..2^31, but has {key:?} and {value}"
                 )
             }
+            // Like MongoDB, keep these even if they are false. Mongoose rebuilds an index whose listing lacks one.
+            ("background", _) => normalized.append(option, value.is_truthy()),
+            ("sparse", _) => normalized.append(option, value.require_flag(option)?),
             _ if value.require_flag(option)? => normalized.append(option, true),
             _ => {}
         }

@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub(crate) use collection::{Collection, VALIDATION_OPTIONS, merge_options};
+pub(crate) use collection::{Collection, VALIDATION_OPTIONS, check_validation_options, merge_options};
 use hearthdb_document::{Document, Environment, Result};
-pub(crate) use index::{Index, normalize_index_specification};
+pub(crate) use index::{Index, check_index_options, normalize_index_specification};
 pub(crate) use progress::{END_POSITION, IndexBuild, Position, Progress, StatisticsState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -189,13 +189,16 @@ impl MetadataCache {
         }
         let entry = match self.entries.get_key_value(encoded) {
             Some((key, metadata)) => (key.clone(), metadata.clone()),
-            None => environment.run_scoped(|| self.insert_entry(encoded, environment))?,
+            None => environment
+                .run_scoped(|| environment.parse_stored_definitions(|| self.insert_entry(encoded, environment)))?,
         };
         Ok(self.latest_entry.insert(entry).1.clone())
     }
 
     fn insert_entry(&mut self, encoded: &[u8], environment: &Environment<'_>) -> Result<(Arc<[u8]>, Arc<Metadata>)> {
-        environment.charge_work(5 * encoded.len())?;
+        let previous_bytes = environment.get_used_memory_bytes();
+        environment.charge_work(10 * encoded.len())?;
+        environment.retain_memory(1024 + 16 * encoded.len())?;
         let metadata =
             Arc::new(Metadata::try_new(Definitions::decode(encoded)?, |Definitions { collections, progress }| {
                 collections
@@ -203,9 +206,9 @@ impl MetadataCache {
                     .map(|record| Collection::parse(record, &progress.index_builds, environment))
                     .collect()
             })?);
-        let size_bytes = 1024 + 16 * encoded.len() + environment.get_used_memory_bytes();
+        let size_bytes = environment.get_used_memory_bytes() - previous_bytes;
         if self.size_bytes + size_bytes > MAX_CACHE_BYTES {
-            *self = Self::default();
+            hearthdb_base::drop_in_background(std::mem::take(self));
         }
         self.size_bytes += size_bytes;
         let key = Arc::<[u8]>::from(encoded);

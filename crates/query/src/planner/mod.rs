@@ -36,7 +36,7 @@ pub(crate) type KeyRanges = SmallVec<[KeyRange; 1]>;
 pub(crate) enum Hint<'a> {
     None,
     Index(&'a Index<'a>),
-    Natural { is_reverse: bool },
+    CollectionScan,
 }
 
 /// To what extent the scan order is the requested order.
@@ -84,10 +84,7 @@ pub(crate) fn plan_selection(
     let candidate = match hint {
         Hint::None => planner.choose_candidate(&selection.filter, &constraints)?,
         Hint::Index(index) => planner.build_candidate(index, &constraints),
-        Hint::Natural { is_reverse } => {
-            let candidate = planner.build_candidate(collection.get_primary_index(), &[]);
-            if selection.sort.fields.is_empty() { Candidate { is_reverse, ..candidate } } else { candidate }
-        }
+        Hint::CollectionScan => planner.build_candidate(collection.get_primary_index(), &[]),
     };
     for conjunct in conjuncts {
         if let (Filter::Or(branches), Hint::None) = (conjunct, hint)
