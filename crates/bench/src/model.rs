@@ -1,7 +1,7 @@
 //! The expected state of one personal database, and the effect of each transaction on it.
 
 use crate::documents::{self, MAX_HABIT_COUNT};
-use bson::RawDocumentBuf;
+use bson::{RawDocumentBuf, oid::ObjectId, rawdoc};
 use rand::Rng;
 use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,19 @@ pub enum Transaction {
     OpenApp,
     EditEntry { entry_id: u32 },
     WeeklyReview { habit_id: usize },
+}
+
+/// The document that a slow writer inserts into `profile`, and deletes after its commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Draft {
+    pub user_id: u64,
+    pub id: [u8; 12],
+}
+
+impl Draft {
+    pub fn build_document(&self) -> RawDocumentBuf {
+        rawdoc! {"_id": ObjectId::from(self.id), "author_id": self.user_id as i64}
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

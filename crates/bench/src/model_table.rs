@@ -1,16 +1,18 @@
 //! The models of all databases, shared by the generator's threads and kept in the model file between commands.
 //!
 //! A database that no transaction has used takes 16 bytes. The file is the format version (u32), the CRC-32C of the
-//! payload (u32), both little-endian, and a postcard payload: the `Dataset`, then an optional list of models. The list
-//! is absent while a run is in progress, so that an interrupted run cannot leave outdated models.
+//! payload (u32), both little-endian, and a postcard payload: the `Dataset`, then an optional list of models, then the
+//! unresolved drafts, which version 1 lacks. The list of models is absent while a run is in progress, so that an
+//! interrupted run cannot leave outdated models.
 
-use crate::model::{DatabaseModel, Shape};
-use anyhow::{Context, Result, ensure};
+use crate::model::{DatabaseModel, Draft, Shape};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Dataset {
@@ -36,6 +38,8 @@ pub struct ModelTable {
     pub dataset: Dataset,
     /// Only `try_lock` is used while tasks run, so holding a guard across an `await` blocks no thread.
     slots: Vec<Mutex<Slot>>,
+    /// The drafts whose commit or deletion has an unknown outcome. Their databases may or may not contain them.
+    unresolved_drafts: Mutex<BTreeSet<Draft>>,
 }
 
 /// Exclusive use of one database and its model.
@@ -59,7 +63,11 @@ impl Lease<'_> {
 
 impl ModelTable {
     pub fn new(dataset: Dataset) -> Self {
-        Self { slots: (0..dataset.database_count).map(|_| Mutex::default()).collect(), dataset }
+        Self {
+            slots: (0..dataset.database_count).map(|_| Mutex::default()).collect(),
+            dataset,
+            unresolved_drafts: Mutex::default(),
+        }
     }
 
     /// Returns `None` if another task holds the database.
@@ -68,36 +76,45 @@ impl ModelTable {
         Some(Lease { index, database_name: self.dataset.get_database_name(index), dataset: &self.dataset, slot })
     }
 
+    /// The guard must not be held across an `await`.
+    pub fn lock_unresolved_drafts(&self) -> MutexGuard<'_, BTreeSet<Draft>> {
+        self.unresolved_drafts.lock().expect("no code panics while it holds the drafts")
+    }
+
     /// Returns the table, and whether the file had its models.
     pub fn read_file(path: &Path) -> Result<(Self, bool)> {
         let bytes = std::fs::read(path);
         let bytes = bytes.with_context(|| format!("cannot read the model file {path:?}; run `bench load` first"))?;
         let (header, payload) = bytes.split_at_checked(8).unwrap_or_default();
-        ensure!(header == build_header(payload), "{path:?} is not an intact model file of version {FORMAT_VERSION}");
-        let (dataset, slots): (Dataset, Option<Vec<Mutex<Slot>>>) = postcard::from_bytes(payload)?;
+        let version = (1..=FORMAT_VERSION).find(|version| header == build_header(*version, payload));
+        let version = version
+            .with_context(|| format!("{path:?} is not an intact model file of version 1 to {FORMAT_VERSION}"))?;
+        let ((dataset, slots), remainder): ((Dataset, Option<Vec<Mutex<Slot>>>), _) =
+            postcard::take_from_bytes(payload)?;
+        let unresolved_drafts = if version == 1 { Mutex::default() } else { postcard::from_bytes(remainder)? };
         Ok(match slots {
-            Some(slots) => (Self { dataset, slots }, true),
+            Some(slots) => (Self { dataset, slots, unresolved_drafts }, true),
             None => (Self::new(dataset), false),
         })
     }
 
     /// No lease may be held during this call.
     pub fn write_file(&self, path: &Path) -> Result<()> {
-        write_payload(path, &(&self.dataset, Some(&self.slots)))
+        write_payload(path, &(&self.dataset, Some(&self.slots), &self.unresolved_drafts))
     }
 
     pub fn write_file_without_models(&self, path: &Path) -> Result<()> {
-        write_payload(path, &(&self.dataset, None::<()>))
+        write_payload(path, &(&self.dataset, None::<()>, &self.unresolved_drafts))
     }
 }
 
-fn build_header(payload: &[u8]) -> Vec<u8> {
-    [FORMAT_VERSION, crc32c::crc32c(payload)].map(u32::to_le_bytes).concat()
+fn build_header(version: u32, payload: &[u8]) -> Vec<u8> {
+    [version, crc32c::crc32c(payload)].map(u32::to_le_bytes).concat()
 }
 
 fn write_payload(path: &Path, value: &impl Serialize) -> Result<()> {
     let payload = postcard::to_stdvec(value)?;
-    let result = std::fs::write(path, [build_header(&payload), payload].concat());
+    let result = std::fs::write(path, [build_header(FORMAT_VERSION, &payload), payload].concat());
     result.with_context(|| format!("cannot write the model file {path:?}"))
 }
 
@@ -121,6 +138,10 @@ mod tests {
         let mut lease = reopened.try_lease(1).unwrap();
         let (name, model) = lease.get_name_and_model();
         assert_eq!((has_models, name, model.entry_count), (true, "user_11", shape.entry_count + 1));
+
+        let payload = postcard::to_stdvec(&(&table.dataset, Some(&table.slots))).unwrap();
+        std::fs::write(file.path(), [build_header(1, &payload), payload].concat()).unwrap();
+        assert!(ModelTable::read_file(file.path()).unwrap().0.try_lease(1).unwrap().was_used());
 
         table.write_file_without_models(file.path()).unwrap();
         assert!(!ModelTable::read_file(file.path()).unwrap().1);

@@ -3,14 +3,14 @@
 use crate::CommonArguments;
 use crate::documents::{PROFILE_ID, compute_created_at};
 use crate::error::{Error, Result, check_range};
-use crate::model::{DatabaseModel, Shape};
+use crate::model::{DatabaseModel, Draft, Shape};
 use crate::model_table::{Lease, ModelTable};
 use crate::statements::{Statements, build_find_by_id};
 use crate::target::Target;
 use crate::threads::{BulkReport, run_for_each};
 use crate::transactions::{Read, check_read, list_reads};
 use anyhow::Context;
-use bson::{RawDocument, rawdoc};
+use bson::{RawDocument, RawDocumentBuf, oid::ObjectId, rawdoc};
 use hearthdb_client::{Session, reply::get_integer};
 
 const CONNECTION_COUNT: usize = 64;
@@ -60,6 +60,35 @@ async fn read_model(statements: &mut Statements<'_>, model: &mut DatabaseModel) 
     statements.read_cursor(&command, read_revision).await
 }
 
+/// Accepts the drafts that an interrupted run has left, whose outcomes were lost with it.
+async fn read_drafts(statements: &mut Statements<'_>, table: &ModelTable, user_id: u64) -> Result<()> {
+    let add_draft = |document: &RawDocument| {
+        table.lock_unresolved_drafts().insert(Draft {
+            user_id,
+            id: document.get_object_id("_id").map_err(hearthdb_client::Error::from)?.bytes(),
+        });
+        Ok(())
+    };
+    statements.read_cursor(&rawdoc! {"find": "profile", "filter": {"_id": {"$type": "objectId"}}}, add_draft).await
+}
+
+/// Returns the unresolved drafts that the database contains, in `_id` order.
+async fn find_unresolved_drafts(
+    statements: &mut Statements<'_>,
+    table: &ModelTable,
+    user_id: u64,
+) -> Result<Vec<RawDocumentBuf>> {
+    let range = Draft { user_id, id: [0; 12] }..=Draft { user_id, id: [u8::MAX; 12] };
+    let drafts = Vec::from_iter(table.lock_unresolved_drafts().range(range).copied());
+    let mut documents = Vec::new();
+    for draft in drafts {
+        if statements.count_documents("profile", rawdoc! {"_id": ObjectId::from(draft.id)}).await? > 0 {
+            documents.push(draft.build_document());
+        }
+    }
+    Ok(documents)
+}
+
 /// Checks the counters, and through the secondary indexes the number of documents that were added to `baseline`.
 async fn reconcile_counters(statements: &mut Statements<'_>, model: &DatabaseModel, baseline: Shape) -> Result<()> {
     check_read(statements, model, Read::Profile).await?;
@@ -99,7 +128,16 @@ pub fn open_model_table(target: &Target) -> anyhow::Result<ModelTable> {
     let (table, has_models) = ModelTable::read_file(&target.model_file)?;
     if !has_models {
         eprintln!("The previous run was interrupted, so its commits cannot be checked. Reading the current counters.");
-        visit_databases(target, &table, "Models rebuilt", |_| true, read_model)?;
+        visit_databases(
+            target,
+            &table,
+            "Models rebuilt",
+            |_| true,
+            async |statements, model| {
+                read_drafts(statements, &table, model.user_id).await?;
+                read_model(statements, model).await
+            },
+        )?;
         table.write_file(&target.model_file)?;
     }
     Ok(table)
@@ -127,9 +165,12 @@ pub fn verify_databases(common: &CommonArguments) -> anyhow::Result<BulkReport> 
         "Databases verified",
         |_| true,
         async |statements, model| {
+            let drafts = find_unresolved_drafts(statements, &table, model.user_id).await?;
             for (collection, documents) in model.build_collections() {
                 let command = rawdoc! {"find": collection, "filter": {}, "sort": {"_id": 1}};
-                statements.expect_documents(&command, documents).await?;
+                // An ObjectId sorts after the profile's numeric id.
+                let drafts = drafts.iter().filter(|_| collection == "profile").cloned();
+                statements.expect_documents(&command, documents.chain(drafts)).await?;
             }
             reconcile_counters(statements, model, empty_shape).await
         },

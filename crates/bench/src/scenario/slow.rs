@@ -5,7 +5,7 @@
 
 use crate::context::{LEASE_RETRY_INTERVAL, Task, ThreadContext, sample_arrival_gap};
 use crate::error::{Error, Result};
-use crate::model::DatabaseModel;
+use crate::model::{DatabaseModel, Draft};
 use crate::statements::{Statements, check_write_count};
 use crate::transactions::{Read, check_read};
 use crate::verify::resolve_outcome;
@@ -89,9 +89,16 @@ async fn open_snapshot(context: &ThreadContext<'_>, session: &mut Session) -> Re
 /// Inserts a document and commits. A conflict counts as a failure unless the habit that was read has changed.
 /// Deleting the document afterwards checks that it exists if and only if the commit was acknowledged.
 async fn commit_draft(context: &ThreadContext<'_>, statements: &mut Statements<'_>, snapshot: &Snapshot) -> Result<()> {
-    let draft_id = ObjectId::new();
-    statements.insert_document("profile", rawdoc! {"_id": draft_id, "habit_id": snapshot.habit_id as i64}).await?;
-    let expected_count = match statements.session.commit_transaction().await {
+    let (table, draft_id) = (context.run.table, ObjectId::new());
+    let draft = Draft { user_id: snapshot.model.user_id, id: draft_id.bytes() };
+    statements.insert_document("profile", draft.build_document()).await?;
+    // The draft stays unresolved after an error with an unknown outcome, and if this future is cancelled.
+    table.lock_unresolved_drafts().insert(draft);
+    let result = statements.session.commit_transaction().await;
+    if result.as_ref().is_err_and(|error| error.has_label("TransientTransactionError")) {
+        table.lock_unresolved_drafts().remove(&draft);
+    }
+    let expected_count = match result {
         Ok(()) => 1,
         Err(error) if error.get_code() == Some(WRITE_CONFLICT_CODE) && has_habit_changed(context, snapshot).await => {
             context.add_count("slow_writers_with_real_conflict", 1);
@@ -101,6 +108,7 @@ async fn commit_draft(context: &ThreadContext<'_>, statements: &mut Statements<'
     };
     let delete = rawdoc! {"delete": "profile", "deletes": [{"q": {"_id": draft_id}, "limit": 1}], "ordered": true};
     let reply = statements.session.run_retryable_write(&snapshot.database, &delete).await?;
+    table.lock_unresolved_drafts().remove(&draft);
     check_write_count(&snapshot.database, &reply, expected_count)
 }
 
