@@ -128,6 +128,10 @@ fn install_logging(config: &NodeConfig) {
         LogFormat::Text => builder.init(),
     }
     std::panic::set_hook(Box::new(|panic| {
+        if hearthdb_protocol::worker::is_catching_panic() {
+            // A backtrace takes too long for a worker thread, and the message may contain document values.
+            return tracing::error!(location = ?panic.location(), "a statement panicked");
+        }
         tracing::error!(thread = std::thread::current().name(), backtrace = %Backtrace::force_capture(), "{panic}");
         std::process::exit(PANIC_EXIT_CODE);
     }));
