@@ -1,7 +1,7 @@
 //! Prints replies as text or JSON, and shows progress on a terminal.
 
 use bson::{Bson, Document};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use std::io::{self, Write};
 
 /// Draws on standard error, and only if that is a terminal.
@@ -33,6 +33,10 @@ pub fn format_fields(document: &Document, fields: &[&str]) -> Vec<String> {
     fields.iter().map(|field| format_value(document.get(field))).collect()
 }
 
+pub fn format_size(document: &Document, field: &str) -> String {
+    document.get_i64(field).map_or_else(|_| format_value(None), |size| HumanBytes(size.unsigned_abs()).to_string())
+}
+
 /// Returns the documents in the array `field`, or none if it is missing.
 pub fn list_documents<'a>(document: &'a Document, field: &str) -> impl Iterator<Item = &'a Document> + use<'a> {
     document.get(field).and_then(Bson::as_array).into_iter().flatten().filter_map(Bson::as_document)
@@ -53,6 +57,16 @@ pub fn print_reply(reply: Document, prints_json: bool) -> anyhow::Result<()> {
         }
         None => print_line(format!("{field}: {}", format_value(Some(value)))),
     })
+}
+
+/// Prints one failed item of a command that continues with the others. `error` has `name` and `errmsg`.
+pub fn print_failure(error: &Document, prints_json: bool) -> anyhow::Result<()> {
+    if prints_json {
+        // `index` refers to the batch, which the user does not see.
+        return print_line(format_json(error.clone().into_iter().filter(|(field, _)| field != "index").collect()));
+    }
+    eprintln!("{}", format_fields(error, &["name", "errmsg"]).join(": "));
+    Ok(())
 }
 
 /// Prints nothing if there are no rows.

@@ -3,12 +3,13 @@
 //! The commands are idempotent, so an interrupted run can be repeated with the same names.
 
 use super::run_and_print;
-use crate::input::DatabaseNames;
-use crate::output::{create_progress_bar, format_fields, format_json, list_documents, print_line, print_reply};
+use crate::input::{DatabaseNames, InvalidName};
+use crate::output::{create_progress_bar, list_documents, print_failure, print_reply};
 use crate::remote::Connection;
 use anyhow::ensure;
 use bson::{Bson, Document, doc};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use hearthdb_document::ErrorCode;
 use std::pin::pin;
 
 const MAX_BATCHES_IN_FLIGHT: usize = 16;
@@ -22,38 +23,41 @@ pub async fn run_for_each_database(
     batch_size: usize,
 ) -> anyhow::Result<()> {
     let build_command = |name: String, value: Bson| [(name, value)].into_iter().chain(options.clone()).collect();
-    if let Some(name) = names.get_single_name() {
+    if let Some(name) = names.get_single_name()? {
         return run_and_print(connection, build_command(command_name.to_owned(), name.into())).await;
     }
     let progress = create_progress_bar(names.count_names()?);
-    let run_batch = async |batch: Vec<anyhow::Result<String>>| {
-        let batch = batch.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
-        let name_count = batch.len() as u64;
-        let reply = connection.run_admin_command(build_command(format!("{command_name}s"), batch.into())).await?;
+    let run_batch = async |batch: Vec<anyhow::Result<Result<String, InvalidName>>>| {
+        let (name_count, mut valid_names, mut failures) = (batch.len() as u64, Vec::new(), Vec::new());
+        for name in batch {
+            match name? {
+                Ok(name) => valid_names.push(name),
+                Err(error) => {
+                    let code = ErrorCode::InvalidNamespace.get_number();
+                    failures.push(doc! {"name": &error.name, "code": code, "errmsg": error.to_string()});
+                }
+            }
+        }
+        if !valid_names.is_empty() {
+            let reply =
+                connection.run_admin_command(build_command(format!("{command_name}s"), valid_names.into())).await?;
+            failures.extend(list_documents(&reply, "errors").cloned());
+        }
         progress.inc(name_count);
-        anyhow::Ok(reply)
+        anyhow::Ok(failures)
     };
     let batches = stream::iter(names.read_names()?).chunks(batch_size);
-    let mut replies = pin!(batches.map(run_batch).buffer_unordered(MAX_BATCHES_IN_FLIGHT));
+    let mut results = pin!(batches.map(run_batch).buffer_unordered(MAX_BATCHES_IN_FLIGHT));
     let mut failure_count = 0;
-    while let Some(reply) = replies.try_next().await? {
-        for error in list_documents(&reply, "errors") {
+    while let Some(failures) = results.try_next().await? {
+        for failure in failures {
             failure_count += 1;
-            progress.suspend(|| print_failure(error, connection.prints_json))?;
+            progress.suspend(|| print_failure(&failure, connection.prints_json))?;
         }
     }
     progress.finish_and_clear();
     let total_count = progress.position() as i64;
     print_reply(doc! {"succeeded": total_count - failure_count, "failed": failure_count}, connection.prints_json)?;
     ensure!(failure_count == 0, "{command_name} failed for {failure_count} of {total_count} databases");
-    Ok(())
-}
-
-fn print_failure(error: &Document, prints_json: bool) -> anyhow::Result<()> {
-    if prints_json {
-        // `index` refers to the batch, which the user does not see.
-        return print_line(format_json(error.clone().into_iter().filter(|(field, _)| field != "index").collect()));
-    }
-    eprintln!("{}", format_fields(error, &["name", "errmsg"]).join(": "));
     Ok(())
 }

@@ -2,11 +2,10 @@
 
 use super::bulk::run_for_each_database;
 use super::{NameArg, run_and_print};
-use crate::input::{DatabaseNames, open_text_file};
+use crate::input::{DatabaseNames, read_json_document};
 use crate::output::print_reply;
 use crate::remote::{Connection, remove_null_fields};
-use anyhow::Context;
-use bson::{Document, doc};
+use bson::doc;
 use std::path::PathBuf;
 
 /// The names per bulk command that only writes to the catalog, and per one that waits for data to be copied.
@@ -43,6 +42,9 @@ pub struct SchemaArgs {
     /// Extended JSON of the form {"COLLECTION": {"validator": {...}, "indexes": [...]}}; - is standard input
     #[arg(long)]
     file: PathBuf,
+    /// Fail unless the schema has this version now; 0 means that it must not exist
+    #[arg(long, value_name = "VERSION")]
+    expected_version: Option<u32>,
 }
 
 pub async fn create_databases(connection: &Connection, args: CreateArgs) -> anyhow::Result<()> {
@@ -61,9 +63,7 @@ pub async fn drop_database(connection: &Connection, args: NameArg) -> anyhow::Re
 }
 
 pub async fn apply_schema(connection: &Connection, args: SchemaArgs) -> anyhow::Result<()> {
-    let describe_error = || format!("{} is not an Extended JSON object", args.file.display());
-    let object: serde_json::Map<_, _> =
-        serde_json::from_reader(open_text_file(&args.file)?).with_context(describe_error)?;
-    let collections = Document::try_from(object).with_context(describe_error)?;
-    run_and_print(connection, doc! {"applySchema": &args.name, "collections": collections}).await
+    let (collections, expected_version) = (read_json_document(&args.file)?, args.expected_version.map(i64::from));
+    let command = doc! {"applySchema": &args.name, "collections": collections, "expectedVersion": expected_version};
+    run_and_print(connection, remove_null_fields(command)).await
 }

@@ -12,7 +12,7 @@ pub struct Listing {
     command_name: &'static str,
     reply_field: &'static str,
     /// The first column is the name.
-    columns: &'static [&'static str],
+    pub columns: &'static [&'static str],
 }
 
 const DATABASES: Listing = Listing {
@@ -27,6 +27,11 @@ pub const MOVES: Listing = Listing {
 };
 pub const SCHEMAS: Listing =
     Listing { command_name: "listSchemas", reply_field: "schemas", columns: &["name", "version", "collections"] };
+pub const SCHEMA_FAILURES: Listing = Listing {
+    command_name: "listSchemaFailures",
+    reply_field: "failures",
+    columns: &["database", "schema", "adoptedVersion", "failedVersion", "reason"],
+};
 pub const USERS: Listing =
     Listing { command_name: "usersInfo", reply_field: "users", columns: &["user", "roles", "autoCreateRegion"] };
 

@@ -3,6 +3,7 @@
 mod bulk;
 mod databases;
 mod listing;
+mod operations;
 mod regions;
 mod status;
 mod users;
@@ -46,6 +47,9 @@ pub enum AdminCommand {
     /// List schemas: name, version and definition
     #[command(alias = "listSchemas")]
     ListSchemas(Remote<ListArgs>),
+    /// List the databases that cannot adopt their schema: database, schema, adopted version, failed version and reason
+    #[command(alias = "listSchemaFailures")]
+    ListSchemaFailures(Remote<ListArgs>),
     /// Create a user
     #[command(alias = "createUser")]
     CreateUser(Remote<users::UserArgs>),
@@ -73,6 +77,15 @@ pub enum AdminCommand {
     /// Show the databases of a region with the most transaction conflicts
     #[command(alias = "listContendedDatabases")]
     ListContendedDatabases(Remote<regions::ContentionArgs>),
+    /// Show the databases of a region that use the most CPU, memory or disk
+    #[command(alias = "listTopDatabases")]
+    ListTopDatabases(Remote<operations::TopArgs>),
+    /// Show the operations that are running in a region, oldest first
+    #[command(alias = "currentOp")]
+    ListOperations(Remote<operations::ListArgs>),
+    /// Interrupt a running operation, and abort its transaction
+    #[command(alias = "killOp")]
+    KillOperation(Remote<operations::KillArgs>),
 }
 
 #[derive(clap::Args)]
@@ -92,6 +105,7 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::DropDatabase(remote) => remote.run_with(databases::drop_database).await,
         AdminCommand::ApplySchema(remote) => remote.run_with(databases::apply_schema).await,
         AdminCommand::ListSchemas(remote) => print_listing(remote, &listing::SCHEMAS).await,
+        AdminCommand::ListSchemaFailures(remote) => print_listing(remote, &listing::SCHEMA_FAILURES).await,
         AdminCommand::CreateUser(remote) => remote.run_with(users::create_user).await,
         AdminCommand::UpdateUser(remote) => remote.run_with(users::update_user).await,
         AdminCommand::DropUser(remote) => run_name_command(remote, "dropUser").await,
@@ -101,6 +115,9 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::ConfigureRegion(remote) => remote.run_with(regions::configure_region).await,
         AdminCommand::DecommissionStore(remote) => remote.run_with(regions::decommission_store).await,
         AdminCommand::ListContendedDatabases(remote) => remote.run_with(regions::print_contention).await,
+        AdminCommand::ListTopDatabases(remote) => remote.run_with(operations::print_top_databases).await,
+        AdminCommand::ListOperations(remote) => remote.run_with(operations::print_operations).await,
+        AdminCommand::KillOperation(remote) => remote.run_with(operations::kill_operation).await,
     }
 }
 

@@ -1,18 +1,18 @@
 //! `status` and `describe-region`.
 
 use super::NameArg;
-use crate::output::{format_fields, format_value, list_documents, print_line, print_reply, print_table};
+use super::listing::SCHEMA_FAILURES;
+use crate::output::{format_fields, format_size, format_value, list_documents, print_line, print_reply, print_table};
 use crate::remote::Connection;
 use anyhow::ensure;
 use bson::{Document, doc};
-use indicatif::HumanBytes;
 
-/// `list-moves` shows all of them.
-const MAX_SHOWN_MOVE_COUNT: i32 = 10;
+/// `list-moves` and `list-schema-failures` show all of them.
+const MAX_SHOWN_ITEM_COUNT: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// Exit with code 1 unless the catalog, every store and every shard are healthy
+    /// Exit with code 1 unless the catalog, every store and every shard are healthy, and no database fails to adopt its schema
     #[arg(long)]
     check: bool,
 }
@@ -21,10 +21,16 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
     let mut status = connection.run_admin_command(doc! {"describeCluster": 1}).await?;
     let catalog = status.get_document("catalog")?.clone();
     if !catalog.contains_key("error") {
-        let reply = connection.run_admin_command(doc! {"listMoves": 1, "limit": MAX_SHOWN_MOVE_COUNT}).await?;
+        let reply = connection.run_admin_command(doc! {"listMoves": 1, "limit": MAX_SHOWN_ITEM_COUNT}).await?;
         status.insert("moves", reply.get("moves"));
     }
-    let is_healthy = is_catalog_healthy(&catalog) && list_documents(&status, "regions").all(is_region_healthy);
+    let failure_count = catalog.get_i64("schemaFailureCount").unwrap_or(0);
+    if failure_count > 0 {
+        let reply = connection.run_admin_command(doc! {"listSchemaFailures": 1, "limit": MAX_SHOWN_ITEM_COUNT}).await?;
+        status.insert("schemaFailures", reply.get("failures"));
+    }
+    let is_healthy =
+        is_catalog_healthy(&catalog) && failure_count == 0 && list_documents(&status, "regions").all(is_region_healthy);
     if connection.prints_json {
         status.insert("isHealthy", is_healthy);
         print_reply(status, true)?;
@@ -33,6 +39,11 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
         let fields = ["database", "fromRegion", "toRegion", "state", "reason"];
         let moves = list_documents(&status, "moves").map(|entry| format_fields(entry, &fields));
         print_table(&["MOVING DATABASE", "FROM", "TO", "STATE", "WAITING FOR"], moves)?;
+        if failure_count > 0 {
+            print_line(format!("Databases that cannot adopt their schema: {failure_count}"))?;
+            let rows = list_documents(&status, "schemaFailures").map(|row| format_fields(row, SCHEMA_FAILURES.columns));
+            print_table(&["DATABASE", "SCHEMA", "ADOPTED", "FAILED", "REASON"], rows)?;
+        }
         for region in list_documents(&status, "regions") {
             print_line("")?;
             print_region(region.get_str("name")?, region, |shard| !is_shard_healthy(shard))?;
@@ -107,8 +118,4 @@ fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> 
 fn format_replica(replica: &Document) -> String {
     let [node, state, lag] = ["node", "state", "lagEntries"].map(|field| format_value(replica.get(field)));
     if state == "healthy" && lag == "0" { node } else { format!("{node} ({state}, {lag} entries behind)") }
-}
-
-fn format_size(document: &Document, field: &str) -> String {
-    document.get_i64(field).map_or_else(|_| format_value(None), |size| HumanBytes(size.unsigned_abs()).to_string())
 }

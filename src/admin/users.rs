@@ -7,13 +7,16 @@ use bson::{Document, doc};
 use hearthdb_runtime::secret::Secret;
 use std::path::PathBuf;
 
+const CLUSTER_ROLES: [&str; 4] = ["root", "clusterMonitor", "backup", "restore"];
+
 #[derive(clap::Args)]
 pub struct UserArgs {
     name: String,
     /// The file with the password, for example /dev/stdin. Without it, create-user generates one and prints it
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
-    /// All roles of the user: root, or read, readWrite or dbOwner with a database, for example readWrite@user_*
+    /// All roles of the user: root, clusterMonitor, backup or restore, or read, readWrite, dbOwner or userAdmin with a
+    /// database, for example readWrite@user_*
     #[arg(long, alias = "role", value_name = "ROLE@DATABASE", value_delimiter = ',', value_parser = parse_role)]
     roles: Option<Vec<Document>>,
     /// Create missing databases in this region on the user's first write. An empty value turns that off
@@ -21,9 +24,12 @@ pub struct UserArgs {
     auto_create_region: Option<String>,
 }
 
-fn parse_role(text: &str) -> Result<Document, &'static str> {
-    let (role, database) =
-        if text == "root" { (text, "admin") } else { text.split_once('@').ok_or("expected ROLE@DATABASE")? };
+fn parse_role(text: &str) -> Result<Document, String> {
+    let (role, database) = if CLUSTER_ROLES.contains(&text) {
+        (text, "admin")
+    } else {
+        text.split_once('@').ok_or_else(|| format!("expected ROLE@DATABASE or one of {CLUSTER_ROLES:?}"))?
+    };
     Ok(doc! {"role": role, "db": database})
 }
 

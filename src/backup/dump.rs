@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use hearthdb_client::reply::parse_cursor_batch;
 use hearthdb_client::{CallbackError, Session};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -74,7 +74,7 @@ async fn select_databases<'a>(
         let command = remove_null_fields(doc! {"listDatabases": 1, "prefix": &args.prefix, "limit": MAX_PAGE_SIZE});
         return Ok((connection.stream_databases(command, args.region.as_deref()).await?.boxed_local(), None));
     }
-    let names = args.names.read_names()?.collect::<anyhow::Result<BTreeSet<_>>>()?;
+    let names = args.names.collect_names()?;
     let name_count = names.len() as u64;
     let descriptions = stream::iter(names).map(move |name| async move {
         let mut description = connection.run_admin_command(doc! {"describeDatabase": &name}).await?;

@@ -1,6 +1,7 @@
 //! Merges the configuration file with overrides, and attributes each mistake to its origin and key.
 
 use super::NodeConfig;
+use crate::input::{check_characters, read_text_file};
 use serde::Serialize;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -99,10 +100,34 @@ fn is_within(key: &str, ancestor: &str) -> bool {
 
 fn read_table(path: &Path) -> Result<Table, ConfigError> {
     let build_error = |problem: String| ConfigError { origin: path.display().to_string(), problem };
-    let text = std::fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
+    let text = read_text_file(path).map_err(|error| build_error(error.to_string()))?;
     let mut table = text.parse::<Table>().map_err(|error| build_error(error.to_string()))?;
+    for (key, value) in &table {
+        check_strings(key, value)
+            .map_err(|KeyError { key, problem }| build_error(format!("key `{key}`: {problem}")))?;
+    }
     resolve_paths(&mut table, path.parent().unwrap_or(path));
     Ok(table)
+}
+
+/// Rejects the names, addresses and paths within `value` that differ from how they look.
+fn check_strings(key: &str, value: &Value) -> Result<(), KeyError> {
+    let check_text = |text: &str| {
+        let result =
+            if text.trim() == text { check_characters(text) } else { Err("starts or ends with white space".into()) };
+        result.map_err(|problem| KeyError::new(key, format!("{text:?} {problem}")))
+    };
+    match value {
+        Value::String(text) => check_text(text),
+        Value::Array(items) => {
+            items.iter().enumerate().try_for_each(|(index, item)| check_strings(&format!("{key}[{index}]"), item))
+        }
+        Value::Table(table) => table.iter().try_for_each(|(name, item)| {
+            check_text(name)?;
+            check_strings(&format!("{key}.{name}"), item)
+        }),
+        _ => Ok(()),
+    }
 }
 
 /// Interprets the relative paths in `table` against `directory`. The key of every path ends in `_file` or `_dir`.

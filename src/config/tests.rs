@@ -56,6 +56,12 @@ fn name_the_file_and_the_key_of_a_mistake() {
         ("= 50", "= fifty", "TOML parse error at line 14"),
         ("127.0.0.1:7003", "127.0.0.1", "key `regions[1].stores[0].address`: expected HOST:PORT"),
         ("127.0.0.1:7003", "127.0.0.1:7002", "key `regions[1].stores[0].address`: \"127.0.0.1:7002\" is listed twice"),
+        (
+            "cluster.secret",
+            "cluster.secret\u{200b}",
+            "key `secret_file`: \"cluster.secret\\u{200b}\" contains the invisible",
+        ),
+        ("zone = \"a\"", "zone = \"a \"", "key `regions[1].stores[0].zone`: \"a \" starts or ends"),
         ("eu-west", "us-east", "key `regions[1].name`: \"us-east\" is listed twice"),
         ("region = \"us-east\"", "region = \"us\"", "key `catalog_nodes[0].region`: \"us\" is not listed"),
         ("name = \"eu-1\"\n", "", "key `name`: missing"),

@@ -1,0 +1,198 @@
+//! Database names from the command line and from a file with one name per line.
+
+use super::{check_characters, open_text_file};
+use anyhow::Context;
+use icu_normalizer::ComposingNormalizerBorrowed;
+use icu_properties::CodePointMapData;
+use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
+use std::io::{self, BufRead};
+use std::path::PathBuf;
+
+const COLUMN_HEADERS: [&str; 8] = ["name", "names", "database", "databases", "databasename", "db", "dbname", "id"];
+
+#[derive(clap::Args)]
+#[group(id = "selection", required = true, multiple = true, args = ["names", "file"])]
+pub struct DatabaseNames {
+    /// The names of the databases
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// Read names from this file, one per line; - is standard input
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Accept names that contain punctuation, invisible characters or non-normalized Unicode
+    #[arg(long)]
+    verbatim: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{location}{name:?} {problem}; if that is the name, pass --verbatim")]
+pub struct InvalidName {
+    pub name: String,
+    location: String,
+    problem: String,
+}
+
+impl DatabaseNames {
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.file.is_none()
+    }
+
+    pub fn get_single_name(&self) -> Result<Option<&str>, InvalidName> {
+        let ([name], None) = (&self.names[..], &self.file) else { return Ok(None) };
+        self.check_argument(name).map(|()| Some(name.as_str()))
+    }
+
+    /// Streams the names, without blank lines and surrounding spaces. More names may follow an `InvalidName`, and none
+    /// follows an I/O error.
+    pub fn read_names(&self) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Result<String, InvalidName>>>> {
+        let describe_error = || format!("cannot read {}", self.file.clone().unwrap_or_default().display());
+        let reader = self.file.as_deref().map(open_text_file).transpose().with_context(describe_error)?;
+        let mut is_first_name = true;
+        let parse_line = move |(line, line_number): (io::Result<String>, u64)| {
+            let line = match line {
+                Ok(line) => line,
+                Err(error) => return Some(Err(error).with_context(describe_error)),
+            };
+            // Each part of a concatenated file may start with a byte order mark.
+            let name = line.trim_start_matches('\u{feff}').trim_matches([' ', '\t']).to_owned();
+            if name.is_empty() {
+                return None;
+            }
+            Some(Ok(match check_line(&name, std::mem::take(&mut is_first_name)) {
+                Err(problem) if !self.verbatim || name.contains(char::REPLACEMENT_CHARACTER) => {
+                    let name = name.chars().take(100).collect();
+                    Err(InvalidName { name, location: format!("line {line_number}: "), problem })
+                }
+                _ => Ok(name),
+            }))
+        };
+        let arguments = self.names.iter().map(|name| Ok(self.check_argument(name).map(|()| name.clone())));
+        Ok(arguments.chain(reader.into_iter().flat_map(split_lines).zip(1..).filter_map(parse_line)))
+    }
+
+    /// Returns the distinct names, or the first invalid one as an error.
+    pub fn collect_names(&self) -> anyhow::Result<std::collections::BTreeSet<String>> {
+        self.read_names()?.map(|name| Ok(name??)).collect()
+    }
+
+    /// Returns `None` if the names come from a pipe, which can be read only once.
+    pub fn count_names(&self) -> anyhow::Result<Option<u64>> {
+        if self.file.as_ref().is_some_and(|path| path.as_os_str() == "-" || !path.is_file()) {
+            return Ok(None);
+        }
+        self.read_names()?.try_fold(0, |count, name| name.map(|_| count + 1)).map(Some)
+    }
+
+    /// The shell has already removed quotes and comments from an argument, so most punctuation in it is intended.
+    fn check_argument(&self, name: &str) -> Result<(), InvalidName> {
+        let result = match name.chars().find(|character| matches!(character, ',' | ';')) {
+            _ if self.verbatim => Ok(()),
+            Some(separator) => Err(format!("contains {separator:?}, but names are separated by spaces")),
+            None => check_characters(name),
+        };
+        result.map_err(|problem| InvalidName { name: name.to_owned(), location: String::new(), problem })
+    }
+}
+
+/// Splits at `\n`, `\r\n` and `\r`. Invalid UTF-8 becomes U+FFFD.
+fn split_lines(reader: impl BufRead) -> impl Iterator<Item = io::Result<String>> {
+    reader.split(b'\n').flat_map(|line| match line {
+        Ok(line) => {
+            let text = String::from_utf8_lossy(line.strip_suffix(b"\r").unwrap_or(&line));
+            text.split('\r').map(|part| Ok(part.to_owned())).collect()
+        }
+        Err(error) => vec![Err(error)],
+    })
+}
+
+fn is_letter_or_digit(character: char) -> bool {
+    character.is_alphanumeric()
+        || GeneralCategoryGroup::Mark.contains(CodePointMapData::<GeneralCategory>::new().get(character))
+}
+
+fn check_line(name: &str, is_first_name: bool) -> Result<(), String> {
+    if name.contains([' ', '\t']) {
+        return Err("has several words or columns, but one name per line is expected".into());
+    }
+    check_characters(name)?;
+    let is_allowed = |&(offset, character): &(usize, char)| {
+        let is_inside = offset > 0 && offset + 1 < name.len();
+        is_letter_or_digit(character) || matches!(character, '_' | '-') || (is_inside && matches!(character, '@' | '+'))
+    };
+    if let Some((_, character)) = name.char_indices().find(|item| !is_allowed(item)) {
+        return Err(format!(
+            "contains {character:?}, but one name per line is expected, without separators, quotes or comments"
+        ));
+    }
+    if !name.contains(is_letter_or_digit) {
+        return Err("has no letter or digit".into());
+    }
+    if !name.is_ascii() && ComposingNormalizerBorrowed::new_nfkc().normalize(name).is_ascii() {
+        return Err("contains a ligature or a full-width form of an ASCII character".into());
+    }
+    if is_first_name && COLUMN_HEADERS.contains(&name.to_lowercase().replace(['_', '-'], "").as_str()) {
+        return Err("looks like a column header".into());
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_file(contents: impl AsRef<[u8]>, verbatim: bool) -> Vec<Result<String, String>> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, contents).unwrap();
+        let names = DatabaseNames { names: Vec::new(), file: Some(file.path().into()), verbatim };
+        names.read_names().unwrap().map(|name| name.unwrap().map_err(|error| error.to_string())).collect()
+    }
+
+    #[test]
+    fn read_files_as_editors_save_them() {
+        let names = ["user_1", "-Zoë-", "日記", "हिन्दी", "ana+1@example", "name"];
+        let mut files = Vec::new();
+        for separator in ["\n", "\r\n", "\r", " \t\r\n\r\n  ", "\n\u{feff}"] {
+            let text = names.join(separator);
+            let marked_text = format!("\u{feff}{text}{separator}");
+            files.push(marked_text.encode_utf16().flat_map(u16::to_le_bytes).collect());
+            files.push(marked_text.encode_utf16().flat_map(u16::to_be_bytes).collect());
+            files.extend([text, marked_text].map(String::into_bytes));
+        }
+        for contents in files {
+            assert_eq!(read_file(&contents, false), names.map(|name| Ok(name.to_owned())), "{contents:?}");
+        }
+    }
+
+    #[test]
+    fn reject_an_ambiguous_line_with_its_number_and_cause() {
+        for (line, expected_cause) in [
+            ("team_7\u{200b}", "U+200B"),
+            ("team\u{ad}7", "U+00AD"),
+            ("\u{a0}team_7", "U+00A0"),
+            ("team_7\u{3164}", "U+3164"),
+            ("team_7\u{fe0f}", "U+FE0F"),
+            ("\u{202a}team_7", "U+202A"),
+            ("t\0e\0a\0m\0", "U+0000"),
+            ("rene\u{301}", "normalization form C"),
+            ("pro\u{fb01}le", "ligature"),
+            ("team_7,", "','"),
+            ("team_7;us-east", "';'"),
+            ("team_7|us-east", "'|'"),
+            ("team_7\tus-east", "columns"),
+            ("\u{201c}team_7\u{201d}", "'\u{201c}'"),
+            ("[team_7]", "'['"),
+            ("team\u{2013}7", "'\u{2013}'"),
+            ("#pilot", "'#'"),
+            ("@team_7", "'@'"),
+            ("-----", "no letter"),
+            ("Database_Name", "column header"),
+        ] {
+            let contents = format!("\r\n\r\n{line}\r\nteam_8\r\n");
+            let [Err(message), Ok(next_name)] = &read_file(&contents, false)[..] else { panic!("line={line:?}") };
+            assert!(message.starts_with("line 3: ") && message.contains(expected_cause), "{message}");
+            assert_eq!(next_name, "team_8");
+            assert_eq!(read_file(&contents, true)[0].as_deref(), Ok(line));
+        }
+        assert!(read_file(b"zo\xeb\n", true)[0].as_ref().is_err_and(|message| message.contains("not valid UTF-8")));
+    }
+}
