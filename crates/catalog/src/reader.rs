@@ -1,6 +1,6 @@
 //! Answers read-only requests from snapshots, in a job when they need the disk.
 
-use crate::feed_log::{get_segment_keyspace, read_batches};
+use crate::feed_log::{FeedLog, read_batches};
 use crate::rows::{RowPage, scan_rows};
 use bytes::Bytes;
 use hearthdb_base::{Job, JobClass, JobId, JobOutput};
@@ -53,12 +53,12 @@ impl Reader {
         caller: Caller,
         feed: Feed,
         after_sequence: u64,
-        applied_sequence: u64,
+        applied_log: &FeedLog,
     ) {
-        if after_sequence >= applied_sequence {
+        if after_sequence >= applied_log.sequence {
             return context.send_response(caller, Response::Directory(DirectoryResponse::Batches(Vec::new())));
         }
-        let segment = context.get_snapshot(get_segment_keyspace(feed, after_sequence));
+        let segment = context.get_snapshot(applied_log.get_segment_keyspace(feed, after_sequence));
         let read = move || read_batches(&*segment, after_sequence).map(Response::Directory);
         self.spawn_job(context, caller, Job::new(JobClass::Read, read));
     }

@@ -15,6 +15,9 @@ use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
 
 const SCAN_STEP_ROWS: usize = 256;
 pub const METADATA_KEY: &[u8] = b"metadata";
+/// The history, and a directory's topology, have rows of their own in `Table::Metadata`: they are large and rarely change.
+pub const HISTORY_KEY: &[u8] = b"history";
+pub const TOPOLOGY_KEY: &[u8] = b"topology";
 
 /// A type that is the value of a row.
 pub trait Row: Layout {
@@ -35,8 +38,10 @@ pub enum Table {
         feed: Feed,
         copy: u64,
     },
+    /// A keyspace is never used again after it is dropped, so a feed that starts again has a new `reset_count`.
     FeedSegment {
         feed: Feed,
+        reset_count: u16,
         segment: u64,
     },
     /// The outcomes of commands and moves.
@@ -54,7 +59,9 @@ impl Table {
         let (kind, number) = match self {
             Self::Metadata => (0, 0),
             Self::Entries { feed, copy } => (1 + feed as u64, copy),
-            Self::FeedSegment { feed, segment } => (3 + feed as u64, segment),
+            Self::FeedSegment { feed, reset_count, segment } => {
+                (3 + feed as u64, u64::from(reset_count) << 44 | segment)
+            }
             Self::Outcomes { generation } => (5, generation),
             Self::Tasks => (6, 0),
             Self::Moves => (7, 0),

@@ -15,6 +15,7 @@ pub trait ServiceLoader {
 
     /// Returns a blocking function that reads the applied state.
     fn prepare_load(
+        &self,
         context: &mut dyn LeaderContext,
     ) -> impl FnOnce() -> Result<Self::StoredState, ReadError> + Send + 'static;
 
@@ -23,7 +24,7 @@ pub trait ServiceLoader {
 
 #[derive(Default)]
 pub struct LoadingService<L> {
-    loader: L,
+    pub loader: L,
     held_requests: Vec<(Caller, Request)>,
     is_loading: bool,
     service: Option<Box<dyn ShardService>>,
@@ -80,7 +81,7 @@ impl<L: ServiceLoader> ShardService for LoadingService<L> {
         if let Some(service) = &mut self.service {
             service.handle_timer(context);
         } else if !std::mem::replace(&mut self.is_loading, true) {
-            let job = Job::new(JobClass::Read, L::prepare_load(context));
+            let job = Job::new(JobClass::Read, self.loader.prepare_load(context));
             context.spawn_job(job);
         }
     }

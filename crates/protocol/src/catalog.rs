@@ -1,8 +1,10 @@
 //! Requests to the catalog and to the regional directories.
 
+mod history;
 mod names;
 mod users;
 
+pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
 pub use users::{Actor, Role, RoleGrant, ScramVerifier, User, UserId};
 
@@ -27,7 +29,8 @@ pub struct Route {
 }
 
 impl Route {
-    /// Orders the routes that one name has had.
+    /// Orders the routes that one name has had. A switch to a staged database can break the order of ids, so a front
+    /// that is answered `NotHere` also accepts any other id from the catalog.
     pub fn is_newer_than(&self, other: &Self) -> bool {
         (self.database, self.home.epoch) > (other.database, other.home.epoch)
     }
@@ -176,6 +179,9 @@ pub enum Reply {
         database: Box<DatabaseDescription>,
     },
     SchemaVersion(u64),
+    /// The command was not executed, because a later one may have used its name. If its client is still waiting, it can
+    /// be submitted as a new command with this order.
+    Resubmit(CommandOrder),
     Databases(Page<DatabaseDescription>),
     Users(Page<Arc<User>>),
     Schemas(Page<(String, Schema)>),
@@ -234,6 +240,8 @@ pub struct CatalogStatus {
     pub running_move_count: u64,
     /// Copies of moved databases and of cancelled moves that are not deleted yet.
     pub pending_cleanup_count: u64,
+    /// Databases that cannot adopt a version of their schema.
+    pub schema_failure_count: u64,
     pub regions: Vec<RegionStatus>,
 }
 
@@ -262,10 +270,28 @@ pub struct CommandId {
     pub serial: u64,
 }
 
+/// Keeps a command from taking effect after one that started when its own client had stopped waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandOrder {
+    /// A position that the catalog had reached while the command's client was waiting.
+    pub position: u64,
+    /// The catalog issued `position` for this command.
+    pub is_reserved: bool,
+}
+
+/// What a front needs to build a `CommandId` and a `CommandOrder`. A later value is never lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CatalogClock {
+    /// Starts with the number of the history.
+    pub position: u64,
+    pub generation: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogRequest {
     Command {
         id: CommandId,
+        order: CommandOrder,
         command: Command,
     },
     Query(Query),
@@ -362,58 +388,115 @@ pub struct FeedBatch {
     pub changes: Bytes,
 }
 
-/// The catalog also answers `Lookup`, `ReadFeed` and `ReadSnapshot`.
+/// The catalog also answers `Lookup`, `ReadFeed` and `ReadSnapshot`. `history_number` is that of the sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectoryRequest {
     /// Answered with `Entries`.
-    Lookup(Vec<EntryKey>),
+    Lookup { history_number: u64, keys: Vec<EntryKey> },
     /// Answered with `Proof`.
-    GetProof { control_sequence: u64 },
-    /// Answered with `Sequences`.
-    GetSequences,
-    /// The catalog's heartbeat, with its newest batches. Answered with `Sequences` once they are durable.
+    GetProof { history_number: u64, control_sequence: u64 },
+    /// Answered with `Position`.
+    GetPosition { history_number: u64 },
+    /// The catalog's heartbeat, with its newest batches. Answered with `Position` once they are durable.
     Push(Box<FeedPush>),
-    /// Answered with `Batches` or `FeedTrimmed`.
-    ReadFeed { feed: Feed, after_sequence: u64 },
-    /// Answered with `SnapshotPage`.
-    ReadSnapshot { feed: Feed, start_key: Bytes },
+    /// Answered with `Batches`, `FeedTrimmed` or `OtherHistory`.
+    ReadFeed { history_number: u64, feed: Feed, after_sequence: u64 },
+    /// Answered with `SnapshotPage` or `OtherHistory`.
+    ReadSnapshot { history_number: u64, feed: Feed, start_key: Bytes },
+    /// Answered with `Claim` once the promise is durable.
+    ClaimHistory(HistoryClaim),
+}
+
+/// The history to which the sequence numbers of a message belong.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryTag {
+    pub number: u64,
+    /// Omitted if the receiver is known to be in the same history.
+    pub history: Option<Arc<History>>,
+}
+
+impl HistoryTag {
+    pub fn new(history: &Arc<History>, receiver_number: u64) -> Self {
+        let number = history.get_number();
+        Self { number, history: (number != receiver_number).then(|| history.clone()) }
+    }
+
+    pub fn get_history_after(&self, number: u64) -> Option<&Arc<History>> {
+        self.history.as_ref().filter(|_| self.number > number)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedPush {
+    pub history: HistoryTag,
     pub batches: PerFeed<Vec<FeedBatch>>,
     pub sequences: FeedSequences,
     /// No directory needs the changes up to these.
     pub trim_sequences: FeedSequences,
-    pub generation: u64,
+    pub clock: CatalogClock,
+    /// The catalog has merged the lost changes of this history up to these, so the directory may discard them.
+    pub salvaged_position: Option<(u64, FeedSequences)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectoryResponse {
     /// Users and schemas reflect the control feed up to `control_sequence`. A directory may lack a new entry.
     Entries {
+        history: HistoryTag,
         entries: Vec<Option<Entry>>,
         control_sequence: u64,
         /// An absent user was dropped, or created after this point of the names feed.
         min_names_sequence: u64,
-        /// A present user was created at or before this point.
+        /// A present user or route was written at or before this point.
         max_names_sequence: u64,
     },
     Proof(RevocationProof),
-    Sequences(FeedSequences),
+    Position(DirectoryPosition),
     Batches(Vec<FeedBatch>),
     FeedTrimmed,
     SnapshotPage(SnapshotPage),
+    /// The request's `history_number` is not the receiver's.
+    OtherHistory,
+    Claim(Box<ClaimReport>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryPosition {
+    pub history: HistoryTag,
+    /// The directory holds every change up to these.
+    pub sequences: FeedSequences,
+    /// It holds, and has ever confirmed, no change after these.
+    pub highest_sequences: FeedSequences,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryClaim {
+    pub number: u64,
+    /// Distinguishes a repeated request from another leader's claim of the same number.
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimReport {
+    /// The request's claim if the directory accepted it, or else an earlier one whose number is not lower.
+    pub promise: HistoryClaim,
+    pub history: Arc<History>,
+    /// As in `DirectoryPosition`.
+    pub sequences: FeedSequences,
+    pub highest_sequences: FeedSequences,
+    /// The changes of users that the directory has only from the control feed.
+    pub early_user_changes: Vec<Change>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevocationProof {
+    pub history: HistoryTag,
     pub control_sequence: u64,
     /// Every revocation that was acknowledged this long before the response is at or below `control_sequence`.
     pub age_us: Option<u64>,
     pub update: ControlUpdate,
-    /// The catalog's generation, or 0 if the directory has not heard from the catalog recently.
-    pub generation: u64,
+    /// The default if the directory has not heard from the catalog recently.
+    pub clock: CatalogClock,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,13 +4,16 @@
 //! A command whose generation has been deleted is never executed. So no duplicate, however late, takes effect.
 
 use super::Catalog;
+use super::ordering::{Admission, get_ordered_name};
 use super::state::Blocked;
 use super::waiters::{Condition, Outcome};
 use crate::rows::Table;
 use bytes::Bytes;
 use hearthdb_base::RegionId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{Command, CommandId, Entry, EntryKey, Feed, Refusal, Reply, Schema, UserChange};
+use hearthdb_protocol::catalog::{
+    Command, CommandId, CommandOrder, Entry, EntryKey, Feed, Refusal, Reply, Schema, UserChange,
+};
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use std::time::Duration;
@@ -63,6 +66,7 @@ impl Catalog {
         &mut self,
         context: &mut dyn LeaderContext,
         id: CommandId,
+        order: CommandOrder,
         command: &Command,
         age: Duration,
     ) -> Result<Outcome, Blocked> {
@@ -75,7 +79,7 @@ impl Catalog {
         if !is_user_change {
             self.check_capacity(context)?;
         }
-        let mut outcome = match self.execute_command(context, command) {
+        let mut outcome = match self.execute_command_in_order(context, order, command) {
             Ok(outcome) => outcome,
             Err(Failure::Blocked(blocked)) => return Err(blocked),
             Err(Failure::Refused(refusal)) => Outcome::from_refusal(refusal),
@@ -88,7 +92,7 @@ impl Catalog {
                 Outcome::from_refusal(build_refusal(ErrorCode::FailedToSatisfyReadPreference, message))
             }
         };
-        if is_user_change {
+        if is_user_change && !matches!(outcome.result, Ok(Reply::Resubmit(_))) {
             // A refusal waits too: a client that repeats `dropUser` takes "not found" as its acknowledgement.
             outcome.conditions.push(Condition::ControlAcknowledged(self.state.get_last_sequence(Feed::Control)));
         }
@@ -104,6 +108,32 @@ impl Catalog {
             _ => return Ok(()),
         };
         Err(Blocked::Temporarily(reason.to_owned()))
+    }
+
+    fn execute_command_in_order(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        order: CommandOrder,
+        command: &Command,
+    ) -> CommandResult {
+        if let Command::ChangeUser { actor, name, change } = command {
+            self.authorize_user_change(context, actor, name, change)?;
+        }
+        let Some(name) = get_ordered_name(command) else { return self.execute_command(context, command) };
+        match self.ordering.admit_command(&name, order) {
+            Admission::Wait => defer_command("an earlier command on the same name is in progress".to_owned()),
+            Admission::Conflict => {
+                let order = self.ordering.reserve_position(name, order, context.get_time());
+                Ok(Outcome::new(Reply::Resubmit(order), []))
+            }
+            Admission::Execute => {
+                let result = self.execute_command(context, command);
+                if matches!(result, Ok(_) | Err(Failure::Refused(_))) {
+                    self.ordering.record_command(name, order);
+                }
+                result
+            }
+        }
     }
 
     fn execute_command(&mut self, context: &mut dyn LeaderContext, command: &Command) -> CommandResult {
@@ -131,10 +161,7 @@ impl Catalog {
             Command::ApplySchema { name, collections, expected_version } => {
                 self.apply_schema(context, name, collections, *expected_version)
             }
-            Command::ChangeUser { actor, name, change } => {
-                self.authorize_user_change(context, actor, name, change)?;
-                self.change_user(context, name, change)
-            }
+            Command::ChangeUser { name, change, .. } => self.change_user(context, name, change),
             Command::AddRegion { name, stores } => self.add_region(name, stores),
         }
     }

@@ -10,6 +10,7 @@ use super::commands::{CommandResult, Failure, build_refusal, defer_command, get_
 use super::state::Blocked;
 use super::tasks::{Completion, Step, Task, TaskId};
 use super::waiters::{Condition, Outcome};
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{DatabaseId, RegionId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Refusal, Reply, Route, StagedName};
@@ -90,8 +91,13 @@ impl Catalog {
         let Some(shard) = self.regions.choose_shard(region) else {
             return defer_command(format!("region {:?} has no data shard yet", self.get_region_name(region)));
         };
-        self.state.metadata.last_database_id += 1;
-        let database = DatabaseId(self.state.metadata.last_database_id);
+        // The route is the next change of the names feed. From its offset a later history can tell whether it has it.
+        let history = &self.state.metadata.history;
+        let offset = self.state.get_last_sequence(Feed::Names) + 1 - history.start.sequences.names;
+        let is_reusable = is_planted(PlantedBug::ReusedCatalogIds);
+        let database =
+            DatabaseId(if is_reusable { self.state.metadata.last_database_id + 1 } else { history.build_id(offset) });
+        self.state.metadata.last_database_id = database.0;
         Ok(Route { database, home: Home { shard, epoch: 1 }, schema: schema.and(self.last_used_schema.clone()) })
     }
 
@@ -158,14 +164,19 @@ impl Catalog {
                 self.finish_task(context, task.id, &[]);
             }
             (Step::Drop, Done | NotHere) => self.finish_drop(context, task),
-            (Step::Move { .. } | Step::CancelMove { .. }, Moved(home)) if home.epoch > task.home.epoch => {
+            (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop, Moved(home)) if home.epoch > task.home.epoch => {
+                // Any other answer is the result of a move that the catalog has lost. The task's own work then follows.
+                let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
+                let cause = if let Step::CancelMove { cause, .. } = &task.step { Some(cause.clone()) } else { None };
                 let mut database = self.read_task_database(context, &task)?;
                 database.route.home = *home;
                 self.state
                     .publish_entry(EntryKey::Route(task.name.clone()), Some(Entry::Route(database.route.clone())));
                 let step = Step::Activate { source: task.home };
                 self.tasks.put_task(&mut self.state, Task { home: *home, step, ..task });
-                self.end_running_move(context, &mut database, None);
+                if is_own_move || cause.is_some() {
+                    self.end_running_move(context, &mut database, cause.filter(|_| !is_own_move).as_ref());
+                }
             }
             (Step::Move { move_id, target }, NotHere) => {
                 let message = format!("shard {} does not hold database {:?}", task.home.shard, task.name);
@@ -196,14 +207,27 @@ impl Catalog {
         let mut conditions = Vec::new();
         if let Completion::Replace { staged_name, route } = task.completion {
             conditions.push(self.switch_route(&staged_name, route));
-        } else if let Some(staged_name) = StagedName::parse(&task.name) {
-            self.delete_staged_routes(staged_name);
         } else {
-            self.state.metadata.database_count -= 1;
-            self.state.publish_entry(EntryKey::Route(task.name), None);
+            self.delete_route(&task.name);
         }
         conditions.push(Condition::CommitApplied(self.state.get_last_commit_number()));
         self.finish_task(context, task.id, &conditions);
+    }
+
+    /// Deletes the route and the queued moves of a database that has no task, and that its shard has already dropped.
+    pub(super) fn forget_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> Result<(), Blocked> {
+        let Some(mut database) = self.read_database(context, name)? else { return Ok(()) };
+        self.cancel_moves(context, &mut database, None, &build_not_found_refusal(name));
+        self.delete_route(name);
+        Ok(())
+    }
+
+    fn delete_route(&mut self, name: &str) {
+        if let Some(staged_name) = StagedName::parse(name) {
+            return self.delete_staged_routes(StagedName { omits_schema: false, ..staged_name });
+        }
+        self.state.metadata.database_count -= 1;
+        self.state.publish_entry(EntryKey::Route(name.to_owned()), None);
     }
 
     fn finish_move_task(&mut self, context: &mut dyn LeaderContext, task: Task, cleanup_step: Step) {

@@ -7,22 +7,25 @@
 
 mod commands;
 mod databases;
+mod loader;
 mod location;
 mod moves;
+mod ordering;
 mod queries;
+mod recovery;
 mod regions;
-mod settings;
+mod salvage;
+mod service;
 mod staging;
 mod state;
 mod tasks;
 mod users;
 mod waiters;
 
-pub use settings::CatalogSettings;
+pub use service::{CatalogService, CatalogSettings};
 
 use crate::reader::Reader;
 use crate::rows::Table;
-use crate::startup::LoadingService;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, RegionId};
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, CatalogStatus, PerFeed, Reply};
 use hearthdb_protocol::lifecycle::LifecycleResponse;
@@ -30,6 +33,7 @@ use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
 use hearthdb_protocol::topology::{NodeDescriptor, Topology};
 use hearthdb_storage::ReadMode;
+use ordering::CommandOrdering;
 use regions::Regions;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::{Blocked, RegionPair, RowKey, State};
@@ -52,8 +56,6 @@ const MAX_ROWS_PER_READ_JOB: usize = 64;
 /// Bounds the requests that wait for the disk, and those that wait for the next tick.
 const MAX_BLOCKED_REQUESTS: usize = 100_000;
 
-pub type CatalogService = LoadingService<CatalogSettings>;
-
 enum Work {
     Request {
         caller: Caller,
@@ -67,6 +69,7 @@ enum Work {
     StartMoves(RegionPair),
     /// Drops the staged database with this name, whose lease has expired.
     DropStaged(String),
+    MergeLostChanges(RegionId),
 }
 
 #[derive(Default)]
@@ -76,6 +79,7 @@ struct Catalog {
     tasks: Tasks,
     regions: Regions,
     waiters: Waiters,
+    ordering: CommandOrdering,
     reader: Reader,
     /// Work whose row the next read job fetches.
     unread_work: Vec<(RowKey, Work)>,
@@ -113,7 +117,8 @@ impl Catalog {
             Work::StartMoves(regions) => self.start_queued_moves(context, *regions).inspect(|()| {
                 self.blocked_move_queues.remove(regions);
             }),
-            Work::DropStaged(name) => self.drop_staged_database(context, name),
+            Work::DropStaged(name) => self.drop_expired_database(context, name),
+            Work::MergeLostChanges(region) => self.merge_lost_changes(context, *region),
         };
         match (result, work) {
             (Ok(()), _) if self.state.get_open_size_bytes() >= MAX_COMMIT_BYTES => self.propose_commit(context),
@@ -148,7 +153,7 @@ impl Catalog {
         request: &CatalogRequest,
     ) -> Result<(), Blocked> {
         let outcome = match request {
-            CatalogRequest::Command { id, .. } if id.generation > self.state.metadata.generation => {
+            CatalogRequest::Command { order, .. } if order.position > self.ordering.get_last_position() => {
                 return Err(Blocked::Temporarily("the catalog's leader has been replaced".to_owned()));
             }
             CatalogRequest::Command { id, .. } if !self.get_retained_generations().contains(&id.generation) => {
@@ -159,9 +164,9 @@ impl Catalog {
                 );
                 return Ok(());
             }
-            CatalogRequest::Command { id, command } => {
+            CatalogRequest::Command { id, order, command } => {
                 let age = context.get_time() - arrival_time;
-                self.execute_command_once(context, *id, command, age)?
+                self.execute_command_once(context, *id, *order, command, age)?
             }
             CatalogRequest::AwaitMove { name, move_id, is_cancelling } => {
                 self.await_move(context, name, *move_id, *is_cancelling)?
@@ -257,10 +262,22 @@ impl Catalog {
         self.acknowledge_control_changes(context);
     }
 
+    fn start_generation(&mut self) {
+        self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
+        self.state.metadata.generation += 1;
+    }
+
     fn handle_tick(&mut self, context: &mut dyn LeaderContext, now: Instant) {
-        self.regions.send_pushes(context, &self.state.applied_metadata, PerFeed::default());
+        self.regions.send_pushes(context, &self.state, self.ordering.get_last_position(), PerFeed::default());
         self.regions.refresh_shards(context);
         self.tasks.resend_steps(context, self.state.get_applied_commit_number());
+        self.ordering.expire_reservations(now);
+        self.advance_salvages(context);
+        // A command with a reservation waits for those with earlier ones.
+        self.deferred_work.sort_by_key(|work| match work {
+            Work::Request { request: CatalogRequest::Command { order, .. }, .. } => order.position,
+            _ => 0,
+        });
         for work in std::mem::take(&mut self.deferred_work) {
             self.run_work(context, work);
         }
@@ -279,8 +296,7 @@ impl Catalog {
         self.expire_staged_databases(context);
         if now >= self.next_generation_time {
             self.next_generation_time = now + GENERATION_DURATION;
-            self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
-            self.state.metadata.generation += 1;
+            self.start_generation();
         }
         record_metrics(&self.get_status(now));
     }
@@ -324,7 +340,7 @@ impl ShardService for Catalog {
             context.update_topology(&self.state.applied_metadata.topology);
         }
         if batches != PerFeed::default() {
-            self.regions.send_pushes(context, &self.state.applied_metadata, batches);
+            self.regions.send_pushes(context, &self.state, self.ordering.get_last_position(), batches);
         }
         self.release_waiters(context, Condition::CommitApplied, self.state.get_applied_commit_number());
         self.schedule_work(context);

@@ -224,10 +224,14 @@ impl Catalog {
     }
 
     fn write_moves(&mut self, database: &Database) {
-        if database.moves.is_empty() {
-            self.state.delete_row(Table::Moves, database.name.as_bytes());
+        self.write_move_list(&database.name, &database.moves);
+    }
+
+    pub(super) fn write_move_list(&mut self, name: &str, moves: &Vec<Move>) {
+        if moves.is_empty() {
+            self.state.delete_row(Table::Moves, name.as_bytes());
         } else {
-            self.state.put_row(Table::Moves, database.name.as_bytes(), &database.moves);
+            self.state.put_row(Table::Moves, name.as_bytes(), moves);
         }
     }
 

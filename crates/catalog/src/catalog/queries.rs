@@ -4,12 +4,12 @@ use super::Catalog;
 use super::commands::get_region_name;
 use super::databases::{build_not_found_refusal, describe_database};
 use super::moves::Move;
-use super::state::get_entries_table;
+use super::state::Metadata;
 use super::tasks::Step;
 use crate::rows::{Row, Table, decode_value, encode_entry_key, get_entry_feed, read_entry, read_value, scan_rows};
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::{
-    CatalogResponse, CatalogStatus, DirectoryRequest, DirectoryResponse, Entry, EntryKey, MAX_PAGE_ITEMS,
+    CatalogResponse, CatalogStatus, DirectoryRequest, DirectoryResponse, Entry, EntryKey, HistoryTag, MAX_PAGE_ITEMS,
     MoveDescription, MoveState, Page, PageRequest, PerFeed, Query, RegionStatus, Reply, STAGED_NAME_PREFIX,
     SnapshotPosition,
 };
@@ -26,8 +26,8 @@ fn build_response(reply: Reply) -> Response {
     Response::Catalog(CatalogResponse::Completed(Ok(reply)))
 }
 
-fn get_entry_snapshots(context: &mut dyn LeaderContext) -> PerFeed<Arc<dyn Snapshot>> {
-    PerFeed::from_fn(|feed| context.get_snapshot(get_entries_table(feed).get_keyspace()))
+fn get_entry_snapshots(context: &mut dyn LeaderContext, metadata: &Metadata) -> PerFeed<Arc<dyn Snapshot>> {
+    PerFeed::from_fn(|feed| context.get_snapshot(metadata.get_entries_table(feed).get_keyspace()))
 }
 
 /// Reads a page of the rows whose keys are `tag` followed by a name. Blocks.
@@ -67,23 +67,33 @@ impl Catalog {
         caller: Caller,
         request: DirectoryRequest,
     ) {
-        let sequences = self.state.applied_metadata.get_sequences();
-        let snapshots = get_entry_snapshots(context);
+        let applied = &self.state.applied_metadata;
+        let (sequences, history) = (applied.get_sequences(), applied.history.clone());
+        let snapshots = get_entry_snapshots(context, &self.state.applied_metadata);
         match request {
-            DirectoryRequest::Lookup(keys) => self.reader.answer_point_reads(context, caller, move |mode| {
-                let entries = keys.iter().map(|key| read_entry(&*snapshots[get_entry_feed(key)], key, mode));
-                let entries = entries.collect::<Result<_, _>>()?;
-                Ok(Response::Directory(DirectoryResponse::Entries {
-                    entries,
-                    control_sequence: sequences.control,
-                    min_names_sequence: sequences.names,
-                    max_names_sequence: sequences.names,
-                }))
-            }),
-            DirectoryRequest::ReadFeed { feed, after_sequence } => {
-                self.reader.answer_feed_read(context, caller, feed, after_sequence, sequences[feed]);
+            DirectoryRequest::Lookup { history_number, keys } => {
+                self.reader.answer_point_reads(context, caller, move |mode| {
+                    let entries = keys.iter().map(|key| read_entry(&*snapshots[get_entry_feed(key)], key, mode));
+                    let entries = entries.collect::<Result<_, _>>()?;
+                    Ok(Response::Directory(DirectoryResponse::Entries {
+                        history: HistoryTag::new(&history, history_number),
+                        entries,
+                        control_sequence: sequences.control,
+                        min_names_sequence: sequences.names,
+                        max_names_sequence: sequences.names,
+                    }))
+                })
             }
-            DirectoryRequest::ReadSnapshot { feed, start_key } => {
+            DirectoryRequest::ReadFeed { history_number, .. }
+            | DirectoryRequest::ReadSnapshot { history_number, .. }
+                if history_number != history.get_number() =>
+            {
+                context.send_response(caller, Response::Directory(DirectoryResponse::OtherHistory));
+            }
+            DirectoryRequest::ReadFeed { feed, after_sequence, .. } => {
+                self.reader.answer_feed_read(context, caller, feed, after_sequence, &applied.feeds[feed].log);
+            }
+            DirectoryRequest::ReadSnapshot { feed, start_key, .. } => {
                 let position = SnapshotPosition {
                     min_sequence: sequences[feed],
                     max_sequence: sequences[feed],
@@ -91,13 +101,16 @@ impl Catalog {
                 };
                 self.reader.answer_snapshot_read(context, caller, snapshots[feed].clone(), start_key, position);
             }
-            DirectoryRequest::GetProof { .. } | DirectoryRequest::GetSequences | DirectoryRequest::Push(_) => {}
+            DirectoryRequest::GetProof { .. }
+            | DirectoryRequest::GetPosition { .. }
+            | DirectoryRequest::ClaimHistory(_)
+            | DirectoryRequest::Push(_) => {}
         }
     }
 
     pub(super) fn answer_query(&mut self, context: &mut dyn LeaderContext, caller: Caller, query: Query) {
         let topology = self.state.applied_metadata.topology.clone();
-        let snapshots = get_entry_snapshots(context);
+        let snapshots = get_entry_snapshots(context, &self.state.applied_metadata);
         match query {
             Query::DescribeDatabase { name } => {
                 let moves = context.get_snapshot(Table::Moves.get_keyspace());
@@ -185,7 +198,7 @@ impl Catalog {
             RegionStatus {
                 name: region.name.clone(),
                 is_reachable: self.regions.is_reachable(region.id, now),
-                lag: PerFeed::from_fn(|feed| metadata.feeds[feed].sequence.saturating_sub(sequences[feed])),
+                lag: PerFeed::from_fn(|feed| metadata.feeds[feed].log.sequence.saturating_sub(sequences[feed])),
             }
         });
         CatalogStatus {
@@ -194,6 +207,7 @@ impl Catalog {
             queued_move_count: metadata.move_count - running_move_count,
             running_move_count,
             pending_cleanup_count: self.tasks.get_cleanup_count() as u64,
+            schema_failure_count: metadata.schema_failure_count,
             regions: regions.collect(),
         }
     }

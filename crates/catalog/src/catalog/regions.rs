@@ -5,11 +5,15 @@
 //! majority. After a region is added, a majority of the previous regions must hold the addition first: a directory
 //! that still counts only those regions then learns of the addition before it can complete a proof.
 
-use super::state::Metadata;
+use super::salvage::Salvage;
+use super::state::{Metadata, State};
 use crate::client::POLL_INTERVAL;
 use crate::quorum::find_majority_value;
 use hearthdb_base::{Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, FeedBatch, FeedPush, FeedSequences, PerFeed};
+use hearthdb_protocol::catalog::{
+    CatalogClock, DirectoryPosition, DirectoryRequest, DirectoryResponse, FeedBatch, FeedPush, FeedSequences, History,
+    HistoryTag, PerFeed,
+};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
 use hearthdb_protocol::service::LeaderContext;
@@ -29,7 +33,14 @@ const MAX_RETAINED_CHANGES: u64 = 20_000_000;
 
 #[derive(Default)]
 struct RegionLink {
+    /// Zero unless the directory is in the current history. They go down if it loses commits.
     sequences: FeedSequences,
+    is_in_current_history: bool,
+    /// Set while the directory holds changes that the catalog has lost.
+    salvage: Option<Salvage>,
+    /// Counts the pushes, so that the answer to an earlier one does not replace that to a later one.
+    push_count: u64,
+    answered_push_number: u64,
     /// When the oldest push since the last answer was sent.
     silence_start_time: Option<Instant>,
     open_shards: Vec<ShardId>,
@@ -42,12 +53,28 @@ impl RegionLink {
     fn get_silence(&self, now: Instant) -> Duration {
         now - self.silence_start_time.unwrap_or(now)
     }
+
+    fn record_position(&mut self, applied: &Metadata, region: RegionId, position: DirectoryPosition) {
+        let DirectoryPosition { history: tag, sequences, highest_sequences } = position;
+        self.is_in_current_history = tag.number == applied.history.get_number();
+        self.sequences = if self.is_in_current_history { sequences } else { FeedSequences::default() };
+        let is_diverged = |history: &&History| {
+            tag.number < applied.history.get_number() && !applied.history.continues(history, highest_sequences)
+        };
+        let Some(history) = tag.history.as_deref().filter(is_diverged) else { return self.salvage = None };
+        if self.salvage.as_ref().is_none_or(|old| (old.history_number, old.end_sequences) != (tag.number, sequences)) {
+            let fork_sequences = applied.history.find_common_prefix(history);
+            tracing::warn!(region = region.0, ?fork_sequences, ?sequences, "a directory has diverged from the catalog");
+            self.salvage = Some(Salvage::new(tag.number, fork_sequences.unwrap_or(sequences), sequences));
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Regions {
     links: BTreeMap<RegionId, RegionLink>,
-    calls: FxHashMap<CallId, RegionId>,
+    /// The region of each call, and the number of its push.
+    calls: FxHashMap<CallId, (RegionId, u64)>,
     majority_names_sequence: u64,
     acknowledged_control_sequence: u64,
     /// Sequence numbers that the directories hold, and the times by which their fronts have polled them.
@@ -57,6 +84,18 @@ pub struct Regions {
 impl Regions {
     pub fn is_reachable(&self, region: RegionId, now: Instant) -> bool {
         self.links.get(&region).is_none_or(|link| link.get_silence(now) < UNREACHABLE_TIMEOUT)
+    }
+
+    pub fn is_in_current_history(&self, region: RegionId) -> bool {
+        self.links.get(&region).is_some_and(|link| link.is_in_current_history)
+    }
+
+    pub fn get_salvage(&mut self, region: RegionId) -> Option<&mut Salvage> {
+        self.links.get_mut(&region)?.salvage.as_mut()
+    }
+
+    pub fn iterate_salvages(&mut self) -> impl Iterator<Item = (RegionId, &mut Salvage)> {
+        self.links.iter_mut().filter_map(|(region, link)| Some((*region, link.salvage.as_mut()?)))
     }
 
     /// Returns what the directory of `region` is known to hold.
@@ -80,7 +119,7 @@ impl Regions {
     pub fn get_trim_sequences(&self, metadata: &Metadata) -> FeedSequences {
         PerFeed::from_fn(|feed| {
             let sequences = metadata.topology.regions.iter().map(|region| self.get_sequences(region.id)[feed]);
-            sequences.min().unwrap_or(0).max(metadata.feeds[feed].sequence.saturating_sub(MAX_RETAINED_CHANGES))
+            sequences.min().unwrap_or(0).max(metadata.feeds[feed].log.sequence.saturating_sub(MAX_RETAINED_CHANGES))
         })
     }
 
@@ -95,16 +134,30 @@ impl Regions {
     pub fn send_pushes(
         &mut self,
         context: &mut dyn LeaderContext,
-        applied: &Metadata,
+        state: &State,
+        command_position: u64,
         batches: PerFeed<Vec<FeedBatch>>,
     ) {
+        let applied = &state.applied_metadata;
         let trim_sequences = self.get_trim_sequences(applied);
-        let push =
-            FeedPush { batches, sequences: applied.get_sequences(), trim_sequences, generation: applied.generation };
         for region in &applied.topology.regions {
-            self.links.entry(region.id).or_default().silence_start_time.get_or_insert(context.get_time());
-            let request = Request::Directory(DirectoryRequest::Push(Box::new(push.clone())));
-            self.calls.insert(context.start_call(ShardId::for_directory(region.id), request, CALL_TIMEOUT), region.id);
+            let link = self.links.entry(region.id).or_default();
+            link.silence_start_time.get_or_insert(context.get_time());
+            link.push_count += 1;
+            let salvage =
+                link.salvage.as_ref().filter(|salvage| salvage.is_finished(state.get_applied_commit_number()));
+            let history = (!link.is_in_current_history).then(|| applied.history.clone());
+            let push = FeedPush {
+                history: HistoryTag { number: applied.history.get_number(), history },
+                batches: batches.clone(),
+                sequences: applied.get_sequences(),
+                trim_sequences,
+                clock: CatalogClock { position: command_position, generation: applied.generation },
+                salvaged_position: salvage.map(|salvage| (salvage.history_number, salvage.end_sequences)),
+            };
+            let request = Request::Directory(DirectoryRequest::Push(Box::new(push)));
+            let call = context.start_call(ShardId::for_directory(region.id), request, CALL_TIMEOUT);
+            self.calls.insert(call, (region.id, link.push_count));
         }
     }
 
@@ -116,7 +169,7 @@ impl Regions {
                 let call = context.start_call(ShardId::for_placement(*region), request, CALL_TIMEOUT);
                 link.shard_call = Some(call);
                 link.shard_refresh_time = now + SHARD_REFRESH_INTERVAL;
-                self.calls.insert(call, *region);
+                self.calls.insert(call, (*region, 0));
             }
         }
     }
@@ -128,12 +181,16 @@ impl Regions {
         call: CallId,
         response: Option<Response>,
     ) -> Option<(RegionId, Vec<NodeDescriptor>)> {
-        let region = self.calls.remove(&call)?;
+        self.iterate_salvages().for_each(|(_, salvage)| salvage.handle_response(call, response.as_ref()));
+        let (region, push_number) = self.calls.remove(&call)?;
         let link = self.links.get_mut(&region)?;
         link.shard_call.take_if(|shard_call| *shard_call == call);
         match response? {
-            Response::Directory(DirectoryResponse::Sequences(sequences)) => {
-                link.sequences = PerFeed::from_fn(|feed| link.sequences[feed].max(sequences[feed]));
+            Response::Directory(DirectoryResponse::Position(position)) => {
+                if push_number > link.answered_push_number {
+                    link.answered_push_number = push_number;
+                    link.record_position(applied, region, position);
+                }
                 link.silence_start_time = None;
                 let sequence = find_majority_value(&applied.topology.regions, |id| self.get_sequences(id).names);
                 self.majority_names_sequence = self.majority_names_sequence.max(sequence.unwrap_or(0));
@@ -156,7 +213,10 @@ impl Regions {
         let find_sequence = |regions| find_majority_value(regions, |region| self.get_sequences(region).control);
         let previous_regions = &regions[..regions.len().saturating_sub(1)];
         if find_sequence(previous_regions).unwrap_or(0) >= applied.region_addition_sequence {
-            let responsive_links = self.links.values().filter(|link| link.get_silence(now) < SLOW_DIRECTORY_TIMEOUT);
+            let responsive_links = self
+                .links
+                .values()
+                .filter(|link| link.salvage.is_none() && link.get_silence(now) < SLOW_DIRECTORY_TIMEOUT);
             let majority_sequence = find_sequence(regions).unwrap_or(0);
             let sequence = responsive_links.map(|link| link.sequences.control).fold(majority_sequence, u64::min);
             let last_entry = self.replicated_control_sequences.back();

@@ -143,7 +143,7 @@ impl Catalog {
         let now = context.get_time();
         let expired_leases = self.staging_leases.iter_mut().filter(|(_, expiry_time)| **expiry_time <= now);
         let renew_lease = |(name, expiry_time): (&String, &mut _)| {
-            // The lease stays if the database is being switched.
+            // The lease stays if the database cannot be dropped yet.
             *expiry_time = now + STAGING_LEASE;
             name.clone()
         };
@@ -152,8 +152,17 @@ impl Catalog {
         }
     }
 
+    /// The directory of the database's region may hold a switch that the catalog has lost, so it must have agreed first.
+    pub(super) fn drop_expired_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> Result<(), Blocked> {
+        let route = self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route);
+        match route {
+            Some(route) if !self.regions.is_in_current_history(route.home.shard.region) => Ok(()),
+            _ => self.drop_staged_database(context, name),
+        }
+    }
+
     /// Does nothing if the database is gone, or is being dropped or switched.
-    pub(super) fn drop_staged_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> Result<(), Blocked> {
+    fn drop_staged_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> Result<(), Blocked> {
         let route = self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route);
         if !self.is_switching(name)
             && self.staging_leases.remove(name).is_some()

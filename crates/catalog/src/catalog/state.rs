@@ -4,16 +4,17 @@
 //! are grouped into numbered commits, each of which is one atomic proposal with one batch per feed.
 
 use crate::feed_log::FeedLog;
+use crate::replica::{FeedState, Replica};
 use crate::rows::{
-    METADATA_KEY, Row, Table, decode_value, define_struct_layout, encode_entry_key, encode_value, get_entry_feed,
-    read_value,
+    HISTORY_KEY, Layout, METADATA_KEY, Row, Table, decode_value, define_struct_layout, encode_entry_key, encode_value,
+    get_entry_feed, read_value,
 };
 use bytes::Bytes;
 use hearthdb_base::RegionId;
-use hearthdb_protocol::catalog::{Change, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed};
+use hearthdb_protocol::catalog::{Change, Entry, EntryKey, Feed, FeedBatch, FeedSequences, History, PerFeed};
 use hearthdb_protocol::service::{LeaderContext, ProposalId};
 use hearthdb_protocol::topology::Topology;
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode};
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque, hash_map};
@@ -37,11 +38,12 @@ pub enum Blocked {
 /// The counters of the catalog. Every commit rewrites them.
 #[derive(Clone, Default)]
 pub struct Metadata {
-    pub feeds: PerFeed<FeedLog>,
+    pub feeds: PerFeed<FeedState>,
     pub last_user_change_sequence: u64,
     /// The change of the control feed that added the last region, or 0.
     pub region_addition_sequence: u64,
     pub generation: u64,
+    /// Used only by a planted bug. A database's id is derived from its position in the names feed.
     pub last_database_id: u64,
     pub last_user_id: u64,
     pub last_move_id: u64,
@@ -53,20 +55,68 @@ pub struct Metadata {
     pub move_count: u64,
     /// The positions of the rows in each move queue.
     pub move_queues: BTreeMap<RegionPair, Range<u64>>,
+    pub schema_failure_count: u64,
+    /// The highest number that a leader has claimed for its history.
+    pub claimed_number: u64,
+    /// Entries were recovered from a directory, and the other tables and the counters do not reflect them yet.
+    pub has_lost_commits: bool,
+    pub history: Arc<History>,
     /// A copy of the stored entry.
     pub topology: Arc<Topology>,
 }
 
 define_struct_layout!(Metadata {
     feeds, last_user_change_sequence, region_addition_sequence, generation, last_database_id, last_user_id, last_move_id,
-    last_task_id, database_count, user_count, root_user_count, move_count, move_queues; topology
+    last_task_id, database_count, user_count, root_user_count, move_count, move_queues, schema_failure_count,
+    claimed_number, has_lost_commits; history, topology
 });
 
-impl Row for Metadata {}
+impl Row for Metadata {
+    const VERSION: u8 = 2;
+
+    /// Version 1 has only the logs of the feeds, and ends after `move_queues`.
+    fn read_old_version(version: u8, input: &mut &[u8]) -> Option<Self> {
+        let mut read_feed = || FeedLog::read_version_1(input).map(FeedState::from_log);
+        let mut upgraded = Vec::new();
+        PerFeed { control: read_feed()?, names: read_feed()? }.write(&mut upgraded);
+        upgraded.extend(std::mem::take(input).iter().chain(&[0; 3]));
+        let mut upgraded = &upgraded[..];
+        Self::read(&mut upgraded).filter(|_| version == 1 && upgraded.is_empty())
+    }
+}
+
+/// Reads the rows of `Table::Metadata`. The topology is among the entries. Blocks.
+pub fn read_metadata(snapshot: &dyn Snapshot) -> Result<Metadata, ReadError> {
+    let mut metadata: Metadata = read_value(snapshot, METADATA_KEY, ReadMode::Blocking)?.unwrap_or_default();
+    metadata.history = Arc::new(read_value(snapshot, HISTORY_KEY, ReadMode::Blocking)?.unwrap_or_default());
+    Ok(metadata)
+}
 
 impl Metadata {
     pub fn get_sequences(&self) -> FeedSequences {
-        PerFeed::from_fn(|feed| self.feeds[feed].sequence)
+        PerFeed::from_fn(|feed| self.feeds[feed].log.sequence)
+    }
+
+    pub fn get_entries_table(&self, feed: Feed) -> Table {
+        self.feeds[feed].get_entries_table(feed)
+    }
+
+    /// Returns the stored topology, or the node's own if the catalog is empty.
+    pub fn get_known_topology(&self, context: &dyn LeaderContext) -> Arc<Topology> {
+        if self.topology.regions.is_empty() { Arc::new(context.get_topology().clone()) } else { self.topology.clone() }
+    }
+
+    pub fn to_replica(&self) -> Replica {
+        let mut replica = Replica::default();
+        (replica.feeds, replica.history) = (self.feeds.clone(), self.history.clone());
+        replica.last_user_change_sequence = self.last_user_change_sequence;
+        replica
+    }
+
+    pub fn set_replica(&mut self, replica: Replica) {
+        (self.feeds, self.history) = (replica.feeds, replica.history);
+        self.last_user_change_sequence = replica.last_user_change_sequence;
+        self.topology = replica.topology.unwrap_or_else(|| self.topology.clone());
     }
 }
 
@@ -90,10 +140,6 @@ pub struct State {
     open_size_bytes: usize,
     open_changes: PerFeed<Vec<Change>>,
     open_dropped_tables: Vec<Table>,
-}
-
-pub fn get_entries_table(feed: Feed) -> Table {
-    Table::Entries { feed, copy: 0 }
 }
 
 impl State {
@@ -129,7 +175,7 @@ impl State {
 
     /// Returns the sequence number of the last published change.
     pub fn get_last_sequence(&self, feed: Feed) -> u64 {
-        self.metadata.feeds[feed].sequence + self.open_changes[feed].len() as u64
+        self.metadata.feeds[feed].log.sequence + self.open_changes[feed].len() as u64
     }
 
     pub fn read_row<T: Row>(
@@ -150,7 +196,7 @@ impl State {
     }
 
     pub fn read_entry(&self, context: &mut dyn LeaderContext, key: &EntryKey) -> Result<Option<Entry>, Blocked> {
-        self.read_row(context, get_entries_table(get_entry_feed(key)), &encode_entry_key(key))
+        self.read_row(context, self.metadata.get_entries_table(get_entry_feed(key)), &encode_entry_key(key))
     }
 
     pub fn put_row(&mut self, table: Table, key: &[u8], value: &impl Row) {
@@ -169,7 +215,11 @@ impl State {
     /// Stores or deletes an entry, adds the change to its feed, and returns its sequence number.
     pub fn publish_entry(&mut self, key: EntryKey, entry: Option<Entry>) -> u64 {
         let feed = get_entry_feed(&key);
-        self.write_row(get_entries_table(feed), &encode_entry_key(&key), entry.as_ref().map(encode_value));
+        self.write_row(
+            self.metadata.get_entries_table(feed),
+            &encode_entry_key(&key),
+            entry.as_ref().map(encode_value),
+        );
         self.open_changes[feed].push(Change { key, entry, names_sequence: 0 });
         self.get_last_sequence(feed)
     }
@@ -184,7 +234,8 @@ impl State {
 
     /// Publishes `topology` as the next version, and returns its sequence number in the control feed.
     pub fn publish_topology(&mut self, topology: Topology) -> u64 {
-        self.metadata.topology = Arc::new(Topology { version: topology.version + 1, ..topology });
+        let version = topology.version.max(self.metadata.history.build_id(0)) + 1;
+        self.metadata.topology = Arc::new(Topology { version, ..topology });
         self.publish_entry(EntryKey::Topology, Some(Entry::Topology(self.metadata.topology.clone())))
     }
 
@@ -201,7 +252,7 @@ impl State {
         self.open_dropped_tables.drain(..).for_each(|table| writes.drop_keyspace(table.get_keyspace()));
         let batches = PerFeed::from_fn(|feed| {
             let changes = Some(std::mem::take(&mut self.open_changes[feed])).filter(|changes| !changes.is_empty())?;
-            let log = &mut self.metadata.feeds[feed];
+            let log = &mut self.metadata.feeds[feed].log;
             let last_sequence = log.sequence + changes.len() as u64;
             let batch = FeedBatch { previous_sequence: log.sequence, last_sequence, changes: encode_value(&changes) };
             log.append_batch(writes, feed, &batch);

@@ -98,7 +98,7 @@ impl Task {
         self.completion != Completion::Keep
     }
 
-    fn is_cleanup(&self) -> bool {
+    pub fn is_cleanup(&self) -> bool {
         matches!(self.step, Step::Release { .. } | Step::Discard { .. })
     }
 

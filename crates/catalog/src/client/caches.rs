@@ -4,10 +4,12 @@
 //! - A cached route may be stale, but is never replaced by an older one.
 //! - Cached users and schemas reflect the control feed up to `control_sequence`, except during a revalidation.
 //! - A user whose `Arc` the front holds is never evicted, so its revocation is always reported.
+//! - Every cached entry is one of `history`.
 
 use super::DirectoryEvent;
 use crate::quorum::should_adopt_topology;
-use hearthdb_protocol::catalog::{Change, Entry, EntryKey, Route, Schema, User};
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_protocol::catalog::{Change, Entry, EntryKey, History, HistoryTag, PerFeed, Route, Schema, User};
 use hearthdb_protocol::topology::Topology;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
@@ -33,12 +35,18 @@ impl CachedUser {
     }
 }
 
+/// The caches held changes that the catalog has lost, and are empty now.
+pub struct Diverged;
+
 pub struct Caches {
     pub routes: LruCache<Box<str>, Route, FxBuildHasher>,
     pub schemas: LruCache<String, Schema, FxBuildHasher>,
     users: LruCache<String, CachedUser, FxBuildHasher>,
     pub topology: Arc<Topology>,
+    pub history: Arc<History>,
     pub control_sequence: u64,
+    /// No cached entry is newer than these.
+    pub highest_sequences: PerFeed<u64>,
     pub events: VecDeque<DirectoryEvent>,
 }
 
@@ -50,9 +58,27 @@ impl Caches {
             schemas: LruCache::with_hasher(MAX_CACHED_SCHEMAS, FxBuildHasher),
             users: LruCache::unbounded_with_hasher(FxBuildHasher),
             topology: Arc::new(topology),
+            history: Arc::default(),
             control_sequence: 0,
+            highest_sequences: PerFeed::default(),
             events: VecDeque::new(),
         }
+    }
+
+    /// Enters the history of `tag` if it is newer. If that does not continue what is cached, every login is revoked.
+    pub fn follow_history(&mut self, tag: &HistoryTag) -> Result<(), Diverged> {
+        let Some(history) = tag.get_history_after(self.history.get_number()) else { return Ok(()) };
+        let old_history = std::mem::replace(&mut self.history, history.clone());
+        self.highest_sequences.control = self.highest_sequences.control.max(self.control_sequence);
+        if history.continues(&old_history, self.highest_sequences) || is_planted(PlantedBug::NoHistoryCheck) {
+            return Ok(());
+        }
+        self.events.extend(self.users.iter().map(|(_, cached)| DirectoryEvent::UserRevoked(cached.user.id)));
+        self.users.clear();
+        self.routes.clear();
+        self.schemas.clear();
+        (self.control_sequence, self.highest_sequences) = Default::default();
+        Err(Diverged)
     }
 
     /// Caches `route` unless a newer one is cached, and returns the newer of the two.

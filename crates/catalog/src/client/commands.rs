@@ -9,7 +9,7 @@ use super::{DirectoryEvent, StartCall, Ticket};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
-    CatalogRequest, CatalogResponse, Command, CommandId, DatabaseDescription, Query, Reply, Schema,
+    CatalogRequest, CatalogResponse, Command, CommandId, CommandOrder, DatabaseDescription, Query, Reply, Schema,
 };
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -56,9 +56,16 @@ impl Commands {
         }
     }
 
-    pub fn start_command(&mut self, now: Instant, ticket: Ticket, generation: u64, command: Command) {
+    pub fn start_command(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        generation: u64,
+        order: CommandOrder,
+        command: Command,
+    ) {
         let id = CommandId { generation, client: self.client_id, serial: ticket.0 };
-        self.start_operation(now, ticket, CatalogRequest::Command { id, command });
+        self.start_operation(now, ticket, CatalogRequest::Command { id, order, command });
     }
 
     pub fn start_query(&mut self, now: Instant, ticket: Ticket, query: Query) {
@@ -181,7 +188,7 @@ fn update_caches(caches: &mut Caches, request: &CatalogRequest, reply: &Reply) {
         (_, Reply::Database(description)) if caches.routes.contains(description.name.as_str()) => {
             caches.merge_route(&description.name, description.route.clone());
         }
-        (Some(Command::DropDatabase { name } | Command::AbortStagedDatabase { staged_name: name }), _) => {
+        (Some(Command::DropDatabase { name } | Command::AbortStagedDatabase { staged_name: name }), Reply::Done) => {
             caches.routes.pop(name.as_str());
         }
         (Some(Command::ApplySchema { name, collections, .. }), Reply::SchemaVersion(version)) => {

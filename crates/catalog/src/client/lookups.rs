@@ -143,7 +143,8 @@ impl Lookups {
     ) -> Option<Instant> {
         let mut send_batch = |shard, queue: &mut LookupQueue| {
             let lookups = queue.take_batch();
-            let request = DirectoryRequest::Lookup(lookups.iter().map(|(key, _)| key.clone()).collect());
+            let keys = lookups.iter().map(|(key, _)| key.clone()).collect();
+            let request = DirectoryRequest::Lookup { history_number: caches.history.get_number(), keys };
             let call = start_call(shard, Request::Directory(request), LOOKUP_TIMEOUT);
             self.batches.insert(call, Batch { shard, lookups, min_control_sequence: caches.control_sequence });
         };
@@ -168,13 +169,19 @@ impl Lookups {
         self.directory_batch_count -= usize::from(!is_catalog);
         let (entries, control_sequence, min_names_sequence, max_names_sequence) = match response {
             Some(Response::Directory(DirectoryResponse::Entries {
+                history,
                 entries,
                 control_sequence,
                 min_names_sequence,
                 max_names_sequence,
-            })) => (entries, control_sequence, min_names_sequence, max_names_sequence),
+            })) if history.number == caches.history.get_number() => {
+                (entries, control_sequence, min_names_sequence, max_names_sequence)
+            }
             _ => Default::default(),
         };
+        let highest = &mut caches.highest_sequences;
+        (highest.control, highest.names) =
+            (highest.control.max(control_sequence), highest.names.max(max_names_sequence));
         if entries.iter().any(|entry| matches!(entry, Some(Entry::User(_)))) {
             self.user_creation_sequence = self.user_creation_sequence.max(max_names_sequence);
         }

@@ -14,7 +14,10 @@ use caches::Caches;
 use commands::Commands;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_document::CommandError;
-use hearthdb_protocol::catalog::{CatalogRequest, Command, EntryKey, Query, Reply, Route, Schema, User, UserId};
+use hearthdb_protocol::catalog::{
+    CatalogRequest, Command, CommandOrder, DirectoryResponse, EntryKey, Query, Reply, RevocationProof, Route, Schema,
+    User, UserId,
+};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
@@ -143,9 +146,15 @@ impl DirectoryClient {
         }
     }
 
+    /// The command's client must still be waiting. The reply may be `Resubmit`.
     pub fn start_command(&mut self, now: Instant, command: Command) -> Ticket {
+        self.resubmit_command(now, CommandOrder { position: self.proof.get_position(), is_reserved: false }, command)
+    }
+
+    /// Follows a `Reply::Resubmit`, if the command's client was still waiting when that arrived.
+    pub fn resubmit_command(&mut self, now: Instant, order: CommandOrder, command: Command) -> Ticket {
         let ticket = self.allocate_ticket();
-        self.commands.start_command(now, ticket, self.proof.get_generation(now), command);
+        self.commands.start_command(now, ticket, self.proof.get_generation(now), order, command);
         ticket
     }
 
@@ -162,6 +171,13 @@ impl DirectoryClient {
 
     /// Ignores a call that the client does not own.
     pub fn handle_response(&mut self, now: Instant, call: CallId, result: Result<Response, CallError>) {
+        if let Ok(Response::Directory(response)) = &result
+            && let DirectoryResponse::Entries { history, .. }
+            | DirectoryResponse::Proof(RevocationProof { history, .. }) = response
+            && self.caches.follow_history(history).is_err()
+        {
+            self.proof.expiry_time = Instant::default();
+        }
         if self.proof.owns_call(call) {
             self.proof.handle_response(call, result.ok(), &mut self.caches, &mut self.lookups);
         } else if self.lookups.owns_call(call) {

@@ -6,7 +6,7 @@ use super::StartCall;
 use super::caches::Caches;
 use super::lookups::Lookups;
 use hearthdb_base::{Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{ControlUpdate, DirectoryRequest, DirectoryResponse};
+use hearthdb_protocol::catalog::{CatalogClock, ControlUpdate, DirectoryRequest, DirectoryResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ pub struct ProofTracker {
     next_poll_time: Instant,
     /// At most one for each region.
     polls: Vec<Poll>,
-    generation: u64,
+    clock: CatalogClock,
     generation_expiry_time: Instant,
 }
 
@@ -46,7 +46,7 @@ impl ProofTracker {
             failover_time: None,
             next_poll_time: Instant::default(),
             polls: Vec::new(),
-            generation: 0,
+            clock: CatalogClock::default(),
             generation_expiry_time: Instant::default(),
         }
     }
@@ -58,7 +58,11 @@ impl ProofTracker {
 
     /// Returns the catalog's generation, or 0 if the known one may be about to expire.
     pub fn get_generation(&self, now: Instant) -> u64 {
-        if now < self.generation_expiry_time { self.generation } else { 0 }
+        if now < self.generation_expiry_time { self.clock.generation } else { 0 }
+    }
+
+    pub fn get_position(&self) -> u64 {
+        self.clock.position
     }
 
     pub fn owns_call(&self, call: CallId) -> bool {
@@ -73,7 +77,8 @@ impl ProofTracker {
         let other_regions = caches.topology.regions.iter().map(|region| region.id).filter(|_| should_poll_all);
         for region in other_regions.chain([self.local_region]) {
             if self.polls.iter().all(|poll| poll.region != region) {
-                let request = DirectoryRequest::GetProof { control_sequence: caches.control_sequence };
+                let (history_number, control_sequence) = (caches.history.get_number(), caches.control_sequence);
+                let request = DirectoryRequest::GetProof { history_number, control_sequence };
                 let call = start_call(ShardId::for_directory(region), Request::Directory(request), POLL_TIMEOUT);
                 self.polls.push(Poll { call, region, send_time: now });
             }
@@ -92,6 +97,9 @@ impl ProofTracker {
         let Some(poll_index) = self.polls.iter().position(|poll| poll.call == call) else { return };
         let poll = self.polls.swap_remove(poll_index);
         let Some(Response::Directory(DirectoryResponse::Proof(proof))) = response else { return };
+        if proof.history.number != caches.history.get_number() {
+            return;
+        }
 
         let unseen_count = proof.control_sequence.saturating_sub(caches.control_sequence) as usize;
         match proof.update {
@@ -111,8 +119,8 @@ impl ProofTracker {
                 }
             }
         }
-        if proof.generation >= self.generation {
-            self.generation = proof.generation;
+        if proof.clock >= self.clock {
+            self.clock = proof.clock;
             self.generation_expiry_time = poll.send_time + MAX_GENERATION_AGE;
         }
 

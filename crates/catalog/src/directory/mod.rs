@@ -4,35 +4,37 @@
 //! - Every answer comes from applied state, so a reported sequence number survives the loss of the leader.
 //! - A user is returned only if no revocation up to the answer's control sequence has replaced it.
 //! - A proof counts the regions of the topology at the directory's own position in the control feed.
+//! - Every change that the directory holds is one of its history. It enters a newer history only if that continues its
+//!   changes, or by discarding them after the catalog has merged them.
 
 mod peers;
 mod replicator;
-mod state;
 
 use crate::quorum::should_adopt_topology;
 use crate::reader::Reader;
-use crate::rows::{METADATA_KEY, Table, decode_value, encode_value, read_value};
+use crate::replica::Replica;
+use crate::rows::{HISTORY_KEY, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value, encode_value, read_value};
 use crate::startup::{LoadingService, ServiceLoader};
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, JobId, JobOutput, ShardId};
 use hearthdb_protocol::catalog::{
-    Change, ControlUpdate, DirectoryRequest, DirectoryResponse, EntryKey, Feed, FeedBatch, FeedPush, PerFeed,
-    RevocationProof,
+    CatalogClock, Change, ControlUpdate, DirectoryPosition, DirectoryRequest, DirectoryResponse, EntryKey, Feed,
+    FeedBatch, FeedPush, History, HistoryClaim, HistoryTag, PerFeed, RevocationProof,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService, WritePressure};
 use hearthdb_storage::{ReadError, ReadMode, WriteBatch};
 use peers::Peers;
 use replicator::Replicator;
-use state::DirectoryState;
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-const TOPOLOGY_KEY: &[u8] = b"topology";
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A front that is further behind in the control feed reads its users again.
 const MAX_RECENT_CONTROL_BYTES: usize = 4 << 20;
-const MAX_GENERATION_AGE: Duration = Duration::from_secs(5);
+const MAX_CLOCK_AGE: Duration = Duration::from_secs(5);
 
 pub type DirectoryService = LoadingService<DirectoryLoader>;
 
@@ -40,21 +42,22 @@ pub type DirectoryService = LoadingService<DirectoryLoader>;
 pub struct DirectoryLoader;
 
 impl ServiceLoader for DirectoryLoader {
-    type StoredState = DirectoryState;
+    type StoredState = Replica;
 
     fn prepare_load(
+        &self,
         context: &mut dyn LeaderContext,
-    ) -> impl FnOnce() -> Result<DirectoryState, ReadError> + Send + 'static {
+    ) -> impl FnOnce() -> Result<Replica, ReadError> + Send + 'static {
         let metadata = context.get_snapshot(Table::Metadata.get_keyspace());
         move || {
-            let mut state: DirectoryState =
-                read_value(&*metadata, METADATA_KEY, ReadMode::Blocking)?.unwrap_or_default();
+            let mut state: Replica = read_value(&*metadata, METADATA_KEY, ReadMode::Blocking)?.unwrap_or_default();
             state.topology = read_value(&*metadata, TOPOLOGY_KEY, ReadMode::Blocking)?.flatten();
+            state.history = Arc::new(read_value(&*metadata, HISTORY_KEY, ReadMode::Blocking)?.unwrap_or_default());
             Ok(state)
         }
     }
 
-    fn build_service(&self, context: &mut dyn LeaderContext, state: DirectoryState) -> Box<dyn ShardService> {
+    fn build_service(&self, context: &mut dyn LeaderContext, state: Replica) -> Box<dyn ShardService> {
         let mut directory = Directory { proposed_state: state.clone(), ..Directory::default() };
         directory.set_applied_state(context, state);
         Box::new(directory)
@@ -63,14 +66,21 @@ impl ServiceLoader for DirectoryLoader {
 
 struct Proposal {
     id: ProposalId,
-    state: DirectoryState,
-    push_callers: Vec<Caller>,
+    state: Replica,
+    /// The callers of pushes and claims, which are answered from `state` once it is applied.
+    callers: Vec<(Caller, Report)>,
+}
+
+#[derive(Clone, Copy)]
+enum Report {
+    Position { receiver_number: u64 },
+    Claim,
 }
 
 #[derive(Default)]
 struct Directory {
-    applied_state: Arc<DirectoryState>,
-    proposed_state: DirectoryState,
+    applied_state: Arc<Replica>,
+    proposed_state: Replica,
     proposals: VecDeque<Proposal>,
     replicators: PerFeed<Replicator>,
     peers: Peers,
@@ -78,43 +88,65 @@ struct Directory {
     /// The newest proposed batches of the control feed, which fronts poll.
     recent_control_batches: VecDeque<FeedBatch>,
     recent_control_bytes: usize,
-    generation: u64,
-    generation_expiry_time: Instant,
+    clock: CatalogClock,
+    clock_expiry_time: Instant,
     next_tick_time: Instant,
 }
 
+fn get_last_override_term(context: &dyn LeaderContext) -> u64 {
+    context.list_quorum_overrides().last().map_or(0, |quorum_override| quorum_override.term)
+}
+
 impl Directory {
-    fn set_applied_state(&mut self, context: &mut dyn LeaderContext, state: DirectoryState) {
+    fn set_applied_state(&mut self, context: &mut dyn LeaderContext, state: Replica) {
         if let Some(topology) = &state.topology
             && should_adopt_topology(context.get_topology(), topology)
         {
             context.update_topology(topology);
         }
+        if state.history.get_number() != self.applied_state.history.get_number() {
+            self.peers.forget_unreached_reports();
+        }
         self.peers.record_applied_sequence(state.get_sequences().control);
         self.applied_state = Arc::new(state);
     }
 
-    fn answer_lookup(&mut self, context: &mut dyn LeaderContext, caller: Caller, keys: Vec<EntryKey>) {
+    fn answer_lookup(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        history_number: u64,
+        keys: Vec<EntryKey>,
+    ) {
         let state = self.applied_state.clone();
         let snapshots = PerFeed::from_fn(|feed| context.get_snapshot(state.get_entries_keyspace(feed)));
         self.reader.answer_point_reads(context, caller, move |mode| {
             let entries = keys.iter().map(|key| state.find_entry(&snapshots, key, mode)).collect::<Result<_, _>>()?;
-            Ok(Response::Directory(state.build_entries_response(entries)))
+            Ok(Response::Directory(state.build_entries_response(history_number, entries)))
         });
     }
 
+    /// Returns whether the directory may have lost changes that it has confirmed, and does not know up to where.
+    fn is_unverified(&self, context: &dyn LeaderContext) -> bool {
+        self.applied_state.verified_override_term < get_last_override_term(context)
+    }
+
     fn get_proof_age(&self, context: &dyn LeaderContext) -> Option<Duration> {
+        if self.is_unverified(context) {
+            return None;
+        }
         let topology = self.applied_state.topology.as_ref().filter(|_| self.applied_state.is_exact(Feed::Control))?;
         self.peers.get_proof_age(topology, context.get_shard().region, context.get_time())
     }
 
-    fn build_proof(&self, context: &dyn LeaderContext, front_sequence: u64) -> RevocationProof {
+    fn build_proof(&self, context: &dyn LeaderContext, history_number: u64, front_sequence: u64) -> RevocationProof {
         let reset = || ControlUpdate::Reset(self.applied_state.topology.clone());
         RevocationProof {
+            history: HistoryTag::new(&self.applied_state.history, history_number),
             control_sequence: self.applied_state.get_sequences().control,
             age_us: self.get_proof_age(context).map(|age| age.as_micros() as u64),
             update: self.list_control_changes(front_sequence).map_or_else(reset, ControlUpdate::Changes),
-            generation: if context.get_time() < self.generation_expiry_time { self.generation } else { 0 },
+            clock: if context.get_time() < self.clock_expiry_time { self.clock } else { CatalogClock::default() },
         }
     }
 
@@ -130,26 +162,122 @@ impl Directory {
         Some(changes)
     }
 
-    fn build_sequences_response(&self) -> Response {
-        Response::Directory(DirectoryResponse::Sequences(self.applied_state.get_sequences()))
+    fn build_report(&self, report: Report) -> Response {
+        Response::Directory(match report {
+            Report::Position { receiver_number } => {
+                DirectoryResponse::Position(self.applied_state.build_position(receiver_number))
+            }
+            Report::Claim => DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report())),
+        })
+    }
+
+    fn report_when_applied(&mut self, context: &mut dyn LeaderContext, caller: Caller, report: Report) {
+        match self.proposals.back_mut() {
+            Some(proposal) => proposal.callers.push((caller, report)),
+            None => context.send_response(caller, self.build_report(report)),
+        }
+    }
+
+    fn handle_claim(&mut self, context: &mut dyn LeaderContext, caller: Caller, claim: HistoryClaim) {
+        // The answer follows a proposal in any case, which shows that this leader has not been replaced.
+        self.propose_update(context, |state, _| {
+            if claim.number > state.promise.number {
+                state.promise = claim;
+            }
+            Ok(())
+        });
+        self.report_when_applied(context, caller, Report::Claim);
+    }
+
+    /// Enters `history`, which is newer. With a `required_sequence`, it first discards all changes, and proves nothing
+    /// until it has the control feed up to that number again.
+    fn enter_history(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        history: &Arc<History>,
+        required_sequence: Option<u64>,
+    ) {
+        self.replicators = PerFeed::default();
+        self.propose_update(context, |state, writes| {
+            if let Some(sequence) = required_sequence {
+                state.discard_entries(writes);
+                state.require_control_sequence(sequence);
+            }
+            if state.promise.number < history.get_number() {
+                state.promise = HistoryClaim { number: history.get_number(), nonce: 0 };
+            }
+            state.history = history.clone();
+            Ok(())
+        });
+    }
+
+    /// Enters the history of `tag` if it is newer and continues the directory's changes.
+    fn follow_history(&mut self, context: &mut dyn LeaderContext, tag: &HistoryTag) {
+        let state = &self.proposed_state;
+        if let Some(history) = tag.get_history_after(state.history.get_number())
+            && (history.continues(&state.history, state.get_highest_sequences())
+                || is_planted(PlantedBug::NoHistoryCheck))
+        {
+            self.enter_history(context, history, None);
+        }
     }
 
     fn handle_push(&mut self, context: &mut dyn LeaderContext, caller: Caller, mut push: FeedPush) {
-        let now = context.get_time();
-        if push.generation >= self.generation {
-            self.generation = push.generation;
-            self.generation_expiry_time = now + MAX_GENERATION_AGE;
+        self.follow_history(context, &push.history);
+        let (own_number, own_sequences) =
+            (self.proposed_state.history.get_number(), self.proposed_state.get_sequences());
+        if let Some(history) = push.history.get_history_after(own_number)
+            && push.salvaged_position == Some((own_number, own_sequences))
+        {
+            tracing::warn!(?own_sequences, "the directory has diverged from the catalog, and loads all entries again");
+            (self.recent_control_batches, self.recent_control_bytes) = Default::default();
+            self.enter_history(context, history, Some(push.sequences.control));
         }
-        for feed in Feed::ALL {
-            let replicator = &mut self.replicators[feed];
-            replicator.trim_sequence = replicator.trim_sequence.max(push.trim_sequences[feed]);
-            replicator.record_source(ShardId::CATALOG, push.sequences[feed], now);
-            replicator.buffer_batches(std::mem::take(&mut push.batches[feed]));
-            self.advance_feed(context, feed);
+        if push.history.number == self.proposed_state.history.get_number() {
+            let (now, override_term) = (context.get_time(), get_last_override_term(context));
+            if self.proposed_state.verified_override_term < override_term {
+                self.propose_update(context, |state, _| {
+                    state.verified_override_term = override_term;
+                    state.require_control_sequence(push.sequences.control);
+                    Ok(())
+                });
+            }
+            if push.clock >= self.clock {
+                (self.clock, self.clock_expiry_time) = (push.clock, now + MAX_CLOCK_AGE);
+            }
+            for feed in Feed::ALL {
+                let replicator = &mut self.replicators[feed];
+                replicator.trim_sequence = replicator.trim_sequence.max(push.trim_sequences[feed]);
+                replicator.record_source(ShardId::CATALOG, push.sequences[feed], now);
+                replicator.buffer_batches(std::mem::take(&mut push.batches[feed]));
+                self.advance_feed(context, feed);
+            }
         }
-        match self.proposals.back_mut() {
-            Some(proposal) => proposal.push_callers.push(caller),
-            None => context.send_response(caller, self.build_sequences_response()),
+        self.report_when_applied(context, caller, Report::Position { receiver_number: push.history.number });
+    }
+
+    fn handle_peer_position(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        call: CallId,
+        position: Option<DirectoryPosition>,
+    ) {
+        let start = self.applied_state.history.start;
+        let control_sequence =
+            position.as_ref().and_then(|position| match position.history.number.cmp(&start.number) {
+                Ordering::Less => Some(position.highest_sequences.control.min(start.sequences.control)),
+                Ordering::Equal => Some(position.highest_sequences.control),
+                Ordering::Greater => None,
+            });
+        let region = self.peers.finish_read(call, control_sequence);
+        self.peers.record_applied_sequence(self.applied_state.get_sequences().control);
+        let Some((region, position)) = region.zip(position) else { return };
+        self.follow_history(context, &position.history);
+        if position.history.number == self.proposed_state.history.get_number() {
+            for feed in Feed::ALL {
+                let shard = ShardId::for_directory(region);
+                self.replicators[feed].record_source(shard, position.sequences[feed], context.get_time());
+            }
         }
     }
 
@@ -160,8 +288,7 @@ impl Directory {
             && self.proposed_state.feeds[feed].snapshot_load.is_none()
             && let Some(batch) = self.replicators[feed].take_next_batch(self.proposed_state.get_sequences()[feed])
         {
-            let is_proposed =
-                self.propose_update(context, feed, |state, writes| state.apply_batch(writes, feed, &batch));
+            let is_proposed = self.propose_update(context, |state, writes| state.apply_batch(writes, feed, &batch));
             if is_proposed && feed == Feed::Control {
                 self.recent_control_bytes += batch.changes.len();
                 self.recent_control_batches.push_back(batch);
@@ -181,24 +308,28 @@ impl Directory {
     fn propose_update(
         &mut self,
         context: &mut dyn LeaderContext,
-        feed: Feed,
-        update: impl FnOnce(&mut DirectoryState, &mut WriteBatch) -> Result<(), ReadError>,
+        update: impl FnOnce(&mut Replica, &mut WriteBatch) -> Result<(), ReadError>,
     ) -> bool {
         let (id, writes) = context.extend_proposal();
         let state = &mut self.proposed_state;
-        let previous_topology = state.topology.clone();
+        let (previous_topology, previous_number) = (state.topology.clone(), state.history.get_number());
         if let Err(error) = update(state, writes) {
-            tracing::error!(?feed, %error, "cannot apply the catalog's changes");
+            tracing::error!(%error, "cannot apply the catalog's changes");
             return false;
         }
-        state.feeds[feed].log.trim_segments(writes, feed, self.replicators[feed].trim_sequence);
+        for feed in Feed::ALL {
+            state.feeds[feed].log.trim_segments(writes, feed, self.replicators[feed].trim_sequence);
+        }
+        if state.history.get_number() != previous_number {
+            writes.put(Table::Metadata.get_keyspace(), HISTORY_KEY, &encode_value(&*state.history));
+        }
         writes.put(Table::Metadata.get_keyspace(), METADATA_KEY, &encode_value(state));
         if state.topology != previous_topology {
             writes.put(Table::Metadata.get_keyspace(), TOPOLOGY_KEY, &encode_value(&state.topology));
         }
         match self.proposals.back_mut().filter(|proposal| proposal.id == id) {
             Some(proposal) => proposal.state = state.clone(),
-            None => self.proposals.push_back(Proposal { id, state: state.clone(), push_callers: Vec::new() }),
+            None => self.proposals.push_back(Proposal { id, state: state.clone(), callers: Vec::new() }),
         }
         true
     }
@@ -219,19 +350,30 @@ impl ShardService for Directory {
         let Request::Directory(request) = request else { return };
         let state = &self.applied_state;
         match request {
-            DirectoryRequest::Lookup(keys) => self.answer_lookup(context, caller, keys),
-            DirectoryRequest::GetProof { control_sequence } => {
-                let proof = self.build_proof(context, control_sequence);
+            DirectoryRequest::Lookup { history_number, keys } => {
+                self.answer_lookup(context, caller, history_number, keys)
+            }
+            DirectoryRequest::GetProof { history_number, control_sequence } => {
+                let proof = self.build_proof(context, history_number, control_sequence);
                 context.send_unconfirmed_response(caller, Response::Directory(DirectoryResponse::Proof(proof)));
             }
-            DirectoryRequest::GetSequences => {
-                context.send_unconfirmed_response(caller, self.build_sequences_response())
+            DirectoryRequest::GetPosition { .. } if self.is_unverified(context) => {}
+            DirectoryRequest::GetPosition { history_number } => {
+                let response = self.build_report(Report::Position { receiver_number: history_number });
+                context.send_unconfirmed_response(caller, response);
             }
             DirectoryRequest::Push(push) => self.handle_push(context, caller, *push),
-            DirectoryRequest::ReadFeed { feed, after_sequence } => {
-                self.reader.answer_feed_read(context, caller, feed, after_sequence, state.get_sequences()[feed]);
+            DirectoryRequest::ClaimHistory(claim) => self.handle_claim(context, caller, claim),
+            DirectoryRequest::ReadFeed { history_number, .. }
+            | DirectoryRequest::ReadSnapshot { history_number, .. }
+                if history_number != state.history.get_number() =>
+            {
+                context.send_response(caller, Response::Directory(DirectoryResponse::OtherHistory));
             }
-            DirectoryRequest::ReadSnapshot { feed, start_key } => {
+            DirectoryRequest::ReadFeed { feed, after_sequence, .. } => {
+                self.reader.answer_feed_read(context, caller, feed, after_sequence, &state.feeds[feed].log);
+            }
+            DirectoryRequest::ReadSnapshot { feed, start_key, .. } => {
                 let entries = context.get_snapshot(state.get_entries_keyspace(feed));
                 self.reader.answer_snapshot_read(
                     context,
@@ -247,8 +389,8 @@ impl ShardService for Directory {
     fn handle_applied(&mut self, context: &mut dyn LeaderContext, applied_id: ProposalId) {
         while let Some(proposal) = self.proposals.pop_front_if(|proposal| proposal.id <= applied_id) {
             self.set_applied_state(context, proposal.state);
-            for caller in proposal.push_callers {
-                context.send_response(caller, self.build_sequences_response());
+            for (caller, report) in proposal.callers {
+                context.send_response(caller, self.build_report(report));
             }
         }
     }
@@ -259,23 +401,12 @@ impl ShardService for Directory {
             let min_page_sequence = self.proposed_state.get_min_snapshot_sequence(feed);
             if let Some(page) = self.replicators[feed].finish_pull(response, min_page_sequence) {
                 metrics::counter!("hearthdb_directory_snapshot_rows_total").increment(page.rows.len() as u64);
-                self.propose_update(context, feed, |state, writes| state.apply_page(writes, feed, page));
+                self.propose_update(context, |state, writes| state.apply_page(writes, feed, page));
             }
             return self.advance_feed(context, feed);
         }
-        let sequences =
-            if let Some(DirectoryResponse::Sequences(sequences)) = response { Some(sequences) } else { None };
-        let region = self.peers.finish_read(call, sequences.map(|sequences| sequences.control));
-        self.peers.record_applied_sequence(self.applied_state.get_sequences().control);
-        if let Some((region, sequences)) = region.zip(sequences) {
-            for feed in Feed::ALL {
-                self.replicators[feed].record_source(
-                    ShardId::for_directory(region),
-                    sequences[feed],
-                    context.get_time(),
-                );
-            }
-        }
+        let position = if let Some(DirectoryResponse::Position(position)) = response { Some(position) } else { None };
+        self.handle_peer_position(context, call, position);
     }
 
     fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
@@ -285,7 +416,7 @@ impl ShardService for Directory {
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         if context.get_time() >= self.next_tick_time {
             self.next_tick_time = context.get_time() + TICK_INTERVAL;
-            self.peers.send_reads(context);
+            self.peers.send_reads(context, self.applied_state.history.get_number());
             for feed in Feed::ALL {
                 self.replicators[feed].handle_tick();
                 self.advance_feed(context, feed);
@@ -298,7 +429,8 @@ impl ShardService for Directory {
     fn stop(self: Box<Self>) -> Vec<Caller> {
         self.proposals
             .into_iter()
-            .flat_map(|proposal| proposal.push_callers)
+            .flat_map(|proposal| proposal.callers)
+            .map(|(caller, _)| caller)
             .chain(self.reader.into_callers())
             .collect()
     }

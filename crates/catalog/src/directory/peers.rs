@@ -2,7 +2,8 @@
 //!
 //! A revocation is acknowledged once a majority of regions holds it. So if a majority reported positions that this
 //! directory has reached, in confirmed reads that were all sent at or after time T, then this directory holds every
-//! revocation that was acknowledged before T.
+//! revocation that was acknowledged before T. A peer in an older history has acknowledged nothing after the start of
+//! this directory's history. A peer in a newer history does not count.
 
 use crate::quorum::find_majority_value;
 use hearthdb_base::{Instant, RegionId, ShardId};
@@ -31,14 +32,14 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn send_reads(&mut self, context: &mut dyn LeaderContext) {
+    pub fn send_reads(&mut self, context: &mut dyn LeaderContext, history_number: u64) {
         let local_region = context.get_shard().region;
         for region in context.get_topology().regions.iter().filter(|region| region.id != local_region) {
             self.peers.entry(region.id).or_default();
         }
         for (region, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.read.is_none()) {
             let send_time = context.get_time();
-            let request = Request::Directory(DirectoryRequest::GetSequences);
+            let request = Request::Directory(DirectoryRequest::GetPosition { history_number });
             peer.read = Some((context.start_call(ShardId::for_directory(*region), request, READ_TIMEOUT), send_time));
         }
     }
@@ -50,6 +51,11 @@ impl Peers {
             peer.unreached_report = peer.unreached_report.or(control_sequence.map(|sequence| (sequence, send_time)));
             Some(*region)
         })
+    }
+
+    /// Forgets the reports of the previous history, whose sequence numbers may never be reached.
+    pub fn forget_unreached_reports(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.unreached_report = None);
     }
 
     pub fn record_applied_sequence(&mut self, control_sequence: u64) {

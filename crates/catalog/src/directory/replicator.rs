@@ -3,7 +3,7 @@
 //! The catalog pushes each batch once. A directory that stays behind what it has heard of pulls the rest: from the
 //! catalog, from another directory while the catalog is silent, and as a snapshot if the feed has been trimmed.
 
-use super::state::DirectoryState;
+use crate::replica::Replica;
 use bytes::Bytes;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Feed, FeedBatch, SnapshotPage};
@@ -84,7 +84,7 @@ impl Replicator {
     }
 
     /// Asks for what follows `state`, unless nothing is overdue or a pull is in flight.
-    pub fn start_pull(&mut self, context: &mut dyn LeaderContext, feed: Feed, state: &DirectoryState) {
+    pub fn start_pull(&mut self, context: &mut dyn LeaderContext, feed: Feed, state: &Replica) {
         let sequence = state.feeds[feed].log.sequence;
         if self.pull.is_some() || sequence >= self.overdue_sequence {
             return;
@@ -104,9 +104,12 @@ impl Replicator {
             .filter(|(_, source)| source.sequence >= min_sequence && now - source.contact_time < SOURCE_TIMEOUT)
             .min_by_key(|(shard, source)| !is_preferred(**shard, source));
         let Some((&shard, _)) = source else { return };
+        let history_number = state.history.get_number();
         let (request, timeout) = match start_key {
-            Some(start_key) => (DirectoryRequest::ReadSnapshot { feed, start_key }, SNAPSHOT_READ_TIMEOUT),
-            None => (DirectoryRequest::ReadFeed { feed, after_sequence: sequence }, FEED_READ_TIMEOUT),
+            Some(start_key) => {
+                (DirectoryRequest::ReadSnapshot { history_number, feed, start_key }, SNAPSHOT_READ_TIMEOUT)
+            }
+            None => (DirectoryRequest::ReadFeed { history_number, feed, after_sequence: sequence }, FEED_READ_TIMEOUT),
         };
         self.pull =
             Some(Pull { call: context.start_call(shard, Request::Directory(request), timeout), shard, sequence });

@@ -3,8 +3,8 @@
 use super::{Layout, Row, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
-    Change, DatabaseDescription, Entry, EntryKey, FeedBatch, PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema,
-    ScramVerifier, SnapshotPosition, User, UserId,
+    Change, CommandOrder, DatabaseDescription, Entry, EntryKey, FeedBatch, History, HistoryClaim, HistoryStart,
+    PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema, ScramVerifier, SnapshotPosition, User, UserId,
 };
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::MoveId;
@@ -14,6 +14,7 @@ use std::sync::Arc;
 impl Row for Entry {}
 impl Row for Vec<Change> {}
 impl Row for FeedBatch {}
+impl Row for History {}
 impl Row for Option<Arc<Topology>> {}
 
 define_struct_layout!(DatabaseId { 0 });
@@ -44,12 +45,18 @@ define_struct_layout!(Change { key, entry, names_sequence });
 define_struct_layout!(FeedBatch { previous_sequence, last_sequence, changes });
 define_struct_layout!(SnapshotPosition { min_sequence, max_sequence, last_user_change_sequence });
 
+define_struct_layout!(HistoryStart { number, sequences });
+define_struct_layout!(History { start, earlier_starts });
+define_struct_layout!(HistoryClaim { number, nonce });
+
+define_struct_layout!(CommandOrder { position, is_reserved });
 define_struct_layout!(Refusal { code, message });
 define_enum_layout!(Reply {
     0 => Done,
     1 => Database(description),
     2 => MovePending { move_id, database },
     3 => SchemaVersion(version),
+    4 => Resubmit(order),
     else _
 });
 

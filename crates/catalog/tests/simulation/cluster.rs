@@ -4,10 +4,10 @@ use crate::data_shards::DataShards;
 use crate::shard::{Output, Shard};
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_catalog::{CatalogService, CatalogSettings, DirectoryClient, DirectoryEvent, DirectoryService, Ticket};
-use hearthdb_protocol::catalog::{Actor, ScramVerifier, User};
+use hearthdb_protocol::catalog::{Actor, Command, Reply, ScramVerifier, User};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::PlacementResponse;
-use hearthdb_protocol::service::{CallError, Caller, ShardService};
+use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ShardService};
 use hearthdb_protocol::topology::{RegionDescriptor, Topology};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -36,6 +36,8 @@ pub struct Front {
     /// The users of the open connections.
     pub logins: Vec<Arc<User>>,
     pub results: BTreeMap<Ticket, DirectoryEvent>,
+    /// The commands in progress by the ticket of their last submission, each with the ticket of its first.
+    pub commands: BTreeMap<Ticket, (Ticket, Command)>,
     flush_time: Instant,
 }
 
@@ -101,7 +103,13 @@ impl Cluster {
     pub fn restart_front(&mut self, region: u16, region_count: u16) {
         self.calls.retain(|_, origin| !matches!(origin, Origin::Front(other) if other.0 == region));
         let client = DirectoryClient::new(RegionId(region), build_topology(region_count), self.random.random());
-        let front = Front { client, logins: Vec::new(), results: BTreeMap::new(), flush_time: self.now };
+        let front = Front {
+            client,
+            logins: Vec::new(),
+            results: BTreeMap::new(),
+            commands: BTreeMap::new(),
+            flush_time: self.now,
+        };
         self.fronts.insert(RegionId(region), front);
     }
 
@@ -116,6 +124,17 @@ impl Cluster {
         let (shard, service) = self.shards.get_mut(&id).unwrap();
         shard.end_term();
         service.take().map(ShardService::stop);
+    }
+
+    pub fn get_applied_index(&self, id: ShardId) -> u64 {
+        self.shards[&id].0.get_applied_index()
+    }
+
+    /// Elects a leader that has only the commits up to `index`.
+    pub fn roll_back(&mut self, id: ShardId, index: u64) {
+        self.stop_leader(id);
+        self.shards.get_mut(&id).unwrap().0.roll_back(index);
+        self.elect_leader(id);
     }
 
     pub fn elect_leader(&mut self, id: ShardId) {
@@ -289,8 +308,19 @@ impl Cluster {
             match event {
                 DirectoryEvent::RouteResolved { ticket, .. }
                 | DirectoryEvent::UserResolved { ticket, .. }
-                | DirectoryEvent::SchemaResolved { ticket, .. }
-                | DirectoryEvent::Completed { ticket, .. } => assert!(front.results.insert(ticket, event).is_none()),
+                | DirectoryEvent::SchemaResolved { ticket, .. } => {
+                    assert!(front.results.insert(ticket, event).is_none())
+                }
+                DirectoryEvent::Completed { ticket, result: Ok(Reply::Resubmit(order)) } => {
+                    let (first_ticket, command) = front.commands.remove(&ticket).unwrap();
+                    let ticket = front.client.resubmit_command(self.now, order, command.clone());
+                    front.commands.insert(ticket, (first_ticket, command));
+                    front.flush_time = self.now;
+                }
+                DirectoryEvent::Completed { ticket, .. } => {
+                    let ticket = front.commands.remove(&ticket).map_or(ticket, |(first_ticket, _)| first_ticket);
+                    assert!(front.results.insert(ticket, event).is_none());
+                }
                 DirectoryEvent::UserRevoked(id) => front.logins.retain(|user| user.id != id),
                 DirectoryEvent::UserUpdated(user) => {
                     front.logins.iter_mut().filter(|login| login.id == user.id).for_each(|login| *login = user.clone());

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 pub struct DatabaseModel {
     /// The shard of each epoch.
     shards: Vec<ShardId>,
+    name: String,
     is_dropped: bool,
     last_cancelled_move: MoveId,
     unreleased_epochs: Vec<u64>,
@@ -29,6 +30,8 @@ impl DatabaseModel {
 #[derive(Default)]
 pub struct DataShards {
     pub databases: BTreeMap<DatabaseId, DatabaseModel>,
+    /// A catalog that has lost commits may address a database that has moved, is dropped, or was never created.
+    pub accepts_stale_homes: bool,
 }
 
 impl DataShards {
@@ -38,8 +41,17 @@ impl DataShards {
         request: LifecycleRequest,
         can_finish_copy: impl FnOnce(RegionId) -> bool,
     ) -> LifecycleResponse {
-        use LifecycleOperation::{Activate, CancelMove, Create, Describe, Discard, Drop, Move, Release};
+        use LifecycleOperation::{Activate, CancelMove, Create, Discard, Drop, Move, Release};
         let database = self.databases.entry(request.database).or_default();
+        if self.accepts_stale_homes && matches!(request.operation, Drop | Move { .. } | CancelMove { .. }) {
+            let Some(home) = database.get_home() else {
+                database.is_dropped = true;
+                return LifecycleResponse::NotHere;
+            };
+            if matches!(request.operation, Drop) && home.shard != shard {
+                return LifecycleResponse::Moved(home);
+            }
+        }
         if let Move { source_epoch: epoch, .. }
         | CancelMove { source_epoch: epoch, .. }
         | Release { source_epoch: epoch }
@@ -48,8 +60,10 @@ impl DataShards {
             assert_eq!(database.shards[epoch as usize - 1], shard, "misrouted {request:?}");
         }
         match request.operation {
-            Create { .. } if database.shards.is_empty() => database.shards.push(shard),
-            Create { .. } => assert_eq!(database.shards[0], shard, "a database id was reused"),
+            Create { name } if database.shards.is_empty() => (database.shards, database.name) = (vec![shard], name),
+            Create { name } => {
+                assert_eq!((database.shards[0], &database.name), (shard, &name), "a database id was reused");
+            }
             Drop => {
                 assert_eq!(database.shards.last(), Some(&shard), "a drop was sent to an old home");
                 database.is_dropped = true;
@@ -78,7 +92,7 @@ impl DataShards {
                 database.unreleased_epochs.retain(|epoch| *epoch != source_epoch);
             }
             Discard { move_id } => database.partial_copies.retain(|id, target| (*id, *target) != (move_id, shard)),
-            Activate { .. } | Describe { .. } => {}
+            _ => {}
         }
         LifecycleResponse::Done
     }

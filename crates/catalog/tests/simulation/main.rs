@@ -3,7 +3,9 @@
 mod cluster;
 mod data_shards;
 mod database_tests;
+mod ordering_tests;
 mod random_tests;
+mod recovery_tests;
 mod replication_tests;
 mod requests;
 mod shard;

@@ -139,7 +139,8 @@ fn a_front_that_skipped_changes_revokes_only_the_dropped_user() {
     cluster.run_command(1, build_drop_user("app")).unwrap();
     cluster.stop_leader(ShardId::CATALOG);
     cluster.elect_leader(ShardId::for_directory(RegionId(2)));
-    cluster.filter_request = Box::new(|_, request| !matches!(request, Request::Directory(DirectoryRequest::Lookup(_))));
+    cluster.filter_request =
+        Box::new(|_, request| !matches!(request, Request::Directory(DirectoryRequest::Lookup { .. })));
     cluster.run_for_ms(30_000);
     assert_eq!(cluster.list_serving_regions(), [1, 3]);
 

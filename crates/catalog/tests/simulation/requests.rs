@@ -21,6 +21,10 @@ pub fn build_move(name: &str, region: u16, should_wait: bool) -> Command {
     Command::MoveDatabase { name: name.to_owned(), to_region: region.to_string(), should_wait }
 }
 
+pub fn build_schema(definition: &'static str) -> Command {
+    Command::ApplySchema { name: "journal".to_owned(), collections: definition.into(), expected_version: None }
+}
+
 pub fn build_create_user(name: &str, password: u64) -> Command {
     let verifier = build_verifier(password);
     build_user_change(name, UserChange::Create { verifier, roles: Vec::new(), auto_create_region: None })
@@ -69,7 +73,10 @@ impl Cluster {
             *actor = self.root.clone().expect("the cluster has started");
         }
         let now = self.now;
-        self.get_front(region).client.start_command(now, command)
+        let front = self.get_front(region);
+        let ticket = front.client.start_command(now, command.clone());
+        front.commands.insert(ticket, (ticket, command));
+        ticket
     }
 
     pub fn wait_for_reply(&mut self, region: u16, ticket: Ticket) -> Result<Reply, CommandError> {
@@ -105,6 +112,12 @@ impl Cluster {
                 return databases;
             }
         }
+    }
+
+    pub fn list_users(&mut self) -> Vec<Arc<User>> {
+        let request = PageRequest { prefix: String::new(), after: None, limit: 1000 };
+        let Reply::Users(page) = self.run_query(Query::ListUsers(request)) else { panic!() };
+        page.items
     }
 
     pub fn resolve_route(&mut self, region: u16, name: &str) -> Result<Option<Route>, CommandError> {

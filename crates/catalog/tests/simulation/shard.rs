@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobId, MemoryFileSystem, ShardId};
 use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::replication::QuorumOverride;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Environment;
@@ -52,33 +53,39 @@ pub struct Shard {
     engine: Box<dyn Engine>,
     random: StdRng,
     topology: Topology,
-    applied_index: u64,
+    applied_batches: Vec<Bytes>,
+    quorum_overrides: Vec<QuorumOverride>,
     last_id: u64,
     last_proposal: u64,
     open_batch: WriteBatch,
     proposals: VecDeque<(ProposalId, Bytes)>,
 }
 
+fn create_engine(id: ShardId, seed: u64) -> Box<dyn Engine> {
+    let mut engine = open_engine(EngineOptions {
+        settings: StorageSettings::default(),
+        worker_count: 1,
+        file_system: Arc::new(MemoryFileSystem::new(seed)),
+        directory: "engine".to_owned(),
+    })
+    .unwrap();
+    engine.create_shard(id);
+    engine
+}
+
 impl Shard {
     pub fn new(id: ShardId, topology: Topology, seed: u64) -> Self {
-        let mut engine = open_engine(EngineOptions {
-            settings: StorageSettings::default(),
-            worker_count: 1,
-            file_system: Arc::new(MemoryFileSystem::new(seed)),
-            directory: "engine".to_owned(),
-        })
-        .unwrap();
-        engine.create_shard(id);
         Self {
             now: Instant::default(),
             term: 0,
             timer: None,
             outputs: Vec::new(),
             id,
-            engine,
+            engine: create_engine(id, seed),
             random: StdRng::seed_from_u64(seed),
             topology,
-            applied_index: 0,
+            applied_batches: Vec::new(),
+            quorum_overrides: Vec::new(),
             last_id: seed >> 1,
             last_proposal: 0,
             open_batch: WriteBatch::default(),
@@ -99,9 +106,23 @@ impl Shard {
 
     pub fn apply_next_proposal(&mut self) -> ProposalId {
         let (proposal, batch) = self.proposals.pop_front().unwrap();
-        self.applied_index += 1;
-        self.engine.apply(self.id, self.applied_index, &batch).unwrap();
+        self.apply_batch(batch);
         proposal
+    }
+
+    fn apply_batch(&mut self, batch: Bytes) {
+        self.engine.apply(self.id, self.get_applied_index() + 1, &batch).unwrap();
+        self.applied_batches.push(batch);
+    }
+
+    /// Loses the commits after `index`. The term must have ended.
+    pub fn roll_back(&mut self, index: u64) {
+        self.engine = create_engine(self.id, self.random.random());
+        std::mem::take(&mut self.applied_batches)
+            .into_iter()
+            .take(index as usize)
+            .for_each(|batch| self.apply_batch(batch));
+        self.quorum_overrides.push(QuorumOverride { term: self.term, surviving_term: 0 });
     }
 
     /// Commits a random prefix of the proposals in flight, and loses the rest.
@@ -140,7 +161,11 @@ impl LeaderContext for Shard {
     }
 
     fn get_applied_index(&self) -> u64 {
-        self.applied_index
+        self.applied_batches.len() as u64
+    }
+
+    fn list_quorum_overrides(&self) -> &[QuorumOverride] {
+        &self.quorum_overrides
     }
 
     fn get_write_pressure(&self) -> WritePressure {

@@ -4,7 +4,7 @@ use crate::fixture::LOCAL_HOME;
 use hearthdb_base::DatabaseId;
 use hearthdb_front::derive_verifier;
 use hearthdb_protocol::catalog::{
-    Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, RevocationProof, Role, RoleGrant,
+    CatalogClock, HistoryTag, Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, RevocationProof, Role, RoleGrant,
     Route, ScramVerifier, User, UserId,
 };
 use hearthdb_protocol::message::{Request, Response};
@@ -30,9 +30,10 @@ impl FakeCatalog {
 
     fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {
         let control_sequence = self.dropped_users.len() as u64;
-        if let DirectoryRequest::Lookup(keys) = request {
+        if let DirectoryRequest::Lookup { keys, .. } = request {
             let entries = keys.iter().map(|key| self.find_entry(key)).collect();
             return DirectoryResponse::Entries {
+                history: HistoryTag::default(),
                 entries,
                 control_sequence,
                 min_names_sequence: 0,
@@ -41,7 +42,7 @@ impl FakeCatalog {
         }
         let build_change = |&name: &&str| Change { key: EntryKey::User(name.into()), entry: None, names_sequence: 1 };
         let update = ControlUpdate::Changes(self.dropped_users.iter().map(build_change).collect());
-        DirectoryResponse::Proof(RevocationProof { control_sequence, age_us: Some(0), update, generation: 1 })
+        DirectoryResponse::Proof(RevocationProof { history: HistoryTag::default(), control_sequence, age_us: Some(0), update, clock: CatalogClock { position: 0, generation: 1 } })
     }
 
     fn find_entry(&self, key: &EntryKey) -> Option<Entry> {

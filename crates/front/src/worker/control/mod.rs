@@ -20,7 +20,7 @@ use audit::AuditRecord;
 use bson::raw::RawArrayBuf;
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{self, Reply, Role, User};
+use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
 use hearthdb_protocol::worker::Context;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -126,7 +126,7 @@ impl FrontWorker {
         self.submit_catalog_command(context, client, command, receive);
     }
 
-    /// Sends `command` to the catalog, unless its client has stopped waiting.
+    /// Sends `command` to the catalog, unless its client has stopped waiting. The reply is never `Resubmit`.
     pub(super) fn submit_catalog_command(
         &mut self,
         context: &mut dyn Context,
@@ -134,12 +134,31 @@ impl FrontWorker {
         command: catalog::Command,
         receive: Continuation<Result<Reply>>,
     ) {
+        self.submit_in_order(context, client, command, None, receive);
+    }
+
+    /// Each submission has an order that was obtained while the client was waiting, so none can follow a command that
+    /// started after the client gave up.
+    fn submit_in_order(
+        &mut self,
+        context: &mut dyn Context,
+        client: ClientRequest,
+        command: catalog::Command,
+        order: Option<CommandOrder>,
+        receive: Continuation<Result<Reply>>,
+    ) {
         if !self.is_client_waiting(&client) {
             let message = "the client stopped waiting: the command was not executed";
             return receive(self, context, Err(CommandError::new(ErrorCode::Interrupted, message)));
         }
-        let ticket = self.directory.start_command(self.now, command);
-        self.continuations.await_ticket(ticket, receive);
+        let ticket = match order {
+            Some(order) => self.directory.resubmit_command(self.now, order, command.clone()),
+            None => self.directory.start_command(self.now, command.clone()),
+        };
+        self.continuations.await_ticket(ticket, move |worker, context, result| match result {
+            Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), receive),
+            result => receive(worker, context, result),
+        });
     }
 
     fn run_catalog_query(&mut self, query: catalog::Query, respond: Responder) {

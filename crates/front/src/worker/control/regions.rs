@@ -138,6 +138,7 @@ pub fn build_catalog_status(status: &CatalogStatus) -> RawDocumentBuf {
         "queuedMoveCount": status.queued_move_count as i64,
         "runningMoveCount": status.running_move_count as i64,
         "pendingCleanupCount": status.pending_cleanup_count as i64,
+        "schemaFailureCount": status.schema_failure_count as i64,
         "regions": directories.collect::<RawArrayBuf>(),
     }
 }

@@ -1,4 +1,5 @@
-//! A directory's durable position in the feeds, and the writes that advance it. None of them needs a read.
+//! The durable position of a copy of the catalog's entries, and the writes that advance it. None of them needs a read.
+//! A directory is such a copy, and so is the catalog while it recovers lost commits.
 //!
 //! # Snapshots
 //! Pages are read at different times, possibly from different sources, into a new copy of the table. The copy replaces
@@ -11,11 +12,12 @@
 
 use crate::feed_log::FeedLog;
 use crate::rows::{
-    Row, Table, decode_value, define_struct_layout, encode_entry_key, encode_value, get_entry_feed, read_entry,
+    Layout, Row, Table, decode_value, define_struct_layout, encode_entry_key, encode_value, get_entry_feed, read_entry,
 };
 use bytes::Bytes;
 use hearthdb_protocol::catalog::{
-    Change, DirectoryResponse, Entry, EntryKey, Feed, FeedBatch, FeedSequences, PerFeed, SnapshotPage, SnapshotPosition,
+    Change, ClaimReport, DirectoryPosition, DirectoryResponse, Entry, EntryKey, Feed, FeedBatch, FeedSequences,
+    History, HistoryClaim, HistoryTag, PerFeed, SnapshotPage, SnapshotPosition,
 };
 use hearthdb_protocol::topology::Topology;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot, WriteBatch};
@@ -34,35 +36,109 @@ pub struct SnapshotLoad {
 pub struct FeedState {
     pub log: FeedLog,
     pub snapshot_load: Option<SnapshotLoad>,
-    /// Below this, some entries are from a snapshot and newer than `log.sequence`.
+    /// Below this, some entries are from a snapshot and newer than `log.sequence`, or confirmed changes are missing.
     exact_sequence: u64,
     copy: u64,
 }
 
 #[derive(Clone, Default)]
-pub struct DirectoryState {
+pub struct Replica {
     pub feeds: PerFeed<FeedState>,
     early_user_changes: VecDeque<Change>,
     /// Until the names feed reaches this, a stored user may be revoked without being in `early_user_changes`.
     min_user_sequence: u64,
-    last_user_change_sequence: u64,
-    /// Stored in a row of its own, because it is large and rarely changes.
+    pub last_user_change_sequence: u64,
+    /// No other claim of this number or a lower one is accepted.
+    pub promise: HistoryClaim,
+    /// The term of the last quorum override of the directory's shard after which it has learned what it lost.
+    pub verified_override_term: u64,
+    pub history: Arc<History>,
     pub topology: Option<Arc<Topology>>,
 }
 
 define_struct_layout!(SnapshotLoad { position, next_key });
 define_struct_layout!(FeedState { log, snapshot_load, exact_sequence, copy });
-define_struct_layout!(DirectoryState { feeds, early_user_changes, min_user_sequence, last_user_change_sequence; topology });
+define_struct_layout!(Replica { feeds, early_user_changes, min_user_sequence, last_user_change_sequence, promise, verified_override_term; history, topology });
 
-impl Row for DirectoryState {}
+impl Row for Replica {
+    const VERSION: u8 = 2;
 
-impl DirectoryState {
+    fn read_old_version(version: u8, input: &mut &[u8]) -> Option<Self> {
+        let mut read_feed = || {
+            let log = FeedLog::read_version_1(input)?;
+            let (snapshot_load, (exact_sequence, copy)) = Layout::read(input)?;
+            Some(FeedState { log, snapshot_load, exact_sequence, copy })
+        };
+        let feeds = PerFeed { control: read_feed()?, names: read_feed()? };
+        let (early_user_changes, (min_user_sequence, last_user_change_sequence)) = Layout::read(input)?;
+        let replica =
+            Self { feeds, early_user_changes, min_user_sequence, last_user_change_sequence, ..Self::default() };
+        (version == 1).then_some(replica)
+    }
+}
+
+impl FeedState {
+    pub fn from_log(log: FeedLog) -> Self {
+        Self { log, ..Self::default() }
+    }
+
+    pub fn get_entries_table(&self, feed: Feed) -> Table {
+        Table::Entries { feed, copy: self.copy }
+    }
+
+    fn get_highest_sequence(&self) -> u64 {
+        let load_sequence = self.snapshot_load.as_ref().map_or(0, |load| load.position.max_sequence);
+        self.log.sequence.max(self.exact_sequence).max(load_sequence)
+    }
+}
+
+impl Replica {
     pub fn get_sequences(&self) -> FeedSequences {
         PerFeed::from_fn(|feed| self.feeds[feed].log.sequence)
     }
 
     pub fn get_entries_keyspace(&self, feed: Feed) -> KeyspaceId {
-        Table::Entries { feed, copy: self.feeds[feed].copy }.get_keyspace()
+        self.feeds[feed].get_entries_table(feed).get_keyspace()
+    }
+
+    pub fn get_highest_sequences(&self) -> FeedSequences {
+        PerFeed::from_fn(|feed| self.feeds[feed].get_highest_sequence())
+    }
+
+    pub fn build_position(&self, receiver_number: u64) -> DirectoryPosition {
+        DirectoryPosition {
+            history: HistoryTag::new(&self.history, receiver_number),
+            sequences: self.get_sequences(),
+            highest_sequences: self.get_highest_sequences(),
+        }
+    }
+
+    pub fn build_claim_report(&self) -> ClaimReport {
+        ClaimReport {
+            promise: self.promise,
+            history: self.history.clone(),
+            sequences: self.get_sequences(),
+            highest_sequences: self.get_highest_sequences(),
+            early_user_changes: self.early_user_changes.iter().cloned().collect(),
+        }
+    }
+
+    /// Records that the copy may have confirmed the control feed up to `sequence`, whatever it holds now.
+    pub fn require_control_sequence(&mut self, sequence: u64) {
+        self.feeds.control.exact_sequence = self.feeds.control.exact_sequence.max(sequence);
+    }
+
+    /// Deletes all entries and batches. The topology stays known until the control feed replaces it.
+    pub fn discard_entries(&mut self, writes: &mut WriteBatch) {
+        for feed in Feed::ALL {
+            let FeedState { mut log, copy, .. } = self.feeds[feed];
+            log.reset(writes, feed);
+            // The second copy is that of an unfinished snapshot.
+            (copy..copy + 2).for_each(|copy| writes.drop_keyspace(Table::Entries { feed, copy }.get_keyspace()));
+            self.feeds[feed] = FeedState { log, snapshot_load: None, exact_sequence: 0, copy: copy + 2 };
+        }
+        self.early_user_changes.clear();
+        (self.min_user_sequence, self.last_user_change_sequence) = (0, 0);
     }
 
     pub fn get_snapshot_position(&self, feed: Feed) -> SnapshotPosition {
@@ -83,13 +159,17 @@ impl DirectoryState {
         self.feeds.names.log.sequence >= self.min_user_sequence && self.is_exact(Feed::Names)
     }
 
-    pub fn build_entries_response(&self, entries: Vec<Option<Entry>>) -> DirectoryResponse {
+    pub fn build_entries_response(&self, receiver_number: u64, entries: Vec<Option<Entry>>) -> DirectoryResponse {
         let sequences = self.get_sequences();
         DirectoryResponse::Entries {
+            history: HistoryTag::new(&self.history, receiver_number),
             entries,
             control_sequence: sequences.control,
             min_names_sequence: if self.can_serve_stored_users() { sequences.names } else { 0 },
-            max_names_sequence: sequences.names.max(self.last_user_change_sequence),
+            max_names_sequence: sequences
+                .names
+                .max(self.feeds.names.exact_sequence)
+                .max(self.last_user_change_sequence),
         }
     }
 
@@ -153,7 +233,7 @@ impl DirectoryState {
 
         writes.drop_keyspace(old_keyspace);
         state.copy += 1;
-        state.exact_sequence = position.max_sequence;
+        state.exact_sequence = state.exact_sequence.max(position.max_sequence);
         state.log.skip_changes(writes, feed, position.min_sequence);
         if feed == Feed::Control {
             self.topology = last_entry.and_then(Entry::into_topology);

@@ -1,0 +1,138 @@
+//! Keeps a command whose client has stopped waiting from taking effect after a later command on the same name.
+//!
+//! The leader counts the commands that it executes. A command carries a position of that count, which its front
+//! obtained while the client was still waiting, and runs only if no command on its name has a higher one. Otherwise it
+//! gets a new position, and the front submits it again if the client is still waiting.
+//!
+//! # Invariants
+//! - A command that started after another's client stopped waiting has a higher position than that one carries.
+//! - Positions are in memory only. Those of a new leader are above all earlier ones, which therefore conflict.
+//! - Reserved positions of one name run in order, so a stream of commands cannot starve another command.
+
+use hearthdb_base::Instant;
+use hearthdb_protocol::catalog::{Command, CommandOrder, EntryKey, get_original_name};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Longer than a commit of the catalog and a round trip to a front in any region.
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The positions of between one and two times this many names are retained.
+const MAX_RECENT_NAMES: usize = 200_000;
+
+pub enum Admission {
+    Execute,
+    /// A command with an earlier reservation is expected.
+    Wait,
+    Conflict,
+}
+
+#[derive(Default)]
+pub struct CommandOrdering {
+    last_position: u64,
+    /// The position of the last command on each name.
+    recent_positions: FxHashMap<EntryKey, u64>,
+    older_positions: FxHashMap<EntryKey, u64>,
+    /// No position in `older_positions` is above this.
+    max_older_position: u64,
+    /// No position of a name that is in neither map is above this.
+    max_forgotten_position: u64,
+    /// When each unused reservation expires.
+    reservations: BTreeMap<(EntryKey, u64), Instant>,
+}
+
+/// Returns the name whose state `command` sets. The other commands identify their object by its id, or only add one.
+pub fn get_ordered_name(command: &Command) -> Option<EntryKey> {
+    Some(match command {
+        Command::CreateDatabase { name, .. }
+        | Command::DropDatabase { name }
+        | Command::MoveDatabase { name, .. }
+        | Command::CancelMove { name } => EntryKey::Route(name.clone()),
+        Command::CommitStagedDatabase { staged_name } => EntryKey::Route(get_original_name(staged_name).to_owned()),
+        Command::ApplySchema { name, .. } => EntryKey::Schema(name.clone()),
+        Command::ChangeUser { name, .. } => EntryKey::User(name.clone()),
+        Command::StageDatabase(_)
+        | Command::RenewStagedDatabase { .. }
+        | Command::AbortStagedDatabase { .. }
+        | Command::AddRegion { .. } => return None,
+    })
+}
+
+impl CommandOrdering {
+    pub fn new(first_position: u64) -> Self {
+        Self {
+            last_position: first_position,
+            max_older_position: first_position,
+            max_forgotten_position: first_position,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_last_position(&self) -> u64 {
+        self.last_position
+    }
+
+    pub fn admit_command(&self, name: &EntryKey, order: CommandOrder) -> Admission {
+        let last_position = self.recent_positions.get(name).or_else(|| self.older_positions.get(name));
+        if order.position < last_position.copied().unwrap_or(self.max_forgotten_position) {
+            return Admission::Conflict;
+        }
+        let end_position = if order.is_reserved { order.position } else { u64::MAX };
+        match self.reservations.range((name.clone(), 0)..(name.clone(), end_position)).next() {
+            None => Admission::Execute,
+            Some(_) if order.is_reserved => Admission::Wait,
+            Some(_) => Admission::Conflict,
+        }
+    }
+
+    /// Returns the order with which a command that had a conflict at `old_order` can be submitted again.
+    pub fn reserve_position(&mut self, name: EntryKey, old_order: CommandOrder, now: Instant) -> CommandOrder {
+        let name = self.release_reservation(name, old_order);
+        self.last_position += 1;
+        self.reservations.insert((name, self.last_position), now + RESERVATION_TIMEOUT);
+        CommandOrder { position: self.last_position, is_reserved: true }
+    }
+
+    /// Records an admitted command, also one that failed or changed nothing: its client relies on the state that it saw.
+    pub fn record_command(&mut self, name: EntryKey, order: CommandOrder) {
+        if self.recent_positions.len() >= MAX_RECENT_NAMES {
+            std::mem::swap(&mut self.older_positions, &mut self.recent_positions);
+            self.recent_positions.clear();
+            self.max_forgotten_position = std::mem::replace(&mut self.max_older_position, self.last_position);
+        }
+        self.last_position += 1;
+        let name = self.release_reservation(name, order);
+        self.recent_positions.insert(name, if order.is_reserved { order.position } else { self.last_position });
+    }
+
+    pub fn expire_reservations(&mut self, now: Instant) {
+        self.reservations.retain(|_, expiry_time| *expiry_time > now);
+    }
+
+    fn release_reservation(&mut self, name: EntryKey, order: CommandOrder) -> EntryKey {
+        let key = (name, order.position);
+        if order.is_reserved {
+            self.reservations.remove(&key);
+        }
+        key.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_command_conflicts_also_after_the_later_one_is_forgotten() {
+        let mut ordering = CommandOrdering::new(0);
+        let order = CommandOrder { position: 0, is_reserved: false };
+        let build_name = |index: usize| EntryKey::Route(index.to_string());
+        for index in 0..=2 * MAX_RECENT_NAMES {
+            ordering.record_command(build_name(index), order);
+            assert!(matches!(ordering.admit_command(&build_name(0), order), Admission::Conflict));
+        }
+        assert!(ordering.recent_positions.len() + ordering.older_positions.len() <= 2 * MAX_RECENT_NAMES);
+        let order = ordering.reserve_position(build_name(0), order, Instant::default());
+        assert!(matches!(ordering.admit_command(&build_name(0), order), Admission::Execute));
+    }
+}
