@@ -200,6 +200,8 @@ pub struct DatabaseLocation {
     pub last_ended_move: MoveId,
     /// The last move is decided, but `home` has not confirmed that it serves.
     pub is_activating: bool,
+    /// The source of that move, which still has its copy.
+    pub activating_source: Option<Home>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 
 use super::Catalog;
 use super::commands::{CommandResult, Failure, build_refusal, defer_command, get_region_name, refuse_command};
+use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::{Completion, Step, Task, TaskId};
 use super::waiters::{Condition, Outcome};
@@ -169,14 +170,17 @@ impl Catalog {
                 let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
                 let cause = if let Step::CancelMove { cause, .. } = &task.step { Some(cause.clone()) } else { None };
                 let mut database = self.read_task_database(context, &task)?;
-                database.route.home = *home;
-                self.state
-                    .publish_entry(EntryKey::Route(task.name.clone()), Some(Entry::Route(database.route.clone())));
-                let step = Step::Activate { source: task.home };
-                self.tasks.put_task(&mut self.state, Task { home: *home, step, ..task });
+                self.record_new_home(&mut database, task, *home);
                 if is_own_move || cause.is_some() {
                     self.end_running_move(context, &mut database, cause.filter(|_| !is_own_move).as_ref());
                 }
+            }
+            // The shard has lost the move that brought the database back to it.
+            (Step::Drop, Moved(_)) => self.finish_drop(context, task),
+            (Step::Activate { .. }, Moved(home)) if home.epoch > task.home.epoch => {
+                let mut database = self.read_task_database(context, &task)?;
+                self.record_new_home(&mut database, task.clone(), *home);
+                self.fail_move_waiters(context, &task);
             }
             (Step::Move { move_id, target }, NotHere) => {
                 let message = format!("shard {} does not hold database {:?}", task.home.shard, task.name);
@@ -201,6 +205,25 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    /// Publishes `home`, and continues `task` by telling that shard to serve.
+    fn record_new_home(&mut self, database: &mut Database, task: Task, home: Home) {
+        database.route.home = home;
+        self.state.publish_entry(EntryKey::Route(task.name.clone()), Some(Entry::Route(database.route.clone())));
+        self.tasks.put_task(&mut self.state, Task { home, step: Step::Activate { source: task.home }, ..task });
+    }
+
+    /// The target of `task`'s move has lost its copy in a quorum override, and has returned the database to the source.
+    fn fail_move_waiters(&mut self, context: &mut dyn LeaderContext, task: &Task) {
+        let condition = Condition::TaskFinished(task.id);
+        for mut waiter in self.waiters.take_waiters(condition..=condition) {
+            if let Ok(Reply::Database(_)) = waiter.outcome.result {
+                let message = format!("the target lost commits: the move of database {:?} was rolled back", task.name);
+                waiter.outcome = Outcome::from_refusal(build_refusal(ErrorCode::Interrupted, message));
+            }
+            self.reply_when_applied(context, waiter);
+        }
     }
 
     fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) {
