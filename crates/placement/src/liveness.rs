@@ -82,6 +82,11 @@ impl Liveness {
         self.shards.get(&shard).filter(|known| self.now - known.report_time < REPORT_LIFETIME)
     }
 
+    /// Iterates over the shards whose leader has reported recently.
+    pub fn iterate_leader_reports(&self) -> impl Iterator<Item = &LeaderReport> {
+        self.shards.keys().filter_map(|shard| self.get_leader_report(*shard))
+    }
+
     /// Returns whether every live store has had time to report in this term.
     pub fn is_complete(&self) -> bool {
         self.get_uptime() >= REPORT_LIFETIME

@@ -1,12 +1,15 @@
 //! Decides, once per round, which records of the region change. Performs no I/O.
+//!
+//! After a quorum override of the placement shard, the state may lack shards that exist and hold databases. Their
+//! leaders' reports restore the records, and new shards get indexes that the lost entries cannot have used.
 
 use crate::balancer::{Balancer, Eligibility, ShardClass};
-use crate::liveness::Liveness;
+use crate::liveness::{LeaderReport, Liveness};
 use crate::settings::{MAX_SHARD_COUNT, PlacementSettings};
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::placement::{ReplicaState, ShardReport};
-use hearthdb_protocol::region_map::ShardRecord;
+use hearthdb_protocol::region_map::{NodeList, ShardRecord};
 use std::collections::BTreeSet;
 
 /// Bound the time of one round, during which the thread serves nothing else.
@@ -22,6 +25,8 @@ pub(crate) struct Planner<'a> {
     pub settings: &'a PlacementSettings,
     pub state: &'a RegionState,
     pub liveness: &'a Liveness,
+    /// Every shard from before the placement shard's last quorum override has a lower index. 0 without an override.
+    pub min_new_shard_index: u32,
 }
 
 impl Planner<'_> {
@@ -50,6 +55,10 @@ impl Planner<'_> {
 
     /// `round_index` selects the shards that this round examines.
     pub fn plan_round(&self, config: RegionConfig, round_index: usize) -> Vec<Record> {
+        let adopted_shards = self.plan_adoptions();
+        if !adopted_shards.is_empty() {
+            return adopted_shards;
+        }
         let stores = self.state.stores.iter().map(|(node, store)| (&store.node, self.get_eligibility(*node, config)));
         let mut balancer = Balancer::new(stores, config.replica_count, self.settings.max_copies_per_store);
         let mut shards: Vec<_> = self.state.iterate_shards().collect();
@@ -82,7 +91,9 @@ impl Planner<'_> {
                     };
                 }
             } else if self.has_lost_founder(shard, &record) {
-                record = ShardRecord::default();
+                // A lost entry may have recorded the shard as formed. Listed voters keep their replicas.
+                let voters = if shard.index < self.min_new_shard_index { record.target } else { NodeList::new() };
+                record = ShardRecord { voters, ..ShardRecord::default() };
             } else {
                 // A founder that was wiped before the first election may create its replica again.
                 for (node, disk) in record.target.iter().zip(&mut record.founding_disks) {
@@ -94,6 +105,29 @@ impl Planner<'_> {
             }
         }
         records
+    }
+
+    /// Returns a record for each shard that has a leader although a quorum override has lost its creation.
+    fn plan_adoptions(&self) -> Vec<Record> {
+        if self.min_new_shard_index == 0 {
+            return Vec::new();
+        }
+        let is_forgotten = |entry: &ShardEntry| entry.record.is_abandoned() && !entry.record.voters.is_empty();
+        let reports = self.liveness.iterate_leader_reports();
+        let reports = reports.filter(|known| self.state.shards.get(&known.report.shard).is_none_or(is_forgotten));
+        let last_generation = self.state.shards.values().map(|entry| entry.generation).max().unwrap_or(0);
+        let build_record = |known: &LeaderReport| {
+            let (shard, voters) = (known.report.shard, known.report.list_voters());
+            let mut target = voters.clone();
+            target.retain(|node| self.state.stores.contains_key(node));
+            target.sort_by_key(|node| *node != known.leader);
+            let generation = if shard.is_data() { last_generation + 1 } else { SYSTEM_GENERATION };
+            Record::Shard(
+                shard,
+                ShardEntry { generation, record: ShardRecord { target, voters, ..ShardRecord::default() } },
+            )
+        };
+        reports.map(build_record).collect()
     }
 
     /// Returns the data shards that should take new databases. `is_formed` says whether a shard durably exists.
@@ -139,6 +173,9 @@ impl Planner<'_> {
 
     /// Returns `None` while a store is briefly down: it would miss its part of the new shards.
     fn plan_new_shards(&self, config: RegionConfig, balancer: &mut Balancer) -> Option<Vec<Record>> {
+        if self.min_new_shard_index > 0 && !self.liveness.is_complete() {
+            return None;
+        }
         let mut store_count = 0;
         for node in self.state.stores.keys() {
             match self.get_eligibility(*node, config) {
@@ -150,7 +187,9 @@ impl Planner<'_> {
         if store_count < self.state.stores.len().min(config.replica_count as usize) {
             return None;
         }
-        let first_index = (self.state.shards.keys().next_back()?.index + 1).max(ShardId::FIRST_DATA_INDEX);
+        let first_index = (self.state.shards.keys().next_back()?.index + 1)
+            .max(ShardId::FIRST_DATA_INDEX)
+            .max(self.min_new_shard_index);
         let generation = self.state.shards.values().map(|entry| entry.generation).max()? + 1;
         let data_shards = (first_index..first_index + self.count_missing_shards(config, store_count)).map(|index| {
             let worker = ((index - ShardId::FIRST_DATA_INDEX) % u32::from(config.worker_count)) as u8;

@@ -45,6 +45,7 @@ pub struct PlacementService {
     deferred_requests: BTreeMap<Caller, PlacementRequest>,
     round_index: usize,
     last_decision_round_index: usize,
+    min_new_shard_index: u32,
 }
 
 impl PlacementService {
@@ -60,11 +61,18 @@ impl PlacementService {
             deferred_requests: BTreeMap::new(),
             round_index: 0,
             last_decision_round_index: 0,
+            min_new_shard_index: 0,
         }
     }
 
     fn get_planner(&self) -> Planner<'_> {
-        Planner { region: self.region, settings: &self.settings, state: &self.state, liveness: &self.liveness }
+        Planner {
+            region: self.region,
+            settings: &self.settings,
+            state: &self.state,
+            liveness: &self.liveness,
+            min_new_shard_index: self.min_new_shard_index,
+        }
     }
 
     fn propose_record(&mut self, context: &mut dyn LeaderContext, record: Record) -> ProposalId {
@@ -160,6 +168,14 @@ impl PlacementService {
         caller: Caller,
         report: WorkerReport,
     ) -> Result<PlacementResponse, String> {
+        if let Some(region) =
+            context.get_topology().get_region(self.region).filter(|own| own.name != report.node.region)
+        {
+            return Err(format!(
+                "store {} is configured for region {:?}, but position {} of the cluster's `regions` is {:?}",
+                report.node.name, report.node.region, self.region.0, region.name
+            ));
+        }
         if let Some(config) = self.state.config.filter(|config| report.worker_count < config.worker_count) {
             return Err(format!(
                 "store {} runs {} threads, but the shards of region {} are spread over {}: start it with at least that many",
@@ -239,6 +255,9 @@ impl ShardService for PlacementService {
     fn handle_job(&mut self, context: &mut dyn LeaderContext, _: JobId, output: JobOutput) {
         match *output.downcast::<Result<Vec<Record>, String>>().expect("the only job reads the records") {
             Ok(records) => {
+                // The term of an override exceeds the previous one's by far more than a region has shards.
+                let override_term = context.list_quorum_overrides().last().map_or(0, |last| last.term);
+                self.min_new_shard_index = override_term.try_into().expect("a term has at most 32 bits");
                 self.published_map.version = context.get_term() << 32;
                 for record in records {
                     self.state.insert_record(record.clone());

@@ -1,17 +1,16 @@
 //! The durable state of the placement shard.
 //!
-//! One keyspace holds one key per `Record`. A value is `FORMAT_VERSION` followed by the record in postcard encoding.
+//! One keyspace holds one key per `Record`.
 
+use crate::stored::{decode_record, encode_record};
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::region_map::{ShardRecord, StoreRecord};
 use hearthdb_storage::{KeyspaceId, ReadMode, ScanRange, Snapshot, WriteBatch};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 pub(crate) const KEYSPACE: KeyspaceId = KeyspaceId(0);
-const FORMAT_VERSION: u8 = 1;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RegionConfig {
     pub replica_count: u32,
     /// The store threads over which data shards are spread. Fixed when the region is founded.
@@ -19,14 +18,14 @@ pub(crate) struct RegionConfig {
     pub min_shard_count: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ShardEntry {
     /// Shards that were added together share a generation. They receive databases in turn and so carry similar loads.
     pub generation: u32,
     pub record: ShardRecord,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Record {
     Config(RegionConfig),
     Store(StoreRecord),
@@ -40,8 +39,7 @@ impl Record {
             Self::Store(store) => format!("store/{}", store.node.name),
             Self::Shard(shard, _) => format!("shard/{}", shard.index),
         };
-        let value = postcard::to_extend(self, vec![FORMAT_VERSION]).expect("a record is serializable");
-        batch.put(KEYSPACE, key.as_bytes(), &value);
+        batch.put(KEYSPACE, key.as_bytes(), &encode_record(self.clone()));
     }
 }
 
@@ -74,12 +72,5 @@ pub(crate) fn read_records(snapshot: &dyn Snapshot) -> Result<Vec<Record>, Strin
     let mut rows = Vec::new();
     let range = ScanRange { start: b"", end: b"\xff", is_reverse: false, limit: usize::MAX };
     snapshot.scan(range, ReadMode::Blocking, &mut rows).map_err(|error| error.to_string())?;
-    rows.iter()
-        .map(|(key, value)| match value.split_first() {
-            Some((&FORMAT_VERSION, body)) => {
-                postcard::from_bytes(body).map_err(|error| format!("key={key:?}: {error}"))
-            }
-            _ => Err(format!("key={key:?} has format version {:?}, expected {FORMAT_VERSION}", value.first())),
-        })
-        .collect()
+    rows.iter().map(|(key, value)| decode_record(value).map_err(|error| format!("key={key:?}: {error}"))).collect()
 }

@@ -39,7 +39,8 @@ impl ShardRecord {
         !self.founding_disks.is_empty()
     }
 
-    /// Returns whether the shard was given up before it formed. It never holds a database.
+    /// Returns whether the shard was given up before it formed. It holds no database, unless it lists `voters`:
+    /// then a quorum override of the placement shard may have lost the record of its forming.
     pub fn is_abandoned(&self) -> bool {
         self.target.is_empty()
     }

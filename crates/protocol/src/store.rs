@@ -1,10 +1,11 @@
 //! Messages between store workers that belong neither to Raft nor to a shard's service.
 
-use crate::replication::SnapshotMetadata;
+use crate::replication::{LogPosition, SnapshotMetadata};
 use crate::topology::Topology;
 use bytes::Bytes;
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreMessage {
@@ -24,10 +25,18 @@ pub enum StoreMessage {
     LeadershipRefusal {
         is_stopping: bool,
     },
-    /// An operator has declared `lost_nodes` permanently lost.
-    QuorumOverride {
+    /// An operator has declared `lost_nodes` permanently lost, with effect for `remaining_time`.
+    OverrideQuery {
         shard: ShardId,
         lost_nodes: Vec<NodeId>,
+        remaining_time: Duration,
+        /// The end of the sender's log.
+        position: LogPosition,
+    },
+    /// `position` is the end of the sender's log, if it has a replica that can campaign.
+    OverrideReply {
+        shard: ShardId,
+        position: Option<LogPosition>,
     },
     /// A receiver that knows a newer topology answers with it.
     Topology(Box<Topology>),

@@ -30,8 +30,14 @@ pub(crate) fn judge_topology(
     }
     if !candidate.conflicts_with(current) {
         // The configuration of a new region's nodes lists that region before the catalog does.
-        let is_newer = candidate.version > current.version && candidate.regions.len() >= current.regions.len();
-        return if is_newer { TopologyVerdict::Adopt } else { TopologyVerdict::Ignore };
+        let lacks_region = |region: RegionId| candidate.get_region(region).is_none();
+        let is_complete = !own_region.is_some_and(lacks_region)
+            && (current.version == 0 || candidate.regions.len() >= current.regions.len());
+        return if is_complete && candidate.version > current.version {
+            TopologyVerdict::Adopt
+        } else {
+            TopologyVerdict::Ignore
+        };
     }
     let order = format_region_order(candidate);
     if current.version > 0 {
@@ -93,6 +99,7 @@ mod tests {
             assert_eq!(judge_configuration(names, own_name), TopologyVerdict::Replace, "names={names}");
         }
         assert_eq!(judge_configuration("ab", "a"), TopologyVerdict::Adopt);
+        assert_eq!(judge_configuration("abcd", "a"), TopologyVerdict::Adopt);
         assert_eq!(judge_configuration("abcd", "d"), TopologyVerdict::Ignore);
     }
 

@@ -6,18 +6,20 @@
 //!
 //! A file is the little-endian CRC-32C of the rest, the little-endian `FORMAT_VERSION`, and a postcard value.
 
+mod stored_view;
+
 use crate::host::{Host, JobOwner};
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::{FileSystem, OpenOptions};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
-use hearthdb_protocol::region_map::{DiskId, RegionMap, RegionMapDelta};
-use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::region_map::{DiskId, RegionMapDelta};
 use hearthdb_protocol::worker::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
+use stored_view::StoredView;
 
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
@@ -29,7 +31,7 @@ pub(crate) struct Identity {
     node_name: String,
     region_name: String,
     cluster_id: String,
-    disk: DiskId,
+    disk: u64,
 }
 
 impl Identity {
@@ -38,7 +40,7 @@ impl Identity {
             node_name: settings.node.name.clone(),
             region_name: settings.node.region.clone(),
             cluster_id: settings.cluster_id.clone(),
-            disk,
+            disk: disk.0,
         }
     }
 
@@ -94,7 +96,7 @@ impl WorkerDirectory {
             Err(error) => tracing::warn!(%error, "cannot repair the data directory's identity"),
             Ok(()) => {}
         }
-        Ok(identity.disk)
+        Ok(DiskId(identity.disk))
     }
 
     fn read_value<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
@@ -146,20 +148,24 @@ pub(crate) struct ViewCache {
 }
 
 impl ViewCache {
-    /// Passes the cached view, if it is readable, to the host's router.
-    pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> Self {
-        if let Ok((topology, changes)) = directory.read_value::<(Topology, RegionMap)>(VIEW_FILE_NAME) {
+    /// Passes the cached view, if it is readable, to the host's router. Fails if it contradicts the configuration.
+    pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
+        if let Ok((topology, changes)) = directory.read_value(VIEW_FILE_NAME).map(StoredView::into_view) {
+            host.check_stored_region(changes.shards.keys().copied())?;
             host.router.update_topology(context, &topology);
+            if let Some(reason) = host.router.get_failure() {
+                return Err(io::Error::new(ErrorKind::InvalidInput, reason));
+            }
             host.router.update_region_map(context, host.region, RegionMapDelta { base_version: 0, changes });
         }
-        Self { directory, stored_versions: get_versions(host), next_write_time: Some(context.get_time()) }
+        Ok(Self { directory, stored_versions: get_versions(host), next_write_time: Some(context.get_time()) })
     }
 
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
         let versions = get_versions(host);
         if versions != self.stored_versions && self.next_write_time.take_if(|time| *time <= now).is_some() {
-            let (directory, view) =
-                (self.directory.clone(), (host.router.get_topology().clone(), host.get_map().clone()));
+            let view = StoredView::new(host.router.get_topology().clone(), host.get_map().clone());
+            let directory = self.directory.clone();
             let job =
                 Job::new(JobClass::Background, move || directory.write_value(VIEW_FILE_NAME, &view).map(|()| versions));
             host.spawn_job(context, job, JobOwner::ViewCache);
@@ -188,7 +194,7 @@ mod tests {
     fn repair_the_identity_and_refuse_another_cluster() {
         let file_system = Arc::new(MemoryFileSystem::new(1));
         let directory = WorkerDirectory::open(file_system.clone(), 0).unwrap();
-        let verify_identity = |cluster_id: &str, disk| {
+        let verify_identity = |cluster_id: &str, DiskId(disk)| {
             let [node_name, region_name, cluster_id] = ["store", "region", cluster_id].map(str::to_owned);
             directory.verify_identity(Identity { node_name, region_name, cluster_id, disk })
         };
@@ -202,6 +208,19 @@ mod tests {
         IDENTITY_FILE_NAMES.into_iter().for_each(flip_bit);
         assert_eq!(verify_identity("a", DiskId(3)).unwrap(), DiskId(3));
         assert_eq!(verify_identity("a", DiskId(4)).unwrap(), DiskId(3));
+    }
+
+    #[test]
+    fn match_the_golden_bytes_of_the_identity() {
+        let file_system = Arc::new(MemoryFileSystem::new(1));
+        let directory = WorkerDirectory::open(file_system.clone(), 0).unwrap();
+        let [node_name, region_name, cluster_id] = ["n", "r", "c"].map(str::to_owned);
+        directory.verify_identity(Identity { node_name, region_name, cluster_id, disk: 300 }).unwrap();
+        let file = file_system.open_file("worker-0/identity.0", OpenOptions::default()).unwrap();
+        let mut contents = vec![0; file.get_length().unwrap() as usize];
+        file.read_exact_at(&mut contents, 0).unwrap();
+        let body = b"\x01\0\0\0\x01n\x01r\x01c\xac\x02";
+        assert_eq!(contents, [&crc32c::crc32c(body).to_le_bytes()[..], body].concat());
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! # Invariants
 //! - A shard is in `replicas` exactly if both the log and the engine hold it.
+//! - Every replica belongs to the node's own region.
 //! - Data is deleted only when a committed membership or the shard's leader shows that it is not needed.
 
 use crate::data_directory::WorkerDirectory;
@@ -77,6 +78,9 @@ impl Host {
         let region =
             find_own_region(&settings).map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
         let mut router = Router::new(settings.topology.clone());
+        if settings.node.role == NodeRole::Store {
+            router.set_own_region(region);
+        }
         router.update_topology(context, &settings.topology);
         context.register_peer(&settings.node);
         router.add_connected_store(region, settings.node.get_id());
@@ -111,6 +115,7 @@ impl Host {
             failure: None,
             empty_map: RegionMap::default(),
         };
+        host.check_stored_region(host.orphaned_shards.iter().copied().chain(host.replication.list_shards()))?;
         // A checkpoint that the log does not continue, after log corruption or a crash during an import, restarts the log.
         for (shard, checkpoint) in &checkpoints {
             if let Some(mut metadata) = decode_snapshot_metadata(&checkpoint.metadata) {
@@ -127,6 +132,17 @@ impl Host {
         Ok(host)
     }
 
+    /// Checks that the configuration gives the node's region the id of the shards in its data directory.
+    pub fn check_stored_region(&self, mut stored_shards: impl Iterator<Item = ShardId>) -> io::Result<()> {
+        let Some(shard) = stored_shards.find(|shard| shard.region != self.region) else { return Ok(()) };
+        let message = format!(
+            "the data directory holds shard {shard} of the region at position {} of `regions`, but the configuration \
+             lists region {:?} at position {}; restore the order of `regions`",
+            shard.region.0, self.settings.node.region, self.region.0
+        );
+        Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+    }
+
     /// Creates this node's replica of a new group, unless the node already knows the group.
     pub fn create_group(&mut self, shard: ShardId, voters: &[NodeId]) {
         if !self.orphaned_shards.contains(&shard) && self.replication.create_group(shard, voters) {
@@ -135,6 +151,7 @@ impl Host {
     }
 
     pub fn register_replica(&mut self, shard: ShardId, applied_index: u64) {
+        assert_eq!(shard.region, self.region, "shard {shard} belongs to another region");
         self.orphaned_shards.remove(&shard);
         self.replicas.insert(shard, Replica { applied_index, is_damaged: false });
     }

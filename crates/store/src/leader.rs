@@ -53,6 +53,12 @@ impl LeaderState {
         if let Some(batch) = self.open_batch.take()
             && let Ok(index) = host.replication.propose(self.id.shard, self.id.term, batch.into_bytes())
         {
+            assert!(
+                self.unapplied_proposals.back().is_none_or(|previous| *previous < (index, self.last_proposal)),
+                "proposal {:?} of {:?} is out of order at index {index}",
+                self.last_proposal,
+                self.id
+            );
             self.unapplied_proposals.push_back((index, self.last_proposal));
         }
     }
@@ -171,5 +177,11 @@ impl LeaderContext for ServiceContext<'_> {
 
     fn update_topology(&mut self, topology: &Topology) {
         self.host.router.update_topology(self.context, topology);
+        // The router has kept the region ids of the stores, so the catalog's calls would reach the wrong regions.
+        if self.state.id.shard == ShardId::CATALOG && topology.conflicts_with(self.get_topology()) {
+            let reason = "this catalog was founded with another order of `regions` than the stores use; correct the \
+                          order, and start the catalog nodes on empty data directories";
+            self.host.failure = Some(reason.to_owned());
+        }
     }
 }

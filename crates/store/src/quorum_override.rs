@@ -2,47 +2,149 @@
 //!
 //! The override can lose commits, so it applies as narrowly as possible: only shortly after the start that was given
 //! `lost_nodes`, and only to groups that cannot elect a leader while one of those nodes is unreachable or empty.
+//!
+//! # Invariants
+//! - A replica may override only while no other node reports a later end of the shard's log. A survivor that lags
+//!   does not know the newest members, and each of two memberships would otherwise elect a leader of its own. So every
+//!   node that is neither lost nor decommissioned must answer, not only the voters.
 
 use crate::host::Host;
-use hearthdb_base::{NodeId, ShardId};
+use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::replication::LogPosition;
 use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Context;
 use hearthdb_replication::WaitReason;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 /// The uptime during which the override is in force. Before it, groups get the chance to elect a leader normally.
 const ACTIVE_UPTIME: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(60);
+const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The search for the most complete surviving replica of one leaderless shard.
+struct Survey {
+    declared_nodes: Vec<NodeId>,
+    expiry_time: Instant,
+    /// The declared nodes that this replica waits for. It sends no query while there are none.
+    lost_voters: Vec<NodeId>,
+    positions: BTreeMap<NodeId, Option<LogPosition>>,
+    next_log_time: Instant,
+}
 
 #[derive(Default)]
 pub(crate) struct QuorumOverride {
-    /// The overridden groups that have no leader yet, with their lost nodes.
-    overrides: Vec<(ShardId, Vec<NodeId>)>,
+    surveys: BTreeMap<ShardId, Survey>,
 }
 
 impl QuorumOverride {
-    /// Sends the override to every surviving voter of each waiting group, this node included.
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, uptime: Duration) {
-        if host.settings.lost_nodes.is_empty() || !ACTIVE_UPTIME.contains(&uptime) {
-            return;
-        }
-        self.overrides.retain(|(shard, _)| host.replication.get_leader(*shard).is_none());
-        for &shard in host.replicas.keys() {
-            let Some(status) = host.replication.get_status(shard) else { continue };
-            if let Some((_, lost_nodes)) = self.overrides.iter().find(|(overridden, _)| *overridden == shard) {
-                for &voter in status.membership.voters.iter().filter(|voter| !lost_nodes.contains(voter)) {
-                    let message = StoreMessage::QuorumOverride { shard, lost_nodes: lost_nodes.clone() };
-                    host.send_to_peer(context, voter, message);
-                }
-            } else if let Some(WaitReason::Quorum { unreachable, empty, .. }) = status.wait_reason {
-                let declared_nodes = host.settings.lost_nodes.iter().map(|name| NodeId::from_name(name));
-                let lost_nodes: Vec<_> =
-                    declared_nodes.filter(|node| unreachable.contains(node) || empty.contains(node)).collect();
-                if !lost_nodes.is_empty() {
-                    tracing::warn!(%shard, lost_nodes = ?host.settings.lost_nodes, "overriding the quorum rule");
-                    self.overrides.push((shard, lost_nodes));
-                }
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, uptime: Duration) {
+        let now = context.get_time();
+        if !host.settings.lost_nodes.is_empty() && ACTIVE_UPTIME.contains(&uptime) {
+            let declared_nodes: Vec<_> = host.settings.lost_nodes.iter().map(|name| NodeId::from_name(name)).collect();
+            for &shard in host.replicas.keys() {
+                self.start_survey(shard, &declared_nodes, now, ACTIVE_UPTIME.end - uptime);
             }
         }
+        self.surveys.retain(|&shard, survey| {
+            let is_running = now < survey.expiry_time && host.replication.get_leader(shard).is_none();
+            if is_running {
+                survey.advance_survey(context, host, shard);
+            } else {
+                host.replication.cancel_quorum_override(shard);
+            }
+            is_running
+        });
+    }
+
+    fn start_survey(&mut self, shard: ShardId, declared_nodes: &[NodeId], now: Instant, duration: Duration) {
+        self.surveys.entry(shard).or_insert_with(|| Survey {
+            declared_nodes: declared_nodes.to_vec(),
+            expiry_time: now + duration,
+            lost_voters: Vec::new(),
+            positions: BTreeMap::new(),
+            next_log_time: now + WAIT_LOG_INTERVAL,
+        });
+    }
+
+    /// Handles `OverrideQuery` and `OverrideReply`. A query also passes the operator's declaration on.
+    pub fn handle_message(&mut self, context: &mut dyn Context, host: &mut Host, from: NodeId, message: StoreMessage) {
+        let (shard, position) = match message {
+            StoreMessage::OverrideQuery { shard, lost_nodes, remaining_time, position } => {
+                let own_position = host.replication.get_candidate_position(shard);
+                if own_position.is_some() {
+                    self.start_survey(shard, &lost_nodes, context.get_time(), remaining_time);
+                }
+                host.send_to_peer(context, from, StoreMessage::OverrideReply { shard, position: own_position });
+                (shard, Some(position))
+            }
+            StoreMessage::OverrideReply { shard, position } => (shard, position),
+            _ => return,
+        };
+        if let Some(survey) = self.surveys.get_mut(&shard) {
+            let known_position = survey.positions.entry(from).or_default();
+            *known_position = position.max(*known_position);
+        }
+        // The sender may rely on the reply at once, so an election in progress must not complete.
+        if position > host.replication.get_candidate_position(shard) {
+            host.replication.cancel_quorum_override(shard);
+        }
+    }
+}
+
+impl Survey {
+    fn advance_survey(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+        let (Some(position), Some(status)) =
+            (host.replication.get_candidate_position(shard), host.replication.get_status(shard))
+        else {
+            return;
+        };
+        if let (true, Some(WaitReason::Quorum { unreachable, empty, .. })) =
+            (self.lost_voters.is_empty(), status.wait_reason)
+        {
+            let declared_nodes = self.declared_nodes.iter().copied();
+            self.lost_voters =
+                declared_nodes.filter(|node| unreachable.contains(node) || empty.contains(node)).collect();
+        }
+        if self.lost_voters.is_empty() {
+            return;
+        }
+        let now = context.get_time();
+        let mut blocking_nodes = Vec::new();
+        for node in self.list_surveyed_nodes(host, &status.membership.voters) {
+            let (lost_nodes, remaining_time) = (self.declared_nodes.clone(), self.expiry_time - now);
+            host.send_to_peer(
+                context,
+                node,
+                StoreMessage::OverrideQuery { shard, lost_nodes, remaining_time, position },
+            );
+            let is_optional = host.get_map().get_store(node).is_some_and(|store| store.is_decommissioned);
+            if self.positions.get(&node).map_or(!is_optional, |other| *other > Some(position)) {
+                blocking_nodes.push(node);
+            }
+        }
+        if blocking_nodes.is_empty() {
+            host.replication.override_quorum(shard, &self.lost_voters);
+        } else if now >= self.next_log_time {
+            self.next_log_time = now + WAIT_LOG_INTERVAL;
+            let nodes: Vec<_> = blocking_nodes.iter().map(|node| host.get_node_name(*node)).collect();
+            tracing::warn!(
+                %shard, ?nodes,
+                "the quorum override waits for nodes that have a later log or do not answer; if they are lost too, \
+                 add them to --lost-nodes"
+            );
+        }
+    }
+
+    fn list_surveyed_nodes(&self, host: &Host, voters: &[NodeId]) -> BTreeSet<NodeId> {
+        let mut nodes: BTreeSet<_> = host.get_map().stores.keys().copied().collect();
+        if nodes.is_empty() {
+            let region = host.router.get_topology().get_region(host.region);
+            nodes.extend(region.iter().flat_map(|region| &region.stores).map(NodeDescriptor::get_id));
+        }
+        nodes.extend(voters.iter().chain(self.positions.keys()));
+        nodes.retain(|node| *node != host.address.node && !self.declared_nodes.contains(node));
+        nodes
     }
 }

@@ -17,7 +17,7 @@ use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
 use crate::status::{WorkerGauges, describe_waiting_shards};
 use hearthdb_base::file_system::FileSystem;
-use hearthdb_base::{Address, Instant, JobId, JobOutput, ShardId};
+use hearthdb_base::{Address, Instant, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::message::{Message, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
 use hearthdb_protocol::probe::{Probe, ProbeReply};
@@ -64,7 +64,7 @@ impl StoreWorker {
         let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
         let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
         let mut host = Host::open(context, settings, file_system, &directory)?;
-        let view_cache = ViewCache::load(context, &mut host, directory);
+        let view_cache = ViewCache::load(context, &mut host, directory)?;
         let now = context.get_time();
         Ok(Self {
             leaders: Leaders::new(host.settings.limits.clone()),
@@ -89,6 +89,10 @@ impl StoreWorker {
 
     fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: Message) {
         let host = &mut self.host;
+        if names_foreign_replica(&message, host.region) {
+            // The sender numbers the regions differently. Whichever node is wrong exits once it learns the topology.
+            return;
+        }
         match message {
             Message::Request { call, shard, request: Request::Placement(request) } => {
                 self.handle_placement_request(context, shard, Caller { address: from, call }, request);
@@ -155,10 +159,10 @@ impl StoreWorker {
                 self.rebuild_arbiter.handle_request(context, host, shard, from.node)
             }
             StoreMessage::RebuildGrant { shard } if host.is_damaged(shard) => self.discard_replica(context, shard),
-            StoreMessage::QuorumOverride { shard, lost_nodes } if host.replication.get_leader(shard).is_none() => {
-                host.replication.override_quorum(shard, &lost_nodes);
+            StoreMessage::RebuildGrant { .. } => {}
+            StoreMessage::OverrideQuery { .. } | StoreMessage::OverrideReply { .. } => {
+                self.quorum_override.handle_message(context, host, from.node, message);
             }
-            StoreMessage::RebuildGrant { .. } | StoreMessage::QuorumOverride { .. } => {}
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)
             }
@@ -277,6 +281,16 @@ impl StoreWorker {
     }
 }
 
+/// Returns whether `message` could create, fill or found a replica of a shard outside `own_region`.
+fn names_foreign_replica(message: &Message, own_region: RegionId) -> bool {
+    match message {
+        Message::Replication(batch) => batch.messages.iter().any(|message| message.shard.region != own_region),
+        Message::Store(StoreMessage::SnapshotChunk(chunk)) => chunk.shard.region != own_region,
+        Message::Probe(probe) => probe.shards.iter().any(|shard| shard.region != own_region),
+        _ => false,
+    }
+}
+
 fn send_topology(context: &mut dyn Context, host: &Host, to: Address) {
     context.send_message(to, &Message::Store(StoreMessage::Topology(Box::new(host.router.get_topology().clone()))));
 }
@@ -333,7 +347,8 @@ impl Worker for StoreWorker {
     }
 
     fn get_status(&self) -> WorkerStatus {
-        match self.host.failure.as_deref().or(self.host.replication.get_failure()) {
+        let Host { failure, replication, router, .. } = &self.host;
+        match failure.as_deref().or(replication.get_failure()).or(router.get_failure()) {
             Some(reason) => WorkerStatus::Failed { reason: reason.to_owned() },
             None => self.status.clone(),
         }

@@ -18,6 +18,9 @@ struct Model {
     silent_stores: Vec<NodeId>,
     first_generation_size_bytes: u64,
     round_index: usize,
+    min_new_shard_index: u32,
+    /// The reports of shards that exist, although `state` lacks them or has abandoned them.
+    unlisted_reports: Vec<ShardReport>,
 }
 
 fn create_descriptor(index: usize) -> NodeDescriptor {
@@ -39,6 +42,8 @@ impl Model {
             silent_stores: Vec::new(),
             first_generation_size_bytes: 0,
             round_index: 0,
+            min_new_shard_index: 0,
+            unlisted_reports: Vec::new(),
         };
         (0..store_count).for_each(|index| model.set_store(index, false));
         let target = (0..replica_count as usize).map(get_node).collect();
@@ -53,7 +58,13 @@ impl Model {
     }
 
     fn get_planner(&self) -> Planner<'_> {
-        Planner { region: REGION, settings: &self.settings, state: &self.state, liveness: &self.liveness }
+        Planner {
+            region: REGION,
+            settings: &self.settings,
+            state: &self.state,
+            liveness: &self.liveness,
+            min_new_shard_index: self.min_new_shard_index,
+        }
     }
 
     fn create_report(&self, shard: ShardId, entry: &ShardEntry) -> Option<ShardReport> {
@@ -82,8 +93,9 @@ impl Model {
     fn run_round(&mut self) -> usize {
         self.round_index += 1;
         self.liveness.advance_time(Instant::default() + Duration::from_secs(self.round_index as u64));
-        let mut reports =
+        let mut reports: Vec<_> =
             self.state.iterate_shards().filter_map(|(shard, entry)| self.create_report(shard, entry)).collect();
+        reports.append(&mut self.unlisted_reports);
         for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.silent_stores.contains(node)) {
             for worker in 0..self.config.worker_count {
                 let report = WorkerReport {
@@ -240,4 +252,37 @@ fn repair_100_stores_after_the_loss_of_a_zone() {
         assert!(expected_replicas.contains(&replica_count), "store {index} has {replica_count} replicas");
         assert!(expected_leaders.contains(&leader_count), "store {index} has {leader_count} leaders");
     }
+}
+
+#[test]
+fn adopt_the_shards_that_an_override_has_lost_and_reuse_no_index() {
+    let mut model = Model::new(3, 3, 1);
+    let lost_shards = [(); 2].map(|()| model.state.shards.pop_last().unwrap());
+    let [(led_shard, led_entry), (leaderless_shard, _)] = &lost_shards;
+    model.min_new_shard_index = 1000;
+    model.liveness = Liveness::new(Instant::default() + Duration::from_secs(model.round_index as u64), 5000);
+    model.unlisted_reports.extend(model.create_report(*led_shard, led_entry));
+    model.run_until_stable();
+    assert_eq!(model.state.shards[led_shard].record.target.len(), 3);
+    assert!(!model.state.shards.contains_key(leaderless_shard));
+    assert_eq!(model.state.shards.last_key_value().unwrap().0.index, 1000);
+}
+
+#[test]
+fn keep_the_replicas_of_a_shard_whose_forming_an_override_may_have_lost() {
+    let mut model = Model::new(4, 3, 1);
+    let (shard, formed_entry) = model.state.shards.pop_last().unwrap();
+    let target = formed_entry.record.target.clone();
+    let record = ShardRecord { target: target.clone(), founding_disks: vec![DiskId(1); 3], ..ShardRecord::default() };
+    model.state.shards.insert(shard, ShardEntry { record, ..formed_entry });
+    model.min_new_shard_index = 1000;
+    model.liveness = Liveness::new(Instant::default() + Duration::from_secs(model.round_index as u64), 5000);
+    model.silent_stores.push(target[0]);
+    model.run_until_stable();
+    assert!(model.state.shards[&shard].record.is_abandoned());
+    assert_eq!(model.state.shards[&shard].record.voters, target);
+
+    model.unlisted_reports.extend(model.create_report(shard, &formed_entry));
+    model.run_until_stable();
+    assert_eq!(model.state.shards[&shard].record.target.len(), 3);
 }

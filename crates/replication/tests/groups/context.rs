@@ -33,7 +33,7 @@ impl Environment for TestContext {
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        unreachable!("replication does not read the wall clock")
+        (self.now.as_micros() / 1000) as i64
     }
 
     fn generate_random(&mut self) -> u64 {
