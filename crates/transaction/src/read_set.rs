@@ -5,6 +5,8 @@ use std::ops::Range;
 /// Above this count, neighbouring ranges are merged. That bounds memory and validation time, and can only add
 /// conflicts, never hide one.
 const MAX_RANGE_COUNT: usize = 4096;
+/// Likewise for the bytes of all keys.
+const MAX_KEY_BYTES: usize = 1 << 20;
 const MERGE_FACTOR: usize = 4;
 
 /// Half-open key ranges in the order of their reads. All keys share one buffer.
@@ -53,7 +55,7 @@ impl ReadSet {
 
     fn push_range(&mut self, start: Range<usize>, end: Range<usize>) {
         self.ranges.push((start, end));
-        if self.ranges.len() > MAX_RANGE_COUNT {
+        if self.ranges.len() > MAX_RANGE_COUNT || self.keys.len() > MAX_KEY_BYTES {
             *self = self.merge_ranges();
         }
     }
@@ -69,7 +71,9 @@ impl ReadSet {
             }
             is_overlapping
         });
-        let group_size = if ranges.len() > MAX_RANGE_COUNT / 2 { MERGE_FACTOR } else { 1 };
+        let key_bytes: usize = ranges.iter().map(|(start, end)| start.len() + end.len()).sum();
+        let group_size =
+            if ranges.len() > MAX_RANGE_COUNT / 2 || key_bytes > MAX_KEY_BYTES / 2 { MERGE_FACTOR } else { 1 };
         let mut merged = Self { is_merged: true, ..Self::default() };
         for group in ranges.chunks(group_size) {
             merged.add_range(group[0].0, group[group.len() - 1].1, false);

@@ -1,7 +1,8 @@
 //! What the data shards of one worker thread share: limits, the query cache, memory accounting and metrics.
 
+use crate::memory::StoreMemory;
 use crate::refused_writes::RefusedWrites;
-use crate::time_slice::ThreadSharing;
+use crate::scheduler::ThreadSharing;
 use hearthdb_base::Instant;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::QueryCache;
@@ -16,14 +17,26 @@ const MIN_EVICTION_AGE: Duration = Duration::from_millis(250);
 /// The eviction age halves once per this interval, until memory use is below the limit.
 const EVICTION_STEP: Duration = Duration::from_millis(100);
 
+const MAX_SMALL_DATABASE_BYTES: usize = 512 << 10;
+
 /// A shared handle. Create one per worker thread.
 #[derive(Clone)]
 pub struct WorkerResources(pub(crate) Rc<Resources>);
 
 impl WorkerResources {
+    /// For the only worker of a store with the default memory budget.
     pub fn new(limits: Limits) -> Self {
+        Self::with_store_memory(limits, StoreMemory::default())
+    }
+
+    pub fn with_store_memory(limits: Limits, store_memory: StoreMemory) -> Self {
         Self(Rc::new(Resources {
             limits,
+            store_memory,
+            reported_bytes: Cell::new(0),
+            other_worker_bytes: Cell::new(0),
+            statement_bytes_gauge: gauge!("hearthdb_statement_bytes"),
+            unsent_reply_bytes_gauge: gauge!("hearthdb_unsent_reply_bytes"),
             refused_writes: RefCell::default(),
             query_cache: RefCell::default(),
             thread_sharing: ThreadSharing::default(),
@@ -49,6 +62,12 @@ impl WorkerResources {
 
 pub(crate) struct Resources {
     pub limits: Limits,
+    pub store_memory: StoreMemory,
+    /// This worker's part of the store's total of snapshot memory, and the rest, at the latest `report_memory`.
+    reported_bytes: Cell<usize>,
+    other_worker_bytes: Cell<usize>,
+    statement_bytes_gauge: Gauge,
+    unsent_reply_bytes_gauge: Gauge,
     pub refused_writes: RefCell<RefusedWrites>,
     pub query_cache: RefCell<QueryCache>,
     pub thread_sharing: ThreadSharing,
@@ -75,19 +94,47 @@ impl Resources {
         self.transaction_bytes.get_total() + self.version_bytes.get_total()
     }
 
-    /// Databases that use less than this are exempt from eviction. At least one database always uses as much.
-    pub fn compute_mean_memory_bytes(&self) -> usize {
-        self.get_memory_bytes() / self.active_databases.get_total().max(1)
+    /// Returns whether snapshots use more than `percent` of the worker's limit or of the store's. `exempt_bytes` do not
+    /// count toward the latter, so that it leaves room for one transaction of any valid size.
+    pub fn exceeds_memory_limit(&self, percent: usize, exempt_bytes: usize) -> bool {
+        let worker_bytes = self.get_memory_bytes();
+        let store_bytes = (worker_bytes + self.other_worker_bytes.get()).saturating_sub(exempt_bytes);
+        worker_bytes > self.limits.max_worker_transaction_bytes / 100 * percent
+            || store_bytes > self.store_memory.snapshots.limit_bytes / 100 * percent
     }
 
-    /// Returns whether eviction has fallen so far behind that no transaction may start or grow.
-    pub fn is_memory_exhausted(&self) -> bool {
-        self.get_memory_bytes() > self.limits.max_worker_transaction_bytes / 4 * 5
+    /// Returns whether a database with `memory_bytes` of snapshots is one of those that give way at the limit.
+    pub fn is_large_consumer(&self, memory_bytes: usize, now: Instant) -> bool {
+        memory_bytes > self.store_memory.snapshots.report_database(memory_bytes, now) / 2
     }
 
-    /// Returns the age above which snapshots must be aborted, while memory use exceeds its limit.
+    /// Returns whether eviction has fallen so far behind that no transaction of a database may start or grow.
+    #[inline]
+    pub fn is_memory_exhausted(
+        &self,
+        compute_bytes: impl FnOnce() -> usize,
+        exempt_bytes: usize,
+        now: Instant,
+    ) -> bool {
+        self.exceeds_memory_limit(125, exempt_bytes) && {
+            // The largest consumer may not have been found yet, so a small database is spared for longer.
+            let memory_bytes = compute_bytes();
+            self.is_large_consumer(memory_bytes, now)
+                && (memory_bytes > MAX_SMALL_DATABASE_BYTES || self.exceeds_memory_limit(200, usize::MAX))
+        }
+    }
+
+    /// Updates this worker's part of the store's total.
+    pub fn report_memory(&self) {
+        let memory_bytes = self.get_memory_bytes();
+        let previous_bytes = self.reported_bytes.replace(memory_bytes);
+        self.other_worker_bytes.set(self.store_memory.snapshots.replace_part(previous_bytes, memory_bytes));
+    }
+
+    /// Returns the age above which large consumers must abort their snapshots, while memory use exceeds a limit.
     pub fn update_eviction_age(&self, now: Instant) -> Option<Duration> {
-        let is_exceeded = self.get_memory_bytes() > self.limits.max_worker_transaction_bytes;
+        self.report_memory();
+        let is_exceeded = self.exceeds_memory_limit(100, 0);
         let exceeded_at = is_exceeded.then(|| self.memory_exceeded_at.get().unwrap_or(now));
         self.memory_exceeded_at.set(exceeded_at);
         let step_count = ((now - exceeded_at?).as_millis() / EVICTION_STEP.as_millis()).min(16);
@@ -95,6 +142,8 @@ impl Resources {
     }
 
     pub fn publish_gauges(&self) {
+        self.statement_bytes_gauge.set(self.store_memory.statements.get_used_bytes() as f64);
+        self.unsent_reply_bytes_gauge.set(self.store_memory.replies.get_unsent_bytes() as f64);
         for account in [
             &self.transaction_bytes,
             &self.version_bytes,

@@ -1,52 +1,64 @@
 //! Schedules the retries of transactions that lost a conflict on the same keys of one database.
 //!
-//! Of all transactions that read and then write a key from one snapshot, only one can commit. So retries get their
-//! snapshots one at a time, oldest conflict first, and while one has its turn, other commits to the contended range
-//! wait. First attempts never queue, so pure readers are not delayed.
+//! Of all transactions that read and then write a key from one snapshot, only one can commit. So each contended range
+//! has a queue and one *priority slot*. Retries get their snapshots one at a time, oldest conflict first, and while one
+//! holds the slot, other commits to the range wait. First attempts never queue, so pure readers are not delayed.
 //!
-//! A turn is a priority and not a lock: it expires, and every commit is still validated. Its timeout rises when a holder
-//! finishes late, as on a slow network, and decays when one commits in time. A late holder goes to the back of the queue.
+//! A slot is not a lock: it expires, and every commit is still validated. Its timeout rises when a holder finishes
+//! late, as on a slow network, and decays when one commits in time. A late holder goes to the back of the queue.
+//!
+//! # Invariants
+//! Together these rule out a cycle of waits, whatever keys the transactions use and in whatever order.
+//! - A retry takes the slots of all its ranges at once, and all queues have the same order.
+//! - The commit of a holder waits only for holders that are ahead of it in that order.
 
-use crate::task::Task;
+use crate::task::TaskId;
 use crate::versions::Conflict;
-use crate::view::WriteSet;
+use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::ProposalId;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The longest delay that one stalled client can cause while the other holders finish in time.
-const MIN_TURN_TIMEOUT: Duration = Duration::from_millis(15);
-const MAX_TURN_TIMEOUT: Duration = Duration::from_millis(250);
+const MIN_SLOT_TIMEOUT: Duration = Duration::from_millis(15);
+const MAX_SLOT_TIMEOUT: Duration = Duration::from_millis(250);
 /// With these factors the timeout settles where 4% of the holders are late.
-const TURN_TIMEOUT_GROWTH: f64 = 1.25;
-const TURN_TIMEOUT_DECAY: f64 = 0.99;
+const SLOT_TIMEOUT_GROWTH: f64 = 1.25;
+const SLOT_TIMEOUT_DECAY: f64 = 0.99;
 /// A holder that takes this long has stalled, and does not raise the timeout.
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A session's next transaction within this time counts as a retry. Drivers back off for at most 500 ms.
-const TICKET_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUEUE_COUNT: usize = 64;
-const MAX_QUEUE_LENGTH: usize = 4096;
 
-/// Entitles a session's next transaction to a position in a queue.
-#[derive(Clone, Copy)]
-struct Ticket {
-    queue_id: u64,
-    /// Lower values go first. A session keeps its value until it commits or its turn expires.
+/// Entitles a session's next transaction to a position in the queues of its contended ranges.
+struct Retry {
+    queue_ids: SmallVec<[u64; 2]>,
+    /// Lower values go first. A session keeps its value until it commits or its slots expire.
     priority: u64,
-    /// `None` while the transaction is queued.
-    expires_at: Option<Instant>,
-    /// The start and the expiry of the session's turn.
-    turn_period: Option<(Instant, Instant)>,
+    expires_at: Instant,
+    /// The first statement, while it is queued. The retry does not expire meanwhile.
+    task: Option<TaskId>,
+    /// The start and the expiry of the session's slots.
+    slot_period: Option<(Instant, Instant)>,
+}
+
+impl Retry {
+    fn is_valid(&self, now: Instant) -> bool {
+        self.task.is_some() || now < self.expires_at
+    }
 }
 
 #[derive(Clone, Copy)]
-enum Turn {
+enum Slot {
     Free,
     Held {
         session: SessionKey,
+        priority: u64,
         expires_at: Instant,
     },
     /// A snapshot taken before this write to the range is applied would conflict with it.
@@ -57,18 +69,34 @@ struct Queue {
     id: u64,
     start: Vec<u8>,
     end: Vec<u8>,
-    turn: Turn,
-    turn_timeout: Duration,
-    waiting: BTreeMap<u64, (SessionKey, Task)>,
+    slot: Slot,
+    slot_timeout: Duration,
+    /// By `Retry::priority`.
+    waiting: BTreeMap<u64, SessionKey>,
     last_conflict_at: Instant,
+}
+
+impl Queue {
+    fn is_held_by(&self, session: SessionKey) -> bool {
+        matches!(self.slot, Slot::Held { session: holder, .. } if holder == session)
+    }
+
+    /// Returns the session that is next, if the slot is free.
+    fn get_next_session(&self) -> Option<SessionKey> {
+        self.waiting.values().next().copied().filter(|_| matches!(self.slot, Slot::Free))
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct RetryQueues {
     queues: Vec<Queue>,
-    tickets: FxHashMap<SessionKey, Ticket>,
+    retries: FxHashMap<SessionKey, Retry>,
+    /// Tasks that have left the queues without a slot, and must run again.
+    released_tasks: Vec<TaskId>,
+    /// Tasks whose positions later tasks of their sessions have taken, and that must be rejected.
+    pub superseded_tasks: Vec<TaskId>,
     last_serial: u64,
-    has_turn_ended: bool,
+    has_slot_ended: bool,
 }
 
 impl RetryQueues {
@@ -76,137 +104,179 @@ impl RetryQueues {
         self.queues.is_empty()
     }
 
-    pub fn list_tasks(&self) -> impl Iterator<Item = &Task> {
-        self.queues.iter().flat_map(|queue| queue.waiting.values()).map(|(_, task)| task)
+    pub fn count_queued_retries(&self) -> usize {
+        self.retries.values().filter(|retry| retry.task.is_some()).count()
     }
 
-    /// `pending_proposal` is the database's last unapplied commit, which may be the conflicting one.
+    /// `writes` are those of the aborted transaction. `pending_proposal` is the database's last unapplied commit, which
+    /// may be the conflicting one.
     pub fn record_conflict(
         &mut self,
         session: SessionKey,
         conflict: Conflict,
+        writes: &WriteSet,
         pending_proposal: Option<ProposalId>,
         now: Instant,
     ) {
+        self.release_slots(session);
         self.last_serial += 1;
         let Conflict { start, end, .. } = conflict;
         let queue_index = match self.queues.iter().position(|queue| queue.start < end && start < queue.end) {
             Some(queue_index) => queue_index,
             None if self.queues.len() == MAX_QUEUE_COUNT => return,
             None => {
-                let (id, turn) = (self.last_serial, pending_proposal.map_or(Turn::Free, Turn::Committing));
+                let (id, slot) = (self.last_serial, pending_proposal.map_or(Slot::Free, Slot::Committing));
                 let (start, end) = (Vec::new(), Vec::new());
-                let (turn_timeout, waiting) = (MIN_TURN_TIMEOUT, BTreeMap::new());
-                self.queues.push(Queue { id, start, end, turn, turn_timeout, waiting, last_conflict_at: now });
+                let (slot_timeout, waiting) = (MIN_SLOT_TIMEOUT, BTreeMap::new());
+                self.queues.push(Queue { id, start, end, slot, slot_timeout, waiting, last_conflict_at: now });
                 self.queues.len() - 1
             }
         };
+        let previous = self.remove_retry(session);
         // The range follows the latest conflict, because "the newest entry" of an index is a moving range.
         let queue = &mut self.queues[queue_index];
         (queue.start, queue.end, queue.last_conflict_at) = (start, end, now);
-        let priority = match self.tickets.get(&session) {
-            Some(&Ticket { turn_period: Some((start, expires_at)), .. }) if expires_at <= now => {
-                if now - start < STALL_DURATION {
-                    queue.turn_timeout = queue.turn_timeout.mul_f64(TURN_TIMEOUT_GROWTH).min(MAX_TURN_TIMEOUT);
+        let priority = match &previous {
+            Some(Retry { slot_period: Some((start, expires_at)), .. }) if *expires_at <= now => {
+                if now - *start < STALL_DURATION {
+                    queue.slot_timeout = queue.slot_timeout.mul_f64(SLOT_TIMEOUT_GROWTH).min(MAX_SLOT_TIMEOUT);
                 }
                 self.last_serial
             }
-            Some(ticket) => ticket.priority,
+            Some(retry) => retry.priority,
             None => self.last_serial,
         };
-        let expires_at = Some(now + TICKET_TIMEOUT);
-        self.tickets.insert(session, Ticket { queue_id: queue.id, priority, expires_at, turn_period: None });
+        // The retry needs the ranges on which it has lost, and those whose holders would delay its commit.
+        let conflict_queue_id = queue.id;
+        let is_needed = |queue: &&Queue| {
+            queue.id == conflict_queue_id
+                || previous.as_ref().is_some_and(|retry| retry.queue_ids.contains(&queue.id))
+                || writes.overlaps_range(&queue.start, &queue.end)
+        };
+        let queue_ids = self.queues.iter().filter(is_needed).map(|queue| queue.id).collect();
+        let retry = Retry { queue_ids, priority, expires_at: now + RETRY_TIMEOUT, task: None, slot_period: None };
+        self.retries.insert(session, retry);
     }
 
-    /// Returns the queue in which the session's new transaction must wait for its turn.
-    pub fn find_queue(&self, session: SessionKey, now: Instant) -> Option<u64> {
-        let ticket = self.tickets.get(&session).filter(|ticket| ticket.expires_at.is_none_or(|time| now < time))?;
-        let queue = self.queues.iter().find(|queue| queue.id == ticket.queue_id)?;
-        (!queue.is_held_by(session) && queue.waiting.len() < MAX_QUEUE_LENGTH).then_some(queue.id)
+    /// Queues the first statement of a retry that has no slots. Returns false if the statement can run now.
+    pub fn try_enqueue(&mut self, session: SessionKey, task: TaskId, now: Instant) -> bool {
+        let Some(retry) = self.retries.get_mut(&session).filter(|retry| retry.is_valid(now)) else { return false };
+        let has_queue = self.queues.iter().any(|queue| retry.queue_ids.contains(&queue.id));
+        if !has_queue || self.queues.iter().any(|queue| queue.is_held_by(session)) {
+            return false;
+        }
+        for queue in self.queues.iter_mut().filter(|queue| retry.queue_ids.contains(&queue.id)) {
+            queue.waiting.insert(retry.priority, session);
+        }
+        // The earlier task is another delivery of this statement, or belongs to a transaction that the client has left.
+        self.superseded_tasks.extend(retry.task.replace(task));
+        true
     }
 
-    /// Queues a task for which `find_queue` has just returned `queue_id`. Returns the session's earlier queued task.
-    pub fn add_task(&mut self, queue_id: u64, session: SessionKey, task: Task) -> Option<Task> {
-        let queue = self.queues.iter_mut().find(|queue| queue.id == queue_id).expect("find_queue returned queue_id");
-        let ticket = self.tickets.get_mut(&session).expect("find_queue found the ticket");
-        ticket.expires_at = None;
-        queue.waiting.insert(ticket.priority, (session, task)).map(|(_, task)| task)
-    }
-
-    /// Returns whether another session has its turn on a range that `writes` would change.
+    /// Returns whether another session holds the slot of a range that `writes` would change.
     pub fn should_delay_commit(&self, session: SessionKey, writes: &WriteSet, now: Instant) -> bool {
-        self.queues.iter().any(|queue| {
-            matches!(queue.turn, Turn::Held { session: holder, expires_at } if holder != session && now < expires_at)
-                && writes.overlaps_range(&queue.start, &queue.end)
-        })
+        let list_held_slots = || {
+            self.queues.iter().filter_map(|queue| match queue.slot {
+                Slot::Held { session, priority, expires_at } if now < expires_at => Some((queue, session, priority)),
+                _ => None,
+            })
+        };
+        let own_priority = list_held_slots().find(|(_, holder, _)| *holder == session).map_or(u64::MAX, |slot| slot.2);
+        list_held_slots()
+            .any(|(queue, _, priority)| priority < own_priority && writes.overlaps_range(&queue.start, &queue.end))
     }
 
     pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
         for queue in &mut self.queues {
             if writes.overlaps_range(&queue.start, &queue.end) {
-                queue.turn = Turn::Committing(proposal);
+                self.has_slot_ended |= matches!(queue.slot, Slot::Held { .. });
+                queue.slot = Slot::Committing(proposal);
             }
         }
     }
 
-    pub fn end_turn(&mut self, session: SessionKey) {
-        for queue in self.queues.iter_mut().filter(|queue| queue.is_held_by(session)) {
-            (queue.turn, self.has_turn_ended) = (Turn::Free, true);
-            queue.turn_timeout = queue.turn_timeout.mul_f64(TURN_TIMEOUT_DECAY).max(MIN_TURN_TIMEOUT);
+    /// Returns whether a slot has been released or has expired, so that the commits that it delayed can run.
+    pub fn take_slot_end_signal(&mut self, now: Instant) -> bool {
+        for queue in &mut self.queues {
+            if matches!(queue.slot, Slot::Held { expires_at, .. } if expires_at <= now) {
+                (queue.slot, self.has_slot_ended) = (Slot::Free, true);
+            }
         }
-    }
-
-    /// Returns whether a turn has ended or expired, so that the commits that it delayed can run.
-    pub fn take_turn_end_signal(&mut self, now: Instant) -> bool {
-        std::mem::take(&mut self.has_turn_ended) || self.get_deadline().is_some_and(|deadline| deadline <= now)
+        std::mem::take(&mut self.has_slot_ended)
     }
 
     /// Called when the session's transaction has ended and will not be retried.
     pub fn remove_session(&mut self, session: SessionKey) {
         if !self.is_empty() {
-            self.end_turn(session);
-            self.tickets.remove(&session);
+            self.release_slots(session);
+            self.remove_retry(session);
         }
     }
 
-    /// Starts the next turn of a queue whose previous turn has ended, and returns its task.
-    pub fn start_turn(&mut self, applied_proposal: ProposalId, now: Instant) -> Option<Task> {
-        self.queues.iter_mut().find_map(|queue| {
-            match queue.turn {
-                Turn::Held { expires_at, .. } if now < expires_at => return None,
-                Turn::Committing(proposal) if applied_proposal < proposal => return None,
-                _ => queue.turn = Turn::Free,
+    /// Forgets the session's retry if `task` is queued for it.
+    pub fn remove_task(&mut self, session: SessionKey, task: TaskId) {
+        if self.retries.get(&session).is_some_and(|retry| retry.task == Some(task)) {
+            self.remove_retry(session);
+        }
+    }
+
+    /// Returns a queued task that can run, after giving it its slots.
+    pub fn take_ready_task(&mut self, applied_proposal: ProposalId, now: Instant) -> Option<TaskId> {
+        if let Some(task) = self.released_tasks.pop() {
+            return Some(task);
+        }
+        for queue in &mut self.queues {
+            if matches!(queue.slot, Slot::Committing(proposal) if proposal <= applied_proposal) {
+                queue.slot = Slot::Free;
             }
-            let (_, (session, task)) = queue.waiting.pop_first()?;
-            queue.turn = Turn::Held { session, expires_at: now + queue.turn_timeout };
-            if let Some(ticket) = self.tickets.get_mut(&session) {
-                ticket.expires_at = Some(now + TICKET_TIMEOUT);
-                ticket.turn_period = Some((now, now + queue.turn_timeout));
-            }
-            Some(task)
-        })
+        }
+        let session = self.queues.iter().filter_map(Queue::get_next_session).find(|session| {
+            let queue_ids = &self.retries[session].queue_ids;
+            let mut queues = self.queues.iter().filter(|queue| queue_ids.contains(&queue.id));
+            queues.all(|queue| queue.get_next_session() == Some(*session))
+        })?;
+        let retry = self.retries.get_mut(&session).expect("a queued session has a retry");
+        let is_needed = |queue: &Queue| retry.queue_ids.contains(&queue.id);
+        let timeout = self.queues.iter().filter(|queue| is_needed(queue)).map(|queue| queue.slot_timeout).max()?;
+        for queue in self.queues.iter_mut().filter(|queue| is_needed(queue)) {
+            queue.waiting.remove(&retry.priority);
+            queue.slot = Slot::Held { session, priority: retry.priority, expires_at: now + timeout };
+        }
+        (retry.expires_at, retry.slot_period) = (now + RETRY_TIMEOUT, Some((now, now + timeout)));
+        retry.task.take()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        let get_expiry = |queue: &Queue| match queue.turn {
-            Turn::Held { expires_at, .. } => Some(expires_at),
+        let get_expiry = |queue: &Queue| match queue.slot {
+            Slot::Held { expires_at, .. } => Some(expires_at),
             _ => None,
         };
         self.queues.iter().filter_map(get_expiry).min()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        self.queues.retain(|queue| !queue.waiting.is_empty() || now - queue.last_conflict_at < TICKET_TIMEOUT);
-        self.tickets.retain(|_, ticket| ticket.expires_at.is_none_or(|time| now < time));
+        self.queues.retain(|queue| {
+            let is_held = matches!(queue.slot, Slot::Held { .. });
+            is_held || !queue.waiting.is_empty() || now - queue.last_conflict_at < RETRY_TIMEOUT
+        });
+        self.retries.retain(|_, retry| retry.is_valid(now));
     }
 
-    pub fn into_tasks(self) -> impl Iterator<Item = Task> {
-        self.queues.into_iter().flat_map(|queue| queue.waiting.into_values()).map(|(_, task)| task)
+    fn release_slots(&mut self, session: SessionKey) {
+        for queue in self.queues.iter_mut().filter(|queue| queue.is_held_by(session)) {
+            (queue.slot, self.has_slot_ended) = (Slot::Free, true);
+            queue.slot_timeout = queue.slot_timeout.mul_f64(SLOT_TIMEOUT_DECAY).max(MIN_SLOT_TIMEOUT);
+        }
     }
-}
 
-impl Queue {
-    fn is_held_by(&self, session: SessionKey) -> bool {
-        matches!(self.turn, Turn::Held { session: holder, .. } if holder == session)
+    fn remove_retry(&mut self, session: SessionKey) -> Option<Retry> {
+        let retry = self.retries.remove(&session)?;
+        if let Some(task) = retry.task {
+            for queue in &mut self.queues {
+                queue.waiting.remove(&retry.priority);
+            }
+            self.released_tasks.push(task);
+        }
+        Some(retry)
     }
 }

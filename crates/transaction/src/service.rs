@@ -1,11 +1,14 @@
 //! Dispatches a data shard's events to its active databases, and evicts the idle ones.
 
+use crate::activity::{DiskUsageScan, list_operations, select_largest};
 use crate::database::Database;
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
-use crate::shard::{AppliedAction, JobContinuation, Shard, ShardState, send_response};
+use crate::serving::ServingCopy;
+use crate::shard::{AppliedAction, Shard, ShardState, send_response};
 use crate::task::{Task, TaskKind};
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
+use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, Resource};
 use hearthdb_protocol::data::DatabaseContention;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
@@ -30,6 +33,7 @@ pub struct DataService {
     /// An entry is stale unless it equals its database's `scheduled_at`.
     timers: BinaryHeap<Reverse<(Instant, DatabaseId)>>,
     intake: TransferIntake,
+    disk_usage_scan: DiskUsageScan,
     next_maintenance_at: Instant,
     has_recent_transactions: bool,
 }
@@ -42,6 +46,7 @@ impl DataService {
             databases: FxHashMap::default(),
             timers: BinaryHeap::new(),
             intake: TransferIntake::default(),
+            disk_usage_scan: DiskUsageScan::default(),
             next_maintenance_at: Instant::default(),
             has_recent_transactions: false,
         }
@@ -54,12 +59,11 @@ impl DataService {
         id: DatabaseId,
         handle: impl FnOnce(&mut Database, &mut Shard<'_>),
     ) {
-        let now = context.get_time();
-        let mut shard = Shard { context, resources: &self.resources.0, state: &mut self.state, database: id, now };
+        let mut shard = Shard::new(context, &self.resources.0, &mut self.state, id);
         let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(&shard)));
         handle(database, &mut shard);
-        database.resume_tasks(&mut shard);
-        let deadline = database.get_deadline();
+        database.run_ready_tasks(&mut shard);
+        let (now, deadline) = (shard.now, database.get_deadline(shard.now));
         if database.scheduled_at.is_none_or(|scheduled_at| deadline < scheduled_at) {
             database.scheduled_at = Some(deadline);
             self.timers.push(Reverse((deadline, id)));
@@ -107,11 +111,19 @@ impl DataService {
         let retention = Duration::from_millis(self.resources.0.limits.outcome_retention_ms);
         self.state.sample_applied_index(now, context.get_applied_index(), retention);
         if let Some(max_age) = self.resources.0.update_eviction_age(now) {
-            let mean_bytes = self.resources.0.compute_mean_memory_bytes();
+            let resources = self.resources.0.clone();
+            let compute_bytes = |database: &Database| database.get_copy().map_or(0, ServingCopy::compute_memory_bytes);
+            resources.is_large_consumer(
+                self.databases.values().map(|database| compute_bytes(database)).max().unwrap_or(0),
+                now,
+            );
             self.dispatch_to_matching(
                 context,
-                |database| database.get_copy().is_some_and(|copy| copy.compute_memory_bytes() >= mean_bytes),
-                |database, shard| database.evict_snapshots(shard, max_age),
+                |database| {
+                    Some(compute_bytes(database))
+                        .is_some_and(|bytes| bytes > 0 && resources.is_large_consumer(bytes, now))
+                },
+                |database, shard| database.copy.iter_mut().for_each(|copy| copy.release_memory(shard, max_age)),
             );
         }
         self.resources.0.publish_gauges();
@@ -122,6 +134,39 @@ impl DataService {
         let mut copies = self.databases.values().filter_map(|database| database.get_copy());
         self.has_recent_transactions = copies.any(|copy| copy.has_transaction_within(MAX_DRAINED_TRANSACTION_AGE, now));
         context.set_timer(now + DRAIN_CHECK_INTERVAL);
+    }
+
+    fn handle_activity(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: ActivityRequest) {
+        let (now, term) = (context.get_time(), context.get_term());
+        let databases = self.databases.values().map(Box::as_ref);
+        let response = match request {
+            ActivityRequest::ListOperations { user, includes_idle, max_count } => {
+                ActivityResponse::Operations(list_operations(databases, user, includes_idle, max_count, term, now))
+            }
+            ActivityRequest::KillOperation { id, user } => {
+                let mut is_killed = false;
+                let owner = self.databases.iter().find(|(_, database)| database.has_operation(id, user, term));
+                if let Some((&owner, _)) = owner {
+                    self.dispatch_event(context, owner, |database, _| {
+                        is_killed = database.kill_operation(id, term, now)
+                    });
+                }
+                ActivityResponse::Killed(is_killed)
+            }
+            ActivityRequest::ListUsage { resource: Resource::Cpu, max_count } => {
+                for (id, database) in &mut self.databases {
+                    database.record_cpu_usage(&mut self.state, *id, now);
+                }
+                ActivityResponse::Usage(select_largest(self.state.cpu_usage.list_rates(now), max_count))
+            }
+            ActivityRequest::ListUsage { resource: Resource::Memory, max_count } => {
+                ActivityResponse::Usage(select_largest(databases.filter_map(Database::compute_memory_usage), max_count))
+            }
+            ActivityRequest::ListUsage { resource: Resource::Disk, max_count } => {
+                return self.disk_usage_scan.handle_request(context, caller, max_count);
+            }
+        };
+        context.send_response(caller, Response::Activity(response));
     }
 
     fn list_contention(&self) -> Vec<DatabaseContention> {
@@ -145,6 +190,7 @@ impl ShardService for DataService {
                 return self.store_queued_parts(context);
             }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
+            Request::Activity(request) => return self.handle_activity(context, caller, request),
             Request::ListContention => {
                 return context.send_response(caller, Response::Contention(self.list_contention()));
             }
@@ -155,9 +201,14 @@ impl ShardService for DataService {
 
     fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId) {
         self.state.applied_proposal = proposal;
+        let mut now = None;
         while let Some((_, action)) = self.state.applied_actions.pop_front_if(|(required, _)| *required <= proposal) {
             match action {
-                AppliedAction::Respond(caller, response, validity) => {
+                AppliedAction::Respond(caller, response, validity, None) => {
+                    send_response(context, caller, response, validity)
+                }
+                AppliedAction::Respond(caller, response, validity, Some(timer)) => {
+                    let response = timer.attach_trace(response, *now.get_or_insert_with(|| context.get_time()));
                     send_response(context, caller, response, validity)
                 }
                 AppliedAction::Notify(id) => self.dispatch_event(context, id, Database::handle_applied),
@@ -175,6 +226,8 @@ impl ShardService for DataService {
     fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
         if let Some((id, continuation)) = self.state.jobs.remove(&job) {
             self.dispatch_event(context, id, |database, shard| database.handle_job(shard, continuation, output));
+        } else if self.disk_usage_scan.job == Some(job) {
+            self.disk_usage_scan.handle_job(context, output);
         }
     }
 
@@ -194,6 +247,8 @@ impl ShardService for DataService {
 
     fn set_draining(&mut self, context: &mut dyn LeaderContext, is_draining: bool) {
         self.state.is_draining = is_draining;
+        let has_tasks = |database: &Database| !database.scheduler.is_empty();
+        self.dispatch_to_matching(context, has_tasks, |database, _| database.should_resume = true);
         if is_draining {
             self.check_drain(context);
         }
@@ -204,17 +259,15 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, intake, .. } = *self;
+        let Self { resources, state, databases, intake, disk_usage_scan, .. } = *self;
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
             AppliedAction::Respond(caller, ..) => Some(caller),
             AppliedAction::Notify(_) => None,
         }));
-        callers.extend(state.jobs.into_values().filter_map(|(_, continuation)| match continuation {
-            JobContinuation::Prefetch(task) | JobContinuation::Execute { task, .. } => task.get_caller(),
-            JobContinuation::Export(_) => None,
-        }));
+        callers.extend(disk_usage_scan.callers.into_keys());
         callers.extend(intake.into_callers());
+        resources.0.report_memory();
         resources.0.publish_gauges();
         callers
     }

@@ -1,8 +1,11 @@
 //! The state that the databases of one shard share, and their access to the log, jobs, calls and timers.
 
+use crate::activity::{CpuUsage, RequestTimer};
 use crate::resources::Resources;
-use crate::task::{Reservation, Task};
-use hearthdb_base::{DatabaseId, Instant, Job, JobId};
+use crate::scheduler::MAX_INLINE_DURATION;
+use crate::task::TaskId;
+use crate::work_meter::WorkMeter;
+use hearthdb_base::{DatabaseId, Instant, Job, JobId, WorkClock};
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use hearthdb_protocol::transfer::AttemptId;
@@ -26,13 +29,12 @@ pub(crate) enum Validity {
 }
 
 pub(crate) enum AppliedAction {
-    Respond(Caller, Response, Validity),
+    Respond(Caller, Response, Validity, Option<RequestTimer>),
     Notify(DatabaseId),
 }
 
 pub(crate) enum JobContinuation {
-    Prefetch(Task),
-    Execute { task: Task, reservation: Reservation, is_expensive: bool },
+    Task(TaskId),
     Export(AttemptId),
 }
 
@@ -44,6 +46,9 @@ pub(crate) struct ShardState {
     pub jobs: FxHashMap<JobId, (DatabaseId, JobContinuation)>,
     pub calls: FxHashMap<CallId, DatabaseId>,
     pub is_draining: bool,
+    /// The proposals with parts of large commits, of which a prefix may be applied.
+    pub unapplied_parts: VecDeque<ProposalId>,
+    pub cpu_usage: CpuUsage,
     last_serial: u64,
     last_keyspace_serial: u64,
     index_samples: VecDeque<(Instant, u64)>,
@@ -68,10 +73,36 @@ pub(crate) struct Shard<'a> {
     pub resources: &'a Resources,
     pub state: &'a mut ShardState,
     pub database: DatabaseId,
+    /// The start of the current task, or of the event.
     pub now: Instant,
+    pub clock: Option<WorkClock>,
+    /// How long the current task may occupy the thread.
+    pub time_limit: Duration,
+    /// The estimated work of the current task, if there is no `clock`.
+    pub simulated_time: Duration,
 }
 
-impl Shard<'_> {
+impl<'a> Shard<'a> {
+    pub fn new(
+        context: &'a mut dyn LeaderContext,
+        resources: &'a Resources,
+        state: &'a mut ShardState,
+        database: DatabaseId,
+    ) -> Self {
+        let (now, clock) = (context.get_time(), context.get_work_clock());
+        let (time_limit, simulated_time) = (MAX_INLINE_DURATION, Duration::ZERO);
+        Self { context, resources, state, database, now, clock, time_limit, simulated_time }
+    }
+
+    /// Returns a meter that ends with the current task's time. Pass it to `record_work` afterwards.
+    pub fn create_meter(&self) -> WorkMeter {
+        WorkMeter::for_worker_thread(self.clock, self.now, self.time_limit)
+    }
+
+    pub fn record_work(&mut self, meter: &WorkMeter) {
+        self.simulated_time += meter.get_simulated_duration();
+    }
+
     /// Returns a number that is unique within this term.
     pub fn allocate_serial(&mut self) -> u64 {
         self.state.last_serial += 1;
@@ -106,12 +137,12 @@ impl Shard<'_> {
         if self.state.applied_proposal >= self.state.last_proposal {
             return self.send_response(caller, response, validity);
         }
-        let action = AppliedAction::Respond(caller, response, validity);
+        let action = AppliedAction::Respond(caller, response, validity, None);
         self.state.applied_actions.push_back((self.state.last_proposal, action));
     }
 
     pub fn spawn_job(&mut self, job: Job, continuation: JobContinuation) {
-        let job = self.context.spawn_job(job);
+        let job = self.context.spawn_job(job.with_owner(self.database));
         self.state.jobs.insert(job, (self.database, continuation));
     }
 }

@@ -1,30 +1,30 @@
 //! Units of work for one database, and the reasons for which one cannot finish at once.
 //!
-//! A handler runs a task from its start each time. When it returns `Blocked`, the database keeps the task and runs it
+//! A handler runs a task from its start each time. When it returns `Blocked`, the scheduler keeps the task and runs it
 //! again later, so every check (the home, the freeze, the outcome record) is repeated after each wait.
 
+use crate::activity::RequestTimer;
 use crate::execution::Execution;
-use crate::versions::Pin;
+use crate::versions::{Pin, ValidationPosition};
 use bytes::Bytes;
-use hearthdb_base::{Job, JobClass, JobOutput};
-use hearthdb_protocol::data::{DataRequest, SessionKey};
+use hearthdb_base::{Instant, Job, JobClass, JobOutput};
+use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::service::Caller;
 use hearthdb_protocol::transfer::TransferRequest;
 use hearthdb_query::Maintenance;
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode};
-use std::rc::Rc;
+use hearthdb_storage::{ReadError, ReadMode};
+
+/// Unique within a term of a shard, and ascending.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TaskId(pub u64);
 
 pub(crate) enum TaskKind {
     Data(Caller, DataRequest),
     Lifecycle(Caller, LifecycleOperation),
     Transfer(Caller, TransferRequest),
-    AdoptSchema {
-        version: u64,
-        collections: Bytes,
-    },
-    /// While this reference is alive, the copy starts no other maintenance.
-    Maintain(Rc<Maintenance>),
+    AdoptSchema { version: u64, collections: Bytes },
+    Maintain(Maintenance),
 }
 
 pub(crate) struct Task {
@@ -43,16 +43,40 @@ impl Task {
             TaskKind::AdoptSchema { .. } | TaskKind::Maintain(_) => None,
         }
     }
+
+    pub fn get_data_operation(&self) -> Option<&DataOperation> {
+        match &self.kind {
+            TaskKind::Data(_, request) => Some(&request.operation),
+            _ => None,
+        }
+    }
+}
+
+/// Why a task ends without a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cancellation {
+    /// Nobody waits for it. It gets no response, like a lost message, which is always safe.
+    Abandoned,
+    Killed,
+    /// A later request of its session has taken its position in a retry queue.
+    Superseded,
 }
 
 /// What a task remembers from its earlier runs.
 #[derive(Default)]
 pub(crate) struct Progress {
+    pub id: TaskId,
+    pub timer: RequestTimer,
+    pub cancellation: Option<Cancellation>,
     /// A statement that a job has finished.
     pub finished: Option<(Box<Execution>, Reservation)>,
-    /// How often a job's result was lost to a concurrent commit or to the cache.
+    /// Whether the task has ever handed a statement to a job.
+    pub has_executed: bool,
+    /// How often a job's result was lost to a concurrent commit.
     pub retry_count: u8,
+    pub validation: ValidationPosition,
     pub prefetch_output: Option<JobOutput>,
+    pub prefetch_count: u8,
 }
 
 impl Progress {
@@ -64,24 +88,37 @@ impl Progress {
 
 /// What a statement holds while a job runs it.
 pub(crate) struct Reservation {
-    pub keyspace: KeyspaceId,
     pub pin: Pin,
-    /// While this is alive, the database's other commits wait.
-    pub write_priority: Option<Rc<()>>,
+    /// The database's other commits wait for this statement, so it must not queue behind them.
+    pub has_write_priority: bool,
 }
 
 pub(crate) enum Blocked {
-    /// Until the state of the database changes.
+    /// Until the state of the database changes. Whatever ends the cause must set `should_resume`.
     Wait,
     /// Like `Wait`, but at most until this time.
-    #[allow(dead_code)]
-    WaitUntil(hearthdb_base::Instant),
+    WaitUntil(Instant),
+    /// For a cause outside the database that ends without an event, such as the shard's write pressure.
+    Poll,
+    /// Until the front has received more of the database's earlier replies.
+    UnsentReplies,
+    /// Until a part of the task's large commit is applied.
+    StagedParts,
+    /// The task has done one step of its work, and lets the others run.
+    Yield,
     /// Until a job has brought data into the cache.
     Prefetch(Job),
     /// Until a job has run the statement.
     Execute(Box<Execution>, Reservation),
-    /// Until a retry queue gives the transaction its turn.
-    Turn { queue_id: u64, session: SessionKey },
+    /// Until the retry queues give the transaction its priority slots.
+    RetrySlot,
+}
+
+impl Blocked {
+    /// Returns whether the task may be waiting for a commit of another task, which it must then not delay.
+    pub fn depends_on_other_tasks(&self) -> bool {
+        matches!(self, Self::Wait | Self::WaitUntil(_) | Self::RetrySlot)
+    }
 }
 
 /// Runs `read` without blocking. If it needs the disk, a job repeats it, which fills the cache for the task's next run.
@@ -94,7 +131,7 @@ pub(crate) fn read_or_prefetch<S: Clone + Send + 'static, T: Send + 'static>(
             let source = source.clone();
             Blocked::Prefetch(Job::new(JobClass::Read, move || read(&source, ReadMode::Blocking).ok()))
         }
-        // The store ends this term and rebuilds the replica; the caller then resends to the next leader.
-        _ => Blocked::Wait,
+        // The error is transient, or the store ends this term and the caller resends to the next leader.
+        _ => Blocked::Poll,
     })
 }

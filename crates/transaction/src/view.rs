@@ -1,132 +1,32 @@
 //! Reads through layers of unapplied writes down to a storage snapshot.
 
+use crate::empty_ranges::{EmptyRanges, build_successor_key};
+use crate::work_meter::{TimeLimitExceeded, WorkMeter};
+use crate::write_set::to_bounds;
 use bytes::Bytes;
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
 use std::sync::Arc;
 
-/// An upper bound on the bytes that a write occupies in a log entry besides its key and value.
-const WRITE_OVERHEAD_BYTES: usize = 12;
+pub(crate) use crate::write_set::{WriteSet, append_write};
+
+/// The estimated cost of one call to storage, and of comparing a deletion with the row that it hides.
+pub(crate) const LOOKUP_NS: u64 = 500;
+const SKIPPED_ROW_NS: u64 = 250;
+/// A scan across deletions reads the lower layer in batches that double up to this size.
+const MAX_LOWER_BATCH_ROWS: usize = 256;
+/// A shorter run of deletions is cheaper to scan again than to record.
+const MIN_RECORDED_DELETION_COUNT: usize = 16;
 
 pub(crate) type Rows = Vec<(Bytes, Bytes)>;
 
-/// Returns the bounds of `start..end` for `BTreeMap::range`, which panics if `start > end`.
-pub(crate) fn to_bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
-    (Bound::Included(start), Bound::Excluded(end.max(start)))
+pub(crate) enum ScanError {
+    Read(ReadError),
+    TimeLimitExceeded,
 }
 
-pub(crate) fn compute_write_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
-    key.len() + value.map_or(0, Bytes::len) + WRITE_OVERHEAD_BYTES
-}
-
-pub(crate) fn append_write(batch: &mut WriteBatch, keyspace: KeyspaceId, key: &[u8], value: Option<&Bytes>) {
-    match value {
-        Some(value) => batch.put(keyspace, key, value),
-        None => batch.delete(keyspace, key),
-    }
-}
-
-/// The latest write to each key. `None` is a deletion.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct WriteSet {
-    entries: BTreeMap<Bytes, Option<Bytes>>,
-    size_bytes: usize,
-}
-
-impl WriteSet {
-    /// Returns the write that this one replaces.
-    pub fn insert(&mut self, key: Bytes, value: Option<Bytes>) -> Option<Option<Bytes>> {
-        let deletion_bytes = compute_write_bytes(&key, None);
-        self.size_bytes += compute_write_bytes(&key, value.as_ref());
-        let replaced = self.entries.insert(key, value)?;
-        self.size_bytes -= deletion_bytes + replaced.as_ref().map_or(0, Bytes::len);
-        Some(replaced)
-    }
-
-    pub fn insert_all(&mut self, writes: &WriteSet) {
-        for (key, value) in writes.iter() {
-            self.insert(key.clone(), value.clone());
-        }
-    }
-
-    pub fn remove(&mut self, key: &[u8]) {
-        if let Some(value) = self.entries.remove(key) {
-            self.size_bytes -= compute_write_bytes(key, value.as_ref());
-        }
-    }
-
-    /// Removes writes until they amount to at least `target_bytes`, or none is left.
-    pub fn remove_first(&mut self, target_bytes: usize) -> Vec<(Bytes, Option<Bytes>)> {
-        let remaining_bytes = self.size_bytes.saturating_sub(target_bytes);
-        let mut writes = Vec::new();
-        while self.size_bytes > remaining_bytes
-            && let Some((key, value)) = self.entries.pop_first()
-        {
-            self.size_bytes -= compute_write_bytes(&key, value.as_ref());
-            writes.push((key, value));
-        }
-        writes
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (&Bytes, &Option<Bytes>)> {
-        self.entries.iter()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    /// Returns an upper bound on the size of the writes in a log entry.
-    pub fn get_size_bytes(&self) -> usize {
-        self.size_bytes
-    }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        self.size_bytes + self.entries.len() * 2 * size_of::<(Bytes, Option<Bytes>)>()
-    }
-
-    pub fn overlaps_range(&self, start: &[u8], end: &[u8]) -> bool {
-        !self.is_empty() && self.entries.range::<[u8], _>(to_bounds(start, end)).next().is_some()
-    }
-}
-
-/// What reverts the writes of one statement.
-#[derive(Clone, Default)]
-pub(crate) struct UndoLog {
-    /// Each written key with the write that it replaced. `None` if the write set was empty before the statement.
-    entries: Option<Vec<(Bytes, Option<Option<Bytes>>)>>,
-}
-
-impl UndoLog {
-    pub fn new(writes: &WriteSet) -> Self {
-        Self { entries: (!writes.is_empty()).then(Vec::new) }
-    }
-
-    pub fn insert_write(&mut self, writes: &mut WriteSet, key: Bytes, value: Option<Bytes>) {
-        match &mut self.entries {
-            Some(entries) => entries.push((key.clone(), writes.insert(key, value))),
-            None => drop(writes.insert(key, value)),
-        }
-    }
-
-    /// `writes` must be as the statement left it.
-    pub fn roll_back_writes(&self, writes: &mut WriteSet) {
-        let Some(entries) = &self.entries else {
-            *writes = WriteSet::default();
-            return;
-        };
-        for (key, replaced) in entries.iter().rev() {
-            match replaced {
-                Some(value) => drop(writes.insert(key.clone(), value.clone())),
-                None => writes.remove(key),
-            }
-        }
-    }
-
-    /// Returns the size of the replaced values, which only this log keeps alive.
-    pub fn get_retained_bytes(&self) -> usize {
-        self.entries.iter().flatten().filter_map(|(_, replaced)| replaced.as_ref()?.as_ref()).map(Bytes::len).sum()
+impl From<TimeLimitExceeded> for ScanError {
+    fn from(_: TimeLimitExceeded) -> Self {
+        Self::TimeLimitExceeded
     }
 }
 
@@ -135,11 +35,13 @@ impl UndoLog {
 pub(crate) struct View {
     pub snapshot: Arc<dyn Snapshot>,
     pub pending_writes: Option<Arc<WriteSet>>,
+    /// A large commit that follows `pending_writes`.
+    pub large_writes: Option<Arc<WriteSet>>,
 }
 
 impl View {
     pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        match self.pending_writes.as_ref().and_then(|writes| writes.entries.get(key)) {
+        match self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)) {
             Some(value) => Ok(value.clone()),
             None => self.snapshot.get(key, mode),
         }
@@ -147,65 +49,122 @@ impl View {
 
     /// Reads `key` as if `writes` had been applied to this state.
     pub fn get_after(&self, writes: &WriteSet, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        writes.entries.get(key).map_or_else(|| self.get(key, mode), |value| Ok(value.clone()))
+        writes.get(key).map_or_else(|| self.get(key, mode), |value| Ok(value.clone()))
     }
 
-    /// Scans `range` as if `writes` had been applied to this state.
+    /// Scans `range` as if `writes` had been applied to this state. Charges `meter` for the rows that it skips.
     pub fn scan_after(
         &self,
         writes: &WriteSet,
+        empty_ranges: &mut EmptyRanges,
         range: ScanRange<'_>,
         mode: ReadMode,
+        meter: &WorkMeter,
         rows: &mut Rows,
-    ) -> Result<(), ReadError> {
-        let scan_snapshot = |range: ScanRange<'_>, rows: &mut Rows| self.snapshot.scan(range, mode, rows);
-        scan_merged(writes, range, rows, |range, rows| match &self.pending_writes {
-            Some(pending_writes) => scan_merged(pending_writes, range, rows, scan_snapshot),
-            None => scan_snapshot(range, rows),
-        })
+    ) -> Result<(), ScanError> {
+        let layers = [Some(writes), self.large_writes.as_deref(), self.pending_writes.as_deref()];
+        let scan = LayeredScan { snapshot: self.snapshot.as_ref(), mode, meter };
+        let mut found_ranges = Vec::new();
+        let max_row_count = rows.len().saturating_add(range.limit);
+        let ScanRange { mut start, mut end, is_reverse, .. } = range;
+        let result = loop {
+            let skipped = empty_ranges.find_first_overlap(start, end, is_reverse);
+            let part = match skipped {
+                None => (start, end),
+                Some((_, skipped_end)) if is_reverse => (skipped_end, end),
+                Some((skipped_start, _)) => (start, skipped_start),
+            };
+            let part = ScanRange { start: part.0, end: part.1, is_reverse, limit: max_row_count - rows.len() };
+            if part.start < part.end
+                && let Err(error) = scan.scan_layers(&layers, part, rows, Some(&mut found_ranges))
+            {
+                break Err(error);
+            }
+            match skipped.filter(|_| rows.len() < max_row_count) {
+                None => break Ok(()),
+                Some((skipped_start, _)) if is_reverse => end = skipped_start,
+                Some((_, skipped_end)) => start = skipped_end,
+            }
+            if let Err(error) = meter.charge_work_ns(LOOKUP_NS) {
+                break Err(error.into());
+            }
+        };
+        found_ranges.into_iter().for_each(|(start, end)| empty_ranges.add_range(start, end));
+        result
     }
 }
 
-fn scan_merged(
-    writes: &WriteSet,
-    range: ScanRange<'_>,
-    rows: &mut Rows,
-    scan_lower: impl Fn(ScanRange<'_>, &mut Rows) -> Result<(), ReadError>,
-) -> Result<(), ReadError> {
-    if !writes.overlaps_range(range.start, range.end) {
-        return scan_lower(range, rows);
-    }
-    let mut upper_range = writes.entries.range::<[u8], _>(to_bounds(range.start, range.end));
-    let mut upper_rows =
-        std::iter::from_fn(|| if range.is_reverse { upper_range.next_back() } else { upper_range.next() }).peekable();
-    let (mut start, mut end) = (range.start.to_vec(), range.end.to_vec());
-    let mut lower_rows = Rows::new().into_iter().peekable();
-    let (mut batch_size, mut is_lower_exhausted) = (range.limit, false);
-    let max_row_count = rows.len().saturating_add(range.limit);
-    while rows.len() < max_row_count {
-        if lower_rows.peek().is_none() && !is_lower_exhausted {
-            let mut batch = Rows::new();
-            scan_lower(ScanRange { start: &start, end: &end, limit: batch_size, ..range }, &mut batch)?;
-            is_lower_exhausted = batch.len() < batch_size;
-            match batch.last() {
-                Some((key, _)) if range.is_reverse => end = key.to_vec(),
-                Some((key, _)) => start = [key, &[0][..]].concat(),
-                None => {}
+struct LayeredScan<'a> {
+    snapshot: &'a dyn Snapshot,
+    mode: ReadMode,
+    meter: &'a WorkMeter,
+}
+
+impl LayeredScan<'_> {
+    /// `layers` has the newest writes first. Adds the long runs of deletions that it passes to `empty_ranges`.
+    fn scan_layers(
+        &self,
+        layers: &[Option<&WriteSet>],
+        range: ScanRange<'_>,
+        rows: &mut Rows,
+        mut empty_ranges: Option<&mut Vec<(Vec<u8>, Vec<u8>)>>,
+    ) -> Result<(), ScanError> {
+        let (writes, lower_layers) = match layers {
+            [] => return self.snapshot.scan(range, self.mode, rows).map_err(ScanError::Read),
+            [Some(writes), lower_layers @ ..] if writes.overlaps_range(range.start, range.end) => {
+                (writes, lower_layers)
             }
-            batch_size = batch_size.saturating_mul(2);
-            lower_rows = batch.into_iter().peekable();
-        }
-        let lower_key = lower_rows.peek().map(|(key, _)| key);
-        let is_next =
-            |key: &Bytes| lower_key.is_none_or(|lower| if range.is_reverse { key >= lower } else { key <= lower });
-        if let Some((key, value)) = upper_rows.next_if(|(key, _)| is_next(key)) {
-            lower_rows.next_if(|(lower_key, _)| lower_key == key);
-            rows.extend(value.clone().map(|value| (key.clone(), value)));
-        } else if let Some(row) = lower_rows.next() {
+            [_, lower_layers @ ..] => return self.scan_layers(lower_layers, range, rows, None),
+        };
+        let mut upper_range = writes.iter_range(to_bounds(range.start, range.end));
+        let mut upper_rows =
+            std::iter::from_fn(|| if range.is_reverse { upper_range.next_back() } else { upper_range.next() })
+                .peekable();
+        let (mut start, mut end) = (range.start.to_vec(), range.end.to_vec());
+        let mut lower_rows = Rows::new().into_iter().peekable();
+        let (mut batch_size, mut is_lower_exhausted) = (range.limit, false);
+        let (first_index, max_row_count) = (rows.len(), rows.len().saturating_add(range.limit));
+        let mut deletion_count = 0;
+        while rows.len() < max_row_count {
+            if lower_rows.peek().is_none() && !is_lower_exhausted {
+                let mut batch = Rows::new();
+                let lower_range = ScanRange { start: &start, end: &end, limit: batch_size, ..range };
+                self.scan_layers(lower_layers, lower_range, &mut batch, None)?;
+                is_lower_exhausted = batch.len() < batch_size;
+                match batch.last() {
+                    Some((key, _)) if range.is_reverse => end = key.to_vec(),
+                    Some((key, _)) => start = build_successor_key(key),
+                    None => {}
+                }
+                batch_size = batch_size.saturating_mul(2).min(MAX_LOWER_BATCH_ROWS.max(range.limit));
+                lower_rows = batch.into_iter().peekable();
+            }
+            let lower_key = lower_rows.peek().map(|(key, _)| key);
+            let is_next =
+                |key: &Bytes| lower_key.is_none_or(|lower| if range.is_reverse { key >= lower } else { key <= lower });
+            let row = if let Some((key, value)) = upper_rows.next_if(|(key, _)| is_next(key)) {
+                lower_rows.next_if(|(lower_key, _)| lower_key == key);
+                let Some(value) = value else {
+                    deletion_count += 1;
+                    self.meter.charge_work_ns(SKIPPED_ROW_NS)?;
+                    continue;
+                };
+                Some((key.clone(), value.clone()))
+            } else {
+                lower_rows.next()
+            };
+            // A short run at the edge of a known range is recorded once it has grown to the minimum.
+            if let Some(empty_ranges) = &mut empty_ranges
+                && std::mem::take(&mut deletion_count) >= MIN_RECORDED_DELETION_COUNT
+            {
+                let neighbors = [rows[first_index..].last(), row.as_ref()].map(|row| row.map(|(key, _)| key));
+                let [below, above] = if range.is_reverse { [neighbors[1], neighbors[0]] } else { neighbors };
+                let empty_start = below.map_or_else(|| range.start.to_vec(), |key| build_successor_key(key));
+                empty_ranges.push((empty_start, above.map_or(range.end, |key| key).to_vec()));
+            }
+            let Some(row) = row else { break };
             rows.push(row);
-        } else {
-            break;
         }
+        Ok(())
     }
-    Ok(())
 }

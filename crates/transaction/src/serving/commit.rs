@@ -1,11 +1,13 @@
 //! Validates and proposes commits, and recovers their outcomes.
 //!
-//! Validation and the proposal happen in one call, against every earlier proposal. The log order is therefore the
-//! serial order, and followers need not validate.
+//! A commit is validated against every earlier proposal: in the same call as its own, or while it has the write
+//! priority. The log order is therefore the serial order, and followers need not validate.
 
 use super::repair::Repair;
+use super::statement::take_finished_statement;
 use super::transaction::{build_lost_transaction_response, load_outcome};
 use super::{Answer, ServingCopy, build_refusal};
+use crate::execution::{Interruption, ProgramKind};
 use crate::outcome::{LogPosition, SessionOutcome};
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Progress, read_or_prefetch};
@@ -15,6 +17,7 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, TransactionHandle, TransactionId};
 use hearthdb_protocol::service::{ProposalId, WritePressure};
 use hearthdb_query::is_data_key;
+use std::sync::Arc;
 
 impl ServingCopy {
     pub(super) fn commit_transaction(
@@ -25,16 +28,26 @@ impl ServingCopy {
         statement_count: u32,
         progress: &mut Progress,
     ) -> Result<Answer, Blocked> {
-        let open = self.find_transaction(id, handle);
-        let Some(open) = open.filter(|open| open.statement_count == statement_count && !open.is_running) else {
+        if let Some(finished) = take_finished_statement(progress)? {
+            self.finish_commit_job(shard, id.session, progress.id, finished);
+        }
+        let Some(open) = self.find_transaction(id, handle).filter(|open| open.statement_count == statement_count)
+        else {
             return self.recover_outcome(shard, id, handle);
         };
-        self.wait_until_writable(shard, progress)?;
-        if self.retry_queues.should_delay_commit(id.session, &open.footprint.writes, shard.now) {
+        match open.running_task {
+            // Another delivery of the commit has the transaction in a job.
+            Some(task) if task != progress.id && open.is_committing => return Err(Blocked::Wait),
+            Some(_) => return self.recover_outcome(shard, id, handle),
+            None => self.wait_until_writable(shard, progress)?,
+        }
+        if self.write_priority.get_holder().is_none()
+            && self.retry_queues.should_delay_commit(id.session, &open.footprint.writes, shard.now)
+        {
             return Err(Blocked::Wait);
         }
         // Without concurrent commits, the transaction's snapshot is still the newest state.
-        let is_current = !self.versions.has_commits_after(&open.pin);
+        let is_current = !open.is_repaired && !self.versions.has_commits_after(&open.pin);
         let view = if is_current { open.view.clone() } else { self.get_newest_view(shard) };
         self.refresh_size_headroom(shard, &view)?;
         let (newest_outcome, repair) = match is_current {
@@ -46,13 +59,25 @@ impl ServingCopy {
         if newest_outcome.as_ref().is_some_and(|outcome| outcome.get_number() >= Some(id.number)) {
             return self.recover_outcome(shard, id, handle);
         }
+        let writes = &self.transactions[&id.session].footprint.writes;
+        if matches!(repair, Repair::NotNeeded)
+            && writes.is_large(&shard.resources.limits)
+            && !self.is_rejected_for_full_disk(shard, writes)
+        {
+            if writes.get_encoded().is_none() {
+                let interruption = Interruption::NeedsQueryThread;
+                return Err(self.start_commit_job(shard, id.session, progress.id, ProgramKind::Encode, interruption));
+            }
+            self.write_priority.stage_writes(shard, self.identity.keyspace, progress.id, writes)?;
+        }
 
         let transaction = self.transactions.remove(&id.session).expect("the transaction was found above");
         let writes = match repair {
             Repair::NotNeeded => transaction.footprint.writes,
             Repair::Succeeded(writes) => writes,
             Repair::Failed(conflict) => {
-                return Ok(Answer::Now(self.report_conflict(shard, id.session, &view, conflict), Validity::Permanent));
+                let response = self.report_conflict(shard, id.session, &view, conflict, &transaction.footprint.writes);
+                return Ok(Answer::Now(response, Validity::Permanent));
             }
         };
         if let Err(error) = self.check_capacity(shard, &writes) {
@@ -83,19 +108,6 @@ impl ServingCopy {
             build_lost_transaction_response(&shard.resources.limits)
         };
         Ok(Answer::WhenApplied(response, Validity::CurrentTerm))
-    }
-
-    /// Every path to `propose_writes` passes through here, in the same call.
-    pub(super) fn wait_until_writable(&self, shard: &Shard<'_>, progress: &Progress) -> Result<(), Blocked> {
-        let has_priority =
-            progress.finished.as_ref().is_some_and(|(_, reservation)| reservation.write_priority.is_some());
-        if self.is_frozen
-            || (self.write_priority.strong_count() > 0 && !has_priority)
-            || shard.context.get_write_pressure() == WritePressure::Overloaded
-        {
-            return Err(Blocked::Wait);
-        }
-        Ok(())
     }
 
     /// Asks storage for the database's size, unless the largest possible transaction is known to fit.
@@ -151,19 +163,34 @@ impl ServingCopy {
         self.propose_writes(shard, writes);
     }
 
-    pub(super) fn propose_writes(&mut self, shard: &mut Shard<'_>, writes: WriteSet) -> ProposalId {
+    pub(super) fn propose_writes(&mut self, shard: &mut Shard<'_>, mut writes: WriteSet) -> ProposalId {
         assert!(!self.is_frozen, "write to a frozen copy: database={}", shard.database.0);
-        let proposal = shard.propose(|batch| {
-            for (key, value) in writes.iter() {
-                append_write(batch, self.identity.keyspace, key, value.as_ref());
+        let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
+        self.should_resume |= staged_part_count.is_some();
+        let staged_part_count = staged_part_count.unwrap_or(0);
+        let proposal = shard.propose(|batch| match writes.get_encoded() {
+            Some(encoded) if encoded.parts.len() == staged_part_count => {
+                batch.commit_staged(keyspace, staged_part_count);
+                encoded.later_writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
+            }
+            _ => {
+                if staged_part_count > 0 {
+                    batch.discard_staged(keyspace);
+                }
+                writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
             }
         });
-        if let Some(changes) = &mut self.captured_changes {
-            changes.insert_all(&writes);
-        }
         self.size_headroom_bytes = self.size_headroom_bytes.saturating_sub(writes.get_size_bytes() as u64);
         self.retry_queues.record_commit(&writes, proposal);
-        self.versions.add_commit(proposal, writes);
+        if let Some(encoded) = writes.take_encoded() {
+            hearthdb_base::drop_in_background(encoded);
+            let writes = Arc::new(writes);
+            self.captured_changes.iter_mut().for_each(|changes| changes.add_shared_writes(writes.clone()));
+            self.versions.add_large_commit(proposal, writes);
+        } else {
+            self.captured_changes.iter_mut().for_each(|changes| changes.add_small_commit(&writes));
+            self.versions.add_commit(proposal, writes);
+        }
         proposal
     }
 }

@@ -31,20 +31,41 @@ impl ServingCopy {
         self.abort_transactions(shard, |open| now - open.timeout_started_at >= timeout);
     }
 
+    /// Called for a large consumer while the worker or the store is above its limit.
+    pub fn release_memory(&mut self, shard: &Shard<'_>, max_age: Duration) {
+        let largest_bytes = self.transactions.values().map(|open| open.memory.get_amount()).max();
+        if shard.resources.exceeds_memory_limit(100, largest_bytes.unwrap_or(0)) {
+            self.evict_snapshots(shard, max_age);
+        }
+    }
+
+    pub fn continue_pruning(&mut self, shard: &Shard<'_>) {
+        if self.versions.is_pruning() {
+            self.versions.prune_history();
+            if self.versions.get_version_bytes() > shard.resources.limits.max_database_version_bytes {
+                self.evict_old_versions(shard);
+            }
+        }
+    }
+
     /// Ends the transactions and cursors that are at least `max_age` old.
-    pub fn evict_snapshots(&mut self, shard: &Shard<'_>, max_age: Duration) {
+    fn evict_snapshots(&mut self, shard: &Shard<'_>, max_age: Duration) {
         self.cursors.retain(|_, open| shard.now - open.opened_at < max_age);
         self.abort_transactions(shard, |open| shard.now - open.started_at >= max_age);
     }
 
     pub(super) fn enforce_version_limit(&mut self, shard: &Shard<'_>) {
-        let limit_bytes = shard.resources.limits.max_database_version_bytes;
-        if self.versions.get_version_bytes() <= limit_bytes {
-            return;
+        if self.versions.get_version_bytes() > shard.resources.limits.max_database_version_bytes {
+            self.versions.prune_history();
+            self.evict_old_versions(shard);
         }
-        self.versions.prune_history();
+    }
+
+    /// Does nothing until a pass of pruning has shown what the snapshots really retain.
+    fn evict_old_versions(&mut self, shard: &Shard<'_>) {
+        let limit_bytes = shard.resources.limits.max_database_version_bytes;
         // Going well below the limit, and in steps of several snapshots, amortizes the cost of pruning.
-        while self.versions.get_version_bytes() > limit_bytes / 8 * 7 {
+        while !self.versions.is_pruning() && self.versions.get_version_bytes() > limit_bytes / 8 * 7 {
             let transaction_starts = self.transactions.values().map(|open| open.started_at);
             let Some(oldest) = transaction_starts.chain(self.cursors.values().map(|open| open.opened_at)).min() else {
                 return;
@@ -55,6 +76,7 @@ impl ServingCopy {
 
     fn abort_transactions(&mut self, shard: &Shard<'_>, is_expired: impl Fn(&Transaction) -> bool) {
         let aborted_count = self.transactions.extract_if(|_, open| is_expired(open)).count();
+        self.should_resume |= aborted_count > 0;
         shard.resources.expired_snapshots.increment(aborted_count as u64);
         self.versions.prune_history();
     }

@@ -9,7 +9,6 @@ use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Task, TaskKind};
 use bytes::Bytes;
 use hearthdb_query::{Maintenance, StatementOutput};
-use std::rc::Rc;
 
 impl ServingCopy {
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
@@ -17,13 +16,24 @@ impl ServingCopy {
     }
 
     pub(super) fn take_maintenance_task(&mut self) -> Option<Task> {
-        let is_ready = self.unapplied_step.is_none() && self.maintenance_task.strong_count() == 0;
-        let maintenance = Rc::new(self.executor.requested_maintenance.take_if(|_| is_ready)?);
-        self.maintenance_task = Rc::downgrade(&maintenance);
+        let is_ready = self.unapplied_step.is_none() && !self.has_maintenance_task;
+        let maintenance = self.executor.requested_maintenance.take_if(|_| is_ready)?;
+        self.has_maintenance_task = true;
         Some(Task::new(TaskKind::Maintain(maintenance)))
     }
 
     pub fn run_maintenance(
+        &mut self,
+        shard: &mut Shard<'_>,
+        maintenance: Maintenance,
+        progress: &mut Progress,
+    ) -> Result<(), Blocked> {
+        self.run_maintenance_step(shard, maintenance, progress)?;
+        self.has_maintenance_task = false;
+        Ok(())
+    }
+
+    fn run_maintenance_step(
         &mut self,
         shard: &mut Shard<'_>,
         maintenance: Maintenance,

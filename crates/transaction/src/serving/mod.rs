@@ -9,25 +9,29 @@ mod schema;
 mod statement;
 mod transaction;
 mod write;
+mod write_priority;
 
+pub(crate) use transaction::Transaction;
+
+use crate::captured_changes::CapturedChanges;
 use crate::execution::DatabaseSettings;
+use crate::memory::UnsentReplies;
 use crate::record::ActivatedCopy;
 use crate::retry_queue::RetryQueues;
-use crate::shard::{Shard, Validity};
+use crate::shard::{AppliedAction, Shard, Validity};
 use crate::task::{Blocked, Progress, Task};
 use crate::versions::Versions;
-use crate::view::{View, WriteSet};
+use crate::view::View;
 use hearthdb_base::Instant;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataOperation, DataResponse, DatabaseContention, SchemaHint, SessionKey};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{Caller, ProposalId};
-use hearthdb_query::Maintenance;
-use hearthdb_storage::{KeyspaceId, Snapshot};
+use hearthdb_storage::Snapshot;
 use rustc_hash::FxHashMap;
-use std::rc::Weak;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) struct ServingCopy {
     identity: ActivatedCopy,
@@ -39,14 +43,14 @@ pub(crate) struct ServingCopy {
     cursors: FxHashMap<i64, read::OpenCursor>,
     pub retry_queues: RetryQueues,
     schema: schema::SchemaAdoption,
-    maintenance_task: Weak<Maintenance>,
+    has_maintenance_task: bool,
     /// The latest step of an index build or of maintenance. The next one waits until it is applied.
     unapplied_step: Option<ProposalId>,
     /// The writes that a running move has not sent yet.
-    captured_changes: Option<WriteSet>,
+    captured_changes: Option<CapturedChanges>,
     is_frozen: bool,
-    /// Alive while a job repeats a single write that lost to a concurrent commit.
-    write_priority: Weak<()>,
+    write_priority: write_priority::WritePriority,
+    pub unsent_replies: UnsentReplies,
     /// A lower bound on the bytes that can be written before the database reaches its size limit.
     size_headroom_bytes: u64,
     should_resume: bool,
@@ -92,16 +96,17 @@ impl ServingCopy {
         Self {
             identity,
             versions: Versions::new(shard.resources.version_bytes.add_charge(0)),
-            executor: statement::Executor::new(settings, shard.now),
+            executor: statement::Executor::new(settings),
             transactions: FxHashMap::default(),
             cursors: FxHashMap::default(),
             retry_queues: RetryQueues::default(),
             schema: schema::SchemaAdoption::default(),
-            maintenance_task: Weak::new(),
+            has_maintenance_task: false,
             unapplied_step: None,
             captured_changes: None,
             is_frozen: false,
-            write_priority: Weak::new(),
+            write_priority: Default::default(),
+            unsent_replies: UnsentReplies::default(),
             size_headroom_bytes: 0,
             should_resume: false,
             conflict_count: 0,
@@ -117,12 +122,15 @@ impl ServingCopy {
         self.identity.epoch
     }
 
-    pub fn get_keyspace(&self) -> KeyspaceId {
-        self.identity.keyspace
+    pub fn is_idle(&self) -> bool {
+        !self.has_snapshots()
+            && !self.versions.has_pending_commits()
+            && self.retry_queues.is_empty()
+            && self.unsent_replies.get_unsent_bytes() == 0
     }
 
-    pub fn is_idle(&self) -> bool {
-        !self.has_snapshots() && !self.versions.has_pending_commits() && self.retry_queues.is_empty()
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        if self.versions.is_pruning() { Some(now + Duration::from_micros(1)) } else { self.retry_queues.get_deadline() }
     }
 
     pub fn get_contention(&self) -> Option<DatabaseContention> {
@@ -130,7 +138,7 @@ impl ServingCopy {
             name: self.get_name().to_owned(),
             conflict_count: self.conflict_count,
             repair_count: self.repair_count,
-            queued_transaction_count: self.retry_queues.list_tasks().count() as u64,
+            queued_transaction_count: self.retry_queues.count_queued_retries() as u64,
         })
     }
 
@@ -141,14 +149,25 @@ impl ServingCopy {
         operation: &DataOperation,
         progress: &mut Progress,
     ) -> Result<(), Blocked> {
-        match self.run_operation(shard, operation, progress)? {
-            Answer::None => {}
-            Answer::WhenApplied(response, validity) if self.versions.has_pending_commits() => {
-                shard.send_response_when_applied(caller, Response::Data(response), validity);
-            }
-            Answer::Now(response, validity) | Answer::WhenApplied(response, validity) => {
-                shard.send_response(caller, Response::Data(response), validity);
-            }
+        let front = caller.address.node;
+        if self.unsent_replies.is_backlogged(front) && operation.get_statement().is_some() && !progress.has_executed {
+            return Err(Blocked::UnsentReplies);
+        }
+        let (mut response, validity, must_wait) = match self.run_operation(shard, operation, progress)? {
+            Answer::None => return Ok(()),
+            Answer::Now(response, validity) => (response, validity, false),
+            Answer::WhenApplied(response, validity) => (response, validity, self.versions.has_pending_commits()),
+        };
+        if let DataResponse::Executed { reply, .. } = &mut response {
+            self.unsent_replies.charge_reply(&shard.resources.store_memory.replies, front, reply);
+        }
+        let (response, mut timer) = (Response::Data(response), std::mem::take(&mut progress.timer));
+        if must_wait && shard.state.applied_proposal < shard.state.last_proposal {
+            timer.finish_execution(shard.now);
+            let action = AppliedAction::Respond(caller, response, validity, Some(timer));
+            shard.state.applied_actions.push_back((shard.state.last_proposal, action));
+        } else {
+            shard.send_response(caller, timer.attach_trace(response, shard.now), validity);
         }
         Ok(())
     }
@@ -164,7 +183,7 @@ impl ServingCopy {
             if self.is_frozen || shard.state.is_draining {
                 return Err(Blocked::Wait);
             }
-            if shard.resources.is_memory_exhausted() {
+            if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(Answer::Now(DataResponse::Overloaded, Validity::Permanent));
             }
             if self.is_schema_required(shard, hint)? {
@@ -203,7 +222,9 @@ impl ServingCopy {
     }
 
     pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {
+        let was_backlogged = self.versions.is_backlogged();
         self.versions.handle_applied(shard.state.applied_proposal);
+        self.should_resume |= was_backlogged || self.write_priority.get_staged_part_count() > 0;
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
         self.should_resume |= self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some();
         self.enforce_version_limit(shard);
@@ -211,25 +232,23 @@ impl ServingCopy {
 
     /// Returns whether something that a task may wait for has ended since the last call.
     pub fn take_resume_signal(&mut self, now: Instant) -> bool {
-        std::mem::take(&mut self.should_resume) | self.retry_queues.take_turn_end_signal(now)
+        std::mem::take(&mut self.should_resume) | self.retry_queues.take_slot_end_signal(now)
     }
 
-    /// Returns a task that this copy has made ready: a schema adoption, maintenance, or a retry whose turn has come.
-    pub fn take_ready_task(&mut self, shard: &Shard<'_>) -> Option<Task> {
-        self.schema
-            .take_task()
-            .or_else(|| self.take_maintenance_task())
-            .or_else(|| self.retry_queues.start_turn(shard.state.applied_proposal, shard.now))
+    /// Returns a task of the copy's own that can start: a schema adoption, or maintenance.
+    pub fn take_ready_task(&mut self) -> Option<Task> {
+        self.schema.take_task().or_else(|| self.take_maintenance_task())
     }
 
     /// Returns the applied state, and collects every write that it lacks until `stop_change_capture`.
     pub fn start_change_capture(&mut self, shard: &mut Shard<'_>) -> Arc<dyn Snapshot> {
         let view = self.get_newest_view(shard);
-        self.captured_changes = Some(view.pending_writes.as_deref().cloned().unwrap_or_default());
+        let changes = self.captured_changes.insert(CapturedChanges::default());
+        view.pending_writes.into_iter().chain(view.large_writes).for_each(|writes| changes.add_shared_writes(writes));
         view.snapshot
     }
 
-    pub fn get_captured_changes(&mut self) -> &mut WriteSet {
+    pub fn get_captured_changes(&mut self) -> &mut CapturedChanges {
         self.captured_changes.as_mut().expect("a move attempt captures changes while it runs")
     }
 
@@ -242,10 +261,11 @@ impl ServingCopy {
     }
 
     fn get_applied_view(&self, shard: &mut Shard<'_>) -> View {
-        View { snapshot: shard.context.get_snapshot(self.identity.keyspace), pending_writes: None }
+        View { snapshot: shard.context.get_snapshot(self.identity.keyspace), pending_writes: None, large_writes: None }
     }
 
     fn get_newest_view(&mut self, shard: &mut Shard<'_>) -> View {
-        View { pending_writes: self.versions.get_pending_writes(), ..self.get_applied_view(shard) }
+        let large_writes = self.versions.get_pending_large_writes().cloned();
+        View { pending_writes: self.versions.get_pending_writes(), large_writes, ..self.get_applied_view(shard) }
     }
 }

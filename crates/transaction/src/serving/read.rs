@@ -58,9 +58,9 @@ impl ServingCopy {
         let (view, pin, output) = match take_finished_statement(progress)? {
             Some(finished) => (finished.view, Some(finished.reservation.pin), finished.output),
             None => {
-                let (view, keyspace) = (self.get_applied_view(shard), self.identity.keyspace);
+                let view = self.get_applied_view(shard);
                 let program = build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id);
-                let reserve = || Reservation { keyspace, pin: self.versions.pin_applied_state(), write_priority: None };
+                let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };
                 let output = self.executor.run_program(shard, &view, &program, &mut Footprint::default(), reserve)?;
                 (view, None, output)
             }
@@ -109,8 +109,7 @@ impl ServingCopy {
             None => {
                 let kind = ProgramKind::GetMore(Box::new(open.cursor.clone()));
                 let program = build_program(shard, kind, &statement.command, statement.cursor_id);
-                let keyspace = self.identity.keyspace;
-                let reserve = || Reservation { keyspace, pin: open.pin.clone(), write_priority: None };
+                let reserve = || Reservation { pin: open.pin.clone(), has_write_priority: false };
                 self.executor.run_program(shard, &open.view, &program, &mut Footprint::default(), reserve)?
             }
         };

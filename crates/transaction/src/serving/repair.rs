@@ -5,23 +5,23 @@
 //! such as `$inc`, and reads of fields that did not change, then never abort.
 //!
 //! The statements before the first overwritten read would read and write the same again, so their writes are kept.
+//! A repair that needs the disk or more time runs all statements in a job, and moves the transaction to that state.
 
 use super::ServingCopy;
-use super::statement::MAX_INLINE_WORK_UNITS;
-use super::transaction::ExecutedStatement;
-use crate::execution::{Access, Budget, DatabaseSettings, Footprint, Interruption, Program};
+use super::statement::{FinishedStatement, build_program};
+use crate::execution::{Access, Footprint, Interruption, ProgramKind};
+use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
-use crate::task::{Blocked, Progress};
+use crate::task::{Blocked, Progress, Reservation, TaskId};
 use crate::versions::Conflict;
 use crate::view::{View, WriteSet};
-use hearthdb_base::{Job, JobClass};
+use crate::work_meter::WorkMeter;
+use bytes::Bytes;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::data::{DataResponse, SessionKey};
-use hearthdb_query::QueryCache;
-use hearthdb_storage::ReadMode;
 
-/// How often one commit may wait for the disk in order to repair.
-const MAX_PREFETCH_COUNT: u8 = 3;
+/// Larger writes take too long to copy on the worker's thread.
+const MAX_INLINE_REPAIR_BYTES: usize = 256 << 10;
 
 pub(super) enum Repair {
     NotNeeded,
@@ -29,51 +29,20 @@ pub(super) enum Repair {
     Failed(Conflict),
 }
 
-enum ReplayError {
-    Interrupted(Interruption),
-    ReplyChanged { first_read_index: usize },
-}
-
-fn may_read_clock(command: &[u8]) -> bool {
-    command.split(|byte| *byte == b'$').any(|name| name.starts_with(b"currentDate") || name.starts_with(b"NOW"))
-}
-
-/// `writes` are those of the whole transaction, and `transcript` is a suffix of its statements.
-fn replay_transcript(
-    settings: &DatabaseSettings,
-    view: &View,
-    transcript: &[ExecutedStatement],
-    mut writes: WriteSet,
-    cache: &mut QueryCache,
-    mode: ReadMode,
-    now_ms: i64,
-) -> Result<WriteSet, ReplayError> {
-    transcript.iter().rev().for_each(|statement| statement.undo_log.roll_back_writes(&mut writes));
-    let mut footprint = Footprint { writes, ..Footprint::default() };
-    let mut access = Access::new(settings, view, &mut footprint, Budget { mode, work_units: MAX_INLINE_WORK_UNITS });
-    for statement in transcript {
-        // `$currentDate` must not replace a concurrent commit's date by an earlier one. Other statements keep their
-        // time, because the `_id` that an upsert generates depends on it.
-        let now_ms = if may_read_clock(&statement.program.command) { now_ms } else { statement.program.now_ms };
-        let program = Program { now_ms, ..statement.program.clone() };
-        if access.run_program(&program, cache).map_err(ReplayError::Interrupted)?.reply != statement.reply {
-            return Err(ReplayError::ReplyChanged { first_read_index: statement.first_read_index });
-        }
-    }
-    Ok(footprint.writes)
-}
-
 impl ServingCopy {
     /// Checks the session's open transaction against `view`, the newest state.
     pub(super) fn validate_or_repair(
         &mut self,
-        shard: &Shard<'_>,
+        shard: &mut Shard<'_>,
         session: SessionKey,
         view: &View,
         progress: &mut Progress,
     ) -> Result<Repair, Blocked> {
+        // A commit that misses its time limit delays its database's other commits, so it gets the longest one.
+        shard.time_limit = MAX_INLINE_DURATION;
         let open = &self.transactions[&session];
-        let Some(conflict) = self.versions.find_conflict(&open.footprint.reads, 0, &open.pin) else {
+        let (reads, task) = ((&open.footprint.reads, &open.pin), (progress.id, &mut progress.validation));
+        let Some(conflict) = self.write_priority.validate_reads(shard, &mut self.versions, reads, task)? else {
             return Ok(Repair::NotNeeded);
         };
         let Some(transcript) = &open.transcript else { return Ok(Repair::Failed(conflict)) };
@@ -81,38 +50,86 @@ impl ServingCopy {
             true => 0,
             false => transcript.partition_point(|statement| statement.first_read_index <= conflict.read_index) - 1,
         };
-        let (transcript, writes) = (&transcript[first_statement_index..], &open.footprint.writes);
-        let (settings, cache) = (&self.executor.settings, &mut shard.resources.query_cache.borrow_mut());
-        let now_ms = shard.context.get_unix_time_ms();
-        match replay_transcript(settings, view, transcript, writes.clone(), cache, ReadMode::NonBlocking, now_ms) {
-            Ok(writes) => {
-                self.repair_count += 1;
-                shard.resources.repairs.increment(1);
-                Ok(Repair::Succeeded(writes))
+        let (statements, meter) = (&transcript[first_statement_index..], shard.create_meter());
+        let mut footprint = Footprint::default();
+        let result = if open.footprint.writes.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES {
+            footprint.writes = open.footprint.writes.clone();
+            statements.iter().rev().for_each(|statement| statement.undo_log.roll_back_writes(&mut footprint.writes));
+            let (now_ms, cache) = (shard.context.get_unix_time_ms(), &mut shard.resources.query_cache.borrow_mut());
+            Access::new(&self.executor.settings, view, &mut footprint, &meter)
+                .replay_statements(statements, now_ms, cache)
+        } else {
+            Err(Interruption::NeedsQueryThread)
+        };
+        shard.record_work(&meter);
+        match result {
+            Ok(None) => {
+                self.count_repair(shard);
+                Ok(Repair::Succeeded(footprint.writes))
             }
-            Err(ReplayError::Interrupted(Interruption::WouldBlock)) if progress.retry_count < MAX_PREFETCH_COUNT => {
-                progress.retry_count += 1;
-                let (settings, view, transcript) = (settings.clone(), view.clone(), transcript.to_vec());
-                let writes = writes.clone();
-                Err(Blocked::Prefetch(Job::new(JobClass::Read, move || {
-                    replay_transcript(
-                        &settings,
-                        &view,
-                        &transcript,
-                        writes,
-                        &mut QueryCache::default(),
-                        ReadMode::Blocking,
-                        now_ms,
-                    )
-                    .is_ok()
-                })))
+            Ok(Some(changed)) => {
+                let (reads, position) = (&open.footprint.reads, &mut Default::default());
+                let cause = self.versions.find_conflict(reads, changed.first_read_index, &open.pin, position, &meter);
+                Ok(Repair::Failed(cause.ok().flatten().unwrap_or(conflict)))
             }
-            Err(ReplayError::Interrupted(_)) => Ok(Repair::Failed(conflict)),
-            Err(ReplayError::ReplyChanged { first_read_index }) => {
-                let cause = self.versions.find_conflict(&open.footprint.reads, first_read_index, &open.pin);
-                Ok(Repair::Failed(cause.unwrap_or(conflict)))
+            Err(interruption @ (Interruption::WouldBlock | Interruption::NeedsQueryThread)) => {
+                let open = self.transactions.get_mut(&session).expect("the transaction was found above");
+                let kind = ProgramKind::Repair(open.transcript.take().expect("the transcript was found above"));
+                self.write_priority.acquire(progress.id);
+                Err(self.start_commit_job(shard, session, progress.id, kind, interruption))
+            }
+            Err(_) => Ok(Repair::Failed(conflict)),
+        }
+    }
+
+    /// `kind` is `Repair` or `Encode`.
+    pub(super) fn start_commit_job(
+        &mut self,
+        shard: &mut Shard<'_>,
+        session: SessionKey,
+        task: TaskId,
+        kind: ProgramKind,
+        interruption: Interruption,
+    ) -> Blocked {
+        let view = self.get_newest_view(shard);
+        let open = self.transactions.get_mut(&session).expect("the transaction is open");
+        (open.running_task, open.is_committing) = (Some(task), true);
+        let footprint = match kind {
+            ProgramKind::Encode => std::mem::take(&mut open.footprint),
+            _ => Footprint::default(),
+        };
+        let program = build_program(shard, kind, &Bytes::new(), 1);
+        let has_write_priority = self.write_priority.get_holder() == Some(task);
+        let reservation = Reservation { pin: self.versions.pin_newest_state(), has_write_priority };
+        Blocked::Execute(self.executor.create_execution(&view, program, footprint, interruption), reservation)
+    }
+
+    /// After a failed repair the transaction is unchanged but has no transcript, so its validation aborts it.
+    pub(super) fn finish_commit_job(
+        &mut self,
+        shard: &Shard<'_>,
+        session: SessionKey,
+        task: TaskId,
+        finished: FinishedStatement,
+    ) {
+        let Some(open) = self.transactions.get_mut(&session).filter(|open| open.running_task == Some(task)) else {
+            return;
+        };
+        (open.running_task, self.should_resume) = (None, true);
+        match finished.program.kind {
+            ProgramKind::Encode => open.footprint = finished.footprint,
+            _ if finished.output.failed => {}
+            _ => {
+                (open.footprint, open.view, open.pin) = (finished.footprint, finished.view, finished.reservation.pin);
+                open.is_repaired = true;
+                self.count_repair(shard);
             }
         }
+    }
+
+    fn count_repair(&mut self, shard: &Shard<'_>) {
+        self.repair_count += 1;
+        shard.resources.repairs.increment(1);
     }
 
     /// Schedules the retry of an aborted transaction, and returns its error.
@@ -122,12 +139,13 @@ impl ServingCopy {
         session: SessionKey,
         view: &View,
         conflict: Conflict,
+        writes: &WriteSet,
     ) -> DataResponse {
         self.conflict_count += 1;
         shard.resources.conflicts.increment(1);
-        let (mut footprint, budget) =
-            (Footprint::default(), Budget { mode: ReadMode::NonBlocking, work_units: MAX_INLINE_WORK_UNITS });
-        let mut access = Access::new(&self.executor.settings, view, &mut footprint, budget);
+        let meter = WorkMeter::for_worker_thread(shard.clock, shard.context.get_time(), MAX_INLINE_DURATION);
+        let mut footprint = Footprint::default();
+        let mut access = Access::new(&self.executor.settings, view, &mut footprint, &meter);
         let subject =
             hearthdb_query::describe_key(&mut access, &mut shard.resources.query_cache.borrow_mut(), &conflict.key);
         let message = format!(
@@ -137,8 +155,7 @@ impl ServingCopy {
         );
         if shard.resources.limits.enable_retry_scheduling {
             let pending_proposal = self.versions.has_pending_commits().then_some(shard.state.last_proposal);
-            self.retry_queues.end_turn(session);
-            self.retry_queues.record_conflict(session, conflict, pending_proposal, shard.now);
+            self.retry_queues.record_conflict(session, conflict, writes, pending_proposal, shard.now);
         }
         DataResponse::Aborted { code: ErrorCode::WriteConflict.get_number(), message }
     }

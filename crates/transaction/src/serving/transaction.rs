@@ -4,38 +4,30 @@
 //! can commit it: a delayed duplicate of its first statement opens a transaction with another handle.
 
 use super::read::build_cursor_not_found_error;
-use super::statement::{build_program, get_command_name, take_finished_statement};
+use super::statement::{build_program, take_finished_statement};
 use super::{Answer, ServingCopy, build_no_such_transaction, refuse_old_number};
-use crate::execution::{Footprint, Program, ProgramKind, build_error_output};
+use crate::execution::{ExecutedStatement, Footprint, Program, ProgramKind, build_error_output};
 use crate::outcome::SessionOutcome;
 use crate::resources::Charge;
 use crate::shard::{Shard, Validity};
-use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
+use crate::task::{Blocked, Progress, Reservation, TaskId, read_or_prefetch};
 use crate::versions::Pin;
-use crate::view::{UndoLog, View};
+use crate::view::View;
 use bytes::Bytes;
 use hearthdb_base::Instant;
+use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{
-    CursorPosition, DataResponse, SessionKey, Statement, TransactionHandle, TransactionId, TransactionState,
+    CursorPosition, DataOperation, DataResponse, SessionKey, Statement, TransactionHandle, TransactionId,
+    TransactionState,
 };
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, StatementOutput};
+use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
 
 /// A transaction whose commands, replies and overwritten own writes exceed this is not kept for repair.
 const MAX_TRANSCRIPT_BYTES: usize = 256 << 10;
 
-/// A statement and the reply that its client has seen.
-#[derive(Clone)]
-pub(super) struct ExecutedStatement {
-    pub program: Program,
-    pub reply: Bytes,
-    /// The length of the read set before the statement.
-    pub first_read_index: usize,
-    pub undo_log: UndoLog,
-}
-
-pub(super) struct Transaction {
+pub(crate) struct Transaction {
     number: u64,
     pub handle: TransactionHandle,
     pub view: View,
@@ -51,8 +43,14 @@ pub(super) struct Transaction {
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
     cursor_bytes: usize,
-    /// A job runs the next statement, and has the footprint.
-    pub is_running: bool,
+    /// The task whose job runs the next statement or prepares the commit, and may have the footprint.
+    pub running_task: Option<TaskId>,
+    pub is_committing: bool,
+    /// A job has run the statements again, so `view` is later than `outcome`.
+    pub is_repaired: bool,
+    pub user: UserId,
+    /// That of the first statement.
+    pub origin: Bytes,
     pub started_at: Instant,
     /// The start of the latest statement before any write, so that a backup can read for as long as it needs.
     pub timeout_started_at: Instant,
@@ -66,7 +64,7 @@ impl Transaction {
         self.last_reply = output.reply.into();
         self.transcript_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
         let undo_log = std::mem::take(&mut self.footprint.undo_log);
-        self.transcript_bytes += undo_log.get_retained_bytes();
+        self.transcript_bytes += undo_log.get_memory_bytes();
         let uses_cursor = output.cursor.is_some() || matches!(program.kind, ProgramKind::GetMore(_));
         if uses_cursor {
             self.cursor_bytes -= self.cursors.remove(&program.cursor_id).map_or(0, |cursor| cursor.get_memory_bytes());
@@ -81,6 +79,7 @@ impl Transaction {
             Some(transcript) => transcript.push(ExecutedStatement {
                 program,
                 reply: self.last_reply.clone(),
+                reads_clock: output.reads_clock,
                 first_read_index,
                 undo_log,
             }),
@@ -136,8 +135,8 @@ impl ServingCopy {
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(refuse_old_number(id.number, latest_number));
         }
-        if let Some(queue_id) = self.retry_queues.find_queue(id.session, shard.now) {
-            return Err(Blocked::Turn { queue_id, session: id.session });
+        if self.retry_queues.try_enqueue(id.session, progress.id, shard.now) {
+            return Err(Blocked::RetrySlot);
         }
         let handle = TransactionHandle {
             epoch: self.identity.epoch,
@@ -159,7 +158,11 @@ impl ServingCopy {
             last_reply: Bytes::new(),
             cursors: FxHashMap::default(),
             cursor_bytes: 0,
-            is_running: false,
+            running_task: None,
+            is_committing: false,
+            is_repaired: false,
+            user: statement.user,
+            origin: statement.origin.clone(),
             started_at: shard.now,
             timeout_started_at: shard.now,
             memory: shard.resources.transaction_bytes.add_charge(0),
@@ -181,7 +184,7 @@ impl ServingCopy {
         let finished = take_finished_statement(progress)?;
         let is_match = |open: &&mut Box<Transaction>| {
             (open.number, open.handle) == (id.number, handle)
-                && finished.as_ref().is_none_or(|finished| finished.reservation.pin.is_clone_of(&open.pin))
+                && (finished.is_none() || open.running_task == Some(progress.id))
         };
         let Some(open) = self.transactions.get_mut(&id.session).filter(is_match) else {
             // A replaced leader does not know its successor's transactions.
@@ -189,14 +192,21 @@ impl ServingCopy {
         };
         let (program, output) = match finished {
             Some(finished) => {
-                (open.footprint, open.is_running) = (finished.footprint, false);
+                (open.footprint, open.running_task) = (finished.footprint, None);
                 (finished.program, finished.output)
             }
-            None if statement_index.checked_add(1) == Some(open.statement_count) && !open.is_running => {
+            None if statement_index.checked_add(1) == Some(open.statement_count) && open.running_task.is_none() => {
                 return Ok(open.build_answer(statement.cursor_id));
             }
-            None if statement_index == open.statement_count && open.is_running => return Err(Blocked::Wait),
-            None if statement_index != open.statement_count => {
+            None if open.running_task == Some(progress.id) => {
+                self.close_transaction(id, handle);
+                let response = build_no_such_transaction("its store could not read from the disk");
+                return Ok(Answer::Now(response, Validity::Permanent));
+            }
+            None if statement_index == open.statement_count && open.running_task.is_some() && !open.is_committing => {
+                return Err(Blocked::Wait);
+            }
+            None if statement_index != open.statement_count || open.is_committing => {
                 let response = build_no_such_transaction("its statements did not all pass through one front");
                 return Ok(Answer::Now(response, Validity::Permanent));
             }
@@ -204,7 +214,7 @@ impl ServingCopy {
                 if open.footprint.writes.is_empty() {
                     open.timeout_started_at = shard.now;
                 }
-                let is_get_more = get_command_name(&statement.command) == b"getMore";
+                let is_get_more = get_command_properties(&statement.command).continues_cursor;
                 let cursor = open.cursors.get(&statement.cursor_id).filter(|_| is_get_more);
                 let kind = cursor.map_or(ProgramKind::Command, |cursor| ProgramKind::GetMore(cursor.clone().into()));
                 let program = build_program(shard, kind, &statement.command, statement.cursor_id);
@@ -213,8 +223,8 @@ impl ServingCopy {
                     build_error_output(&build_cursor_not_found_error(statement.cursor_id))
                 } else {
                     let reserve = || {
-                        open.is_running = true;
-                        Reservation { keyspace: self.identity.keyspace, pin: open.pin.clone(), write_priority: None }
+                        open.running_task = Some(progress.id);
+                        Reservation { pin: open.pin.clone(), has_write_priority: false }
                     };
                     self.executor.run_program(shard, &open.view, &program, &mut open.footprint, reserve)?
                 };
@@ -229,7 +239,9 @@ impl ServingCopy {
                 cursor: None,
                 transaction: TransactionState::Closed,
             }
-        } else if shard.resources.is_memory_exhausted() && open.memory.get_amount() > MAX_TRANSCRIPT_BYTES {
+        } else if let memory_bytes @ MAX_TRANSCRIPT_BYTES.. = open.memory.get_amount()
+            && shard.resources.is_memory_exhausted(|| memory_bytes, memory_bytes, shard.now)
+        {
             build_lost_transaction_response(&shard.resources.limits)
         } else {
             return Ok(open.build_answer(statement.cursor_id));
@@ -246,19 +258,43 @@ impl ServingCopy {
             .filter(|open| (open.number, open.handle) == (id.number, handle))
     }
 
+    /// Returns the open transaction to which `operation` belongs.
+    pub fn find_transaction_of(&self, operation: &DataOperation) -> Option<(TransactionId, &Transaction)> {
+        let open = match *operation {
+            DataOperation::Begin { id, .. } => self.transactions.get(&id.session).map(|open| (id, open.as_ref())),
+            DataOperation::Continue { id, handle, .. } | DataOperation::Commit { id, handle, .. } => {
+                self.find_transaction(id, handle).map(|open| (id, open))
+            }
+            _ => None,
+        };
+        open.filter(|(id, open)| id.number == open.number)
+    }
+
+    pub fn list_transactions(&self) -> impl Iterator<Item = (TransactionId, &Transaction)> {
+        self.transactions.iter().map(|(&session, open)| (TransactionId { session, number: open.number }, open.as_ref()))
+    }
+
     /// Ends a transaction without committing it, if it is open.
-    pub(super) fn close_transaction(&mut self, id: TransactionId, handle: TransactionHandle) {
-        if self.find_transaction(id, handle).is_some() {
+    pub fn close_transaction(&mut self, id: TransactionId, handle: TransactionHandle) {
+        if let Some(open) = self.find_transaction(id, handle) {
+            // Its commit, or a second delivery of its statement, may be waiting.
+            self.should_resume |= open.running_task.is_some() || !open.footprint.writes.is_empty();
             self.transactions.remove(&id.session);
             self.retry_queues.remove_session(id.session);
         }
     }
 
-    /// Ends the transaction whose statement held `reservation`, if it is open.
-    pub fn close_interrupted_transaction(&mut self, id: TransactionId, reservation: &Reservation) {
-        if let Some(open) = self.transactions.get(&id.session).filter(|open| reservation.pin.is_clone_of(&open.pin)) {
-            self.close_transaction(id, open.handle);
+    /// Undoes what the cancelled `task` has started. Aborts its transaction if a job has taken the footprint, or if
+    /// `must_abort`, and returns whether it did.
+    pub fn cancel_operation(&mut self, operation: &DataOperation, task: TaskId, must_abort: bool) -> bool {
+        if let DataOperation::Begin { id, .. } = operation {
+            self.retry_queues.remove_task(id.session, task);
         }
+        let open =
+            self.find_transaction_of(operation).filter(|(_, open)| must_abort || open.running_task == Some(task));
+        let Some((id, handle)) = open.map(|(id, open)| (id, open.handle)) else { return false };
+        self.close_transaction(id, handle);
+        true
     }
 
     /// Aborts the session's earlier transaction. If `id.number` is not new, returns the session's latest number.

@@ -1,6 +1,6 @@
 //! Writes outside transactions. They run on the newest state, so their clients never see a conflict.
 
-use super::statement::{build_program, get_command_name, take_finished_statement};
+use super::statement::{build_program, take_finished_statement};
 use super::{Answer, ServingCopy, build_refusal, refuse_old_number};
 use crate::execution::{Footprint, Program, ProgramKind, build_error_output, build_too_large_error};
 use crate::outcome::SessionOutcome;
@@ -10,8 +10,7 @@ use crate::view::{View, WriteSet};
 use bytes::Bytes;
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
 use hearthdb_protocol::service::WritePressure;
-use hearthdb_query::StatementOutput;
-use std::rc::Rc;
+use hearthdb_query::{StatementOutput, get_command_properties};
 
 fn build_response(reply: Bytes) -> DataResponse {
     DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
@@ -31,8 +30,8 @@ impl ServingCopy {
             return Ok(Answer::WhenApplied(build_response(reply.clone()), Validity::Permanent));
         }
         self.wait_until_writable(shard, progress)?;
-        let command_name = get_command_name(&statement.command);
-        if self.unapplied_step.is_some() && command_name == b"createIndexes" && progress.finished.is_none() {
+        let properties = get_command_properties(&statement.command);
+        if self.unapplied_step.is_some() && properties.runs_in_steps && progress.finished.is_none() {
             return Err(Blocked::Wait);
         }
         let view = self.get_newest_view(shard);
@@ -59,7 +58,7 @@ impl ServingCopy {
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         // Applications repeat these at every start, and they are idempotent. Any other command gets a record even if
         // it wrote nothing, so that a delayed duplicate cannot write later.
-        if writes.is_empty() && matches!(command_name, b"create" | b"createIndexes") {
+        if writes.is_empty() && properties.is_idempotent {
             return Ok(Answer::WhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
         }
         let limits = &shard.resources.limits;
@@ -83,7 +82,8 @@ impl ServingCopy {
         Ok(Answer::WhenApplied(build_response(reply), Validity::Permanent))
     }
 
-    /// Returns a result that is valid on the newest state, which `view` must be.
+    /// Returns a result that is valid on the newest state, which `view` must be. Large writes are staged, so the
+    /// caller must not block before it proposes them.
     ///
     /// While a job runs the program, other commits continue. If one of them conflicts, the program runs again, this
     /// time ahead of other commits, so that it finishes however busy the database is.
@@ -94,17 +94,24 @@ impl ServingCopy {
         program: &Program,
         progress: &mut Progress,
     ) -> Result<(StatementOutput, WriteSet), Blocked> {
-        if let Some(finished) = take_finished_statement(progress)? {
-            self.should_resume |= finished.reservation.write_priority.is_some();
-            if self.versions.find_conflict(&finished.footprint.reads, 0, &finished.reservation.pin).is_none() {
-                return Ok((finished.output, finished.footprint.writes));
+        if let Some((execution, reservation)) = &progress.finished {
+            let Footprint { reads, writes, .. } = &execution.footprint;
+            let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
+            if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
+                (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
+            } else if !self.is_rejected_for_full_disk(shard, writes) {
+                self.write_priority.stage_writes(shard, self.identity.keyspace, progress.id, writes)?;
             }
-            progress.retry_count = progress.retry_count.saturating_add(1);
+        }
+        if let Some(finished) = take_finished_statement(progress)? {
+            return Ok((finished.output, finished.footprint.writes));
         }
         let reserve = || {
-            let write_priority = (progress.retry_count > 0).then(|| Rc::new(()));
-            self.write_priority = write_priority.as_ref().map(Rc::downgrade).unwrap_or_default();
-            Reservation { keyspace: self.identity.keyspace, pin: self.versions.pin_newest_state(), write_priority }
+            let has_write_priority = progress.retry_count > 0;
+            if has_write_priority {
+                self.write_priority.acquire(progress.id);
+            }
+            Reservation { pin: self.versions.pin_newest_state(), has_write_priority }
         };
         let mut footprint = Footprint::default();
         let output = self.executor.run_program(shard, &view, program, &mut footprint, reserve)?;

@@ -1,11 +1,12 @@
 //! A data shard whose replication, jobs, calls and clock the test controls.
 
 use bytes::Bytes;
-use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, MemoryFileSystem, NodeId, RegionId, ShardId};
+use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, MemoryFileSystem, NodeId, RegionId, ShardId, WorkClock};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::replication::QuorumOverride;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, ShardService, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Environment;
@@ -59,8 +60,12 @@ pub struct TestContext {
     pub jobs: VecDeque<(JobId, Job)>,
     /// Each response, and whether it needs a term probe.
     pub responses: BTreeMap<Caller, (Response, bool)>,
+    /// The callers that were sent `Response::LongRunning`.
+    pub long_running_notices: Vec<Caller>,
+    pub overrides: Vec<QuorumOverride>,
+    pub clock: Option<WorkClock>,
+    pub term: u64,
     engine: Box<dyn Engine>,
-    term: u64,
     applied_index: u64,
     last_id: u64,
     timer: Option<Instant>,
@@ -119,8 +124,19 @@ impl LeaderContext for TestContext {
         (ProposalId(self.applied_index + self.unapplied.len() as u64), self.unapplied.last_mut().unwrap())
     }
 
+    fn list_quorum_overrides(&self) -> &[QuorumOverride] {
+        &self.overrides
+    }
+
+    fn get_work_clock(&self) -> Option<WorkClock> {
+        self.clock
+    }
+
     fn send_response(&mut self, caller: Caller, response: Response) {
-        self.responses.insert(caller, (response, false));
+        match response {
+            Response::LongRunning => self.long_running_notices.push(caller),
+            response => drop(self.responses.insert(caller, (response, false))),
+        }
     }
 
     fn send_unconfirmed_response(&mut self, caller: Caller, response: Response) {
@@ -183,6 +199,9 @@ impl TestShard {
             max_cached_value_bytes: None,
             jobs: VecDeque::new(),
             responses: BTreeMap::new(),
+            long_running_notices: Vec::new(),
+            overrides: Vec::new(),
+            clock: None,
             engine,
             term: 1,
             applied_index: 1,
@@ -238,7 +257,7 @@ impl TestShard {
 
     pub fn get_response(&self, caller: Caller) -> Option<DataResponse> {
         self.context.responses.get(&caller).map(|(response, _)| match response {
-            Response::Data(response) => response.clone(),
+            Response::Data(response) | Response::TracedData(response, _) => response.clone(),
             other => panic!("expected a data response: {other:?}"),
         })
     }
@@ -266,8 +285,19 @@ impl TestShard {
         self.service.handle_job(&mut self.context, id, job.run());
     }
 
+    /// Fires the timer if it is due in the event loop's next iteration. Returns whether it was.
+    pub fn run_next_iteration(&mut self) -> bool {
+        let next_time = self.context.now + Duration::from_micros(1);
+        let is_due = self.context.timer.take_if(|deadline| *deadline <= next_time).is_some();
+        if is_due {
+            self.context.now = next_time;
+            self.service.handle_timer(&mut self.context);
+        }
+        is_due
+    }
+
     pub fn run_until_idle(&mut self) {
-        while !self.context.unapplied.is_empty() || !self.context.jobs.is_empty() {
+        while !self.context.unapplied.is_empty() || !self.context.jobs.is_empty() || self.run_next_iteration() {
             self.apply_proposals();
             if !self.context.jobs.is_empty() {
                 self.run_next_job();
@@ -282,13 +312,14 @@ impl TestShard {
             self.service.handle_timer(&mut self.context);
             self.run_until_idle();
         }
-        self.context.now = end;
+        self.context.now = self.context.now.max(end);
     }
 
     /// Starts a new term, which loses the unapplied proposals.
     pub fn replace_leader(&mut self) {
         std::mem::replace(&mut self.service, Box::new(DataService::new(self.resources.clone()))).stop();
         self.context.term += 1;
+        self.context.engine.discard_staged_parts(self.context.shard, self.context.term);
         self.context.unapplied.clear();
         self.context.jobs.clear();
     }

@@ -104,21 +104,21 @@ fn queue_a_late_holder_behind_the_others() {
 fn defer_a_burst_only_on_a_shared_thread() {
     let shard = &mut create_habits(Limits::default(), 1);
     let read = build_read(&build_find(doc! {"_id": 0}));
-    let send_burst = |shard: &mut TestShard| Vec::from_iter((0..200).map(|_| shard.send_operation(read.clone())));
+    let send_burst = |shard: &mut TestShard| Vec::from_iter((0..400).map(|_| shard.send_operation(read.clone())));
     let count_answered = |shard: &mut TestShard, callers: &[Caller]| {
-        shard.run_until_idle();
         callers.iter().take_while(|caller| shard.get_response(**caller).is_some()).count()
     };
+    shard.advance_time(Duration::from_millis(10));
     let callers = send_burst(shard);
-    assert_eq!(count_answered(shard, &callers), 200);
+    assert_eq!(count_answered(shard, &callers), 400);
 
-    shard.advance_time(Duration::from_millis(1));
+    shard.advance_time(Duration::from_millis(10));
     let other_request = Request::Data(DataRequest { database: DatabaseId(999), epoch: 1, operation: read.clone() });
     shard.send_request(other_request.clone());
     let callers = send_burst(shard);
     let other_caller = shard.send_request(other_request);
-    assert!((1..200).contains(&count_answered(shard, &callers)));
+    assert!((1..400).contains(&count_answered(shard, &callers)));
     assert!(shard.get_response(other_caller).is_some());
-    shard.advance_time(Duration::from_micros(10));
-    assert_eq!(count_answered(shard, &callers), 200);
+    shard.run_until_idle();
+    assert_eq!(count_answered(shard, &callers), 400);
 }

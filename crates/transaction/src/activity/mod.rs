@@ -1,0 +1,11 @@
+//! Tells an operator what a shard's databases are doing and what they use, and traces slow requests.
+
+mod disk_usage;
+mod operations;
+mod trace;
+mod usage;
+
+pub(crate) use disk_usage::DiskUsageScan;
+pub(crate) use operations::{KilledRequests, list_operations};
+pub(crate) use trace::RequestTimer;
+pub(crate) use usage::{CpuUsage, select_largest};

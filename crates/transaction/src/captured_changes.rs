@@ -1,0 +1,81 @@
+//! The writes that a running move has not sent yet, in the order in which the target must apply them.
+
+use crate::write_set::{WriteSet, compute_write_memory_bytes};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::ops::Bound;
+use std::sync::Arc;
+
+/// Writes that no later write is merged into.
+struct Segment {
+    writes: Arc<WriteSet>,
+    last_sent_key: Option<Bytes>,
+}
+
+/// Sizes are those in memory, so that a bound on bytes also bounds the number of small writes.
+#[derive(Default)]
+pub(crate) struct CapturedChanges {
+    segments: VecDeque<Segment>,
+    unsent_segment_bytes: usize,
+    /// The small commits after the last segment, with one write per key.
+    latest: WriteSet,
+}
+
+impl CapturedChanges {
+    pub fn add_small_commit(&mut self, writes: &WriteSet) {
+        self.latest.insert_all(writes);
+    }
+
+    /// Takes constant time.
+    pub fn add_shared_writes(&mut self, writes: Arc<WriteSet>) {
+        self.close_latest_segment();
+        self.push_segment(writes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.get_size_bytes() == 0
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.unsent_segment_bytes + self.latest.get_memory_bytes()
+    }
+
+    /// Removes writes until they amount to at least `target_bytes`, or none is left. A key may occur more than once.
+    pub fn remove_first(&mut self, target_bytes: usize) -> Vec<(Bytes, Option<Bytes>)> {
+        let remaining_bytes = self.get_size_bytes().saturating_sub(target_bytes);
+        let mut writes = Vec::new();
+        while self.get_size_bytes() > remaining_bytes {
+            writes.extend(self.remove_next_write());
+        }
+        writes
+    }
+
+    /// Returns `None` at the end of a segment.
+    fn remove_next_write(&mut self) -> Option<(Bytes, Option<Bytes>)> {
+        let Some(segment) = self.segments.front_mut() else {
+            let (key, value) = self.latest.iter().next().map(|(key, value)| (key.clone(), value.clone()))?;
+            self.latest.remove(&key);
+            return Some((key, value));
+        };
+        let start = segment.last_sent_key.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        let Some((key, value)) = segment.writes.iter_range((start, Bound::Unbounded)).next() else {
+            self.segments.pop_front();
+            return None;
+        };
+        self.unsent_segment_bytes -= compute_write_memory_bytes(key, value.as_ref());
+        segment.last_sent_key = Some(key.clone());
+        Some((key.clone(), value.clone()))
+    }
+
+    fn close_latest_segment(&mut self) {
+        let latest = std::mem::take(&mut self.latest);
+        self.push_segment(Arc::new(latest));
+    }
+
+    fn push_segment(&mut self, writes: Arc<WriteSet>) {
+        if !writes.is_empty() {
+            self.unsent_segment_bytes += writes.get_memory_bytes();
+            self.segments.push_back(Segment { writes, last_sent_key: None });
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The keyspace that a statement sees, and the accounts of its time and memory.
+
+use super::{
+    DatabaseSettings, ExecutedStatement, Footprint, Interruption, Program, ProgramKind, StatementControl,
+    build_error_output, build_too_large_error,
+};
+use crate::memory::MemoryGrant;
+use crate::view::{LOOKUP_NS, Rows, ScanError, View};
+use crate::work_meter::WorkMeter;
+use crate::write_set::UndoLog;
+use bytes::Bytes;
+use hearthdb_base::JobClass;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::worker::catch_panic;
+use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
+use hearthdb_storage::{ReadError, ReadMode, ScanRange};
+use std::sync::atomic::Ordering;
+
+/// The estimated cost of a scanned row without its bytes. A written byte costs 1 ns, and a read one a quarter of that.
+const ROW_NS: usize = 250;
+/// A statement that needs more memory runs in a job, where it counts toward the store's total.
+const MAX_INLINE_MEMORY_BYTES: usize = 2 << 20;
+
+/// What stopped a statement.
+enum Stop {
+    Interrupted(Interruption),
+    Failed(CommandError),
+}
+
+struct JobResources<'a> {
+    class: JobClass,
+    control: &'a StatementControl,
+    grant: &'a mut MemoryGrant,
+}
+
+pub(crate) struct Access<'a> {
+    settings: &'a DatabaseSettings,
+    view: &'a View,
+    footprint: &'a mut Footprint,
+    meter: &'a WorkMeter,
+    /// `None` on the worker's thread.
+    job: Option<JobResources<'a>>,
+    /// The memory of the writes of earlier statements, which is charged to their transaction.
+    initial_write_bytes: usize,
+    reserved_bytes: usize,
+    stop: Option<Stop>,
+}
+
+impl<'a> Access<'a> {
+    pub fn new(
+        settings: &'a DatabaseSettings,
+        view: &'a View,
+        footprint: &'a mut Footprint,
+        meter: &'a WorkMeter,
+    ) -> Self {
+        let initial_write_bytes = footprint.writes.get_memory_bytes();
+        Self { settings, view, footprint, meter, job: None, initial_write_bytes, reserved_bytes: 0, stop: None }
+    }
+
+    pub(super) fn move_to_job(&mut self, class: JobClass, control: &'a StatementControl, grant: &'a mut MemoryGrant) {
+        self.job = Some(JobResources { class, control, grant });
+    }
+
+    /// Keeps the statement's writes only if its output has `keeps_writes`.
+    pub fn run_program(&mut self, program: &Program, cache: &mut QueryCache) -> Result<StatementOutput, Interruption> {
+        let DatabaseSettings { name, limits } = self.settings;
+        let context = StatementContext {
+            database_name: name,
+            now_ms: program.now_ms,
+            random_seed: program.random_seed,
+            in_transaction: program.in_transaction,
+            is_retryable_write: program.is_retryable_write,
+            cursor_id: program.cursor_id,
+            limits: QueryLimits {
+                max_document_bytes: limits.max_document_bytes,
+                max_document_depth: limits.max_document_depth,
+                max_step_bytes: QueryLimits::default().max_step_bytes.min(limits.max_transaction_write_bytes / 2),
+                ..QueryLimits::default()
+            },
+        };
+        (self.footprint.undo_log, self.reserved_bytes) = (UndoLog::new(&self.footprint.writes), 0);
+        let command = &program.command;
+        let result = catch_panic(|| match &program.kind {
+            ProgramKind::Command => hearthdb_query::execute_statement(self, cache, &context, command),
+            ProgramKind::GetMore(cursor) => hearthdb_query::continue_cursor(self, cache, &context, cursor, command),
+            ProgramKind::ApplySchema => hearthdb_query::apply_schema(self, cache, &context, command),
+            ProgramKind::Maintain(maintenance) => hearthdb_query::run_maintenance(self, cache, &context, *maintenance),
+            ProgramKind::Repair(statements) => self.repair_transaction(statements, program.now_ms, cache),
+            ProgramKind::Encode => Ok(StatementOutput { keeps_writes: true, ..StatementOutput::default() }),
+        });
+        let result = result.unwrap_or_else(|panic| {
+            (*cache, self.stop) = (QueryCache::default(), None);
+            Ok(build_error_output(&CommandError::new(ErrorCode::InternalError, panic.to_string())))
+        });
+        if !result.as_ref().is_ok_and(|output| output.keeps_writes) {
+            self.footprint.roll_back_statement();
+        }
+        result.or_else(|Interrupt| match self.stop.take().expect("every interrupt records its cause") {
+            Stop::Interrupted(interruption) => Err(interruption),
+            Stop::Failed(error) => Ok(build_error_output(&error)),
+        })
+    }
+
+    /// Runs `statements` again, and returns the first whose reply differs.
+    pub fn replay_statements<'s>(
+        &mut self,
+        statements: &'s [ExecutedStatement],
+        now_ms: i64,
+        cache: &mut QueryCache,
+    ) -> Result<Option<&'s ExecutedStatement>, Interruption> {
+        for statement in statements {
+            // `$currentDate` must not replace a concurrent commit's date by an earlier one. Other statements keep their
+            // time, because the `_id` that an upsert generates depends on it.
+            let now_ms = if statement.reads_clock { now_ms } else { statement.program.now_ms };
+            if self.run_program(&Program { now_ms, ..statement.program.clone() }, cache)?.reply != statement.reply {
+                return Ok(Some(statement));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The footprint must be empty.
+    fn repair_transaction(
+        &mut self,
+        statements: &[ExecutedStatement],
+        now_ms: i64,
+        cache: &mut QueryCache,
+    ) -> Result<StatementOutput, Interrupt> {
+        let result = self.replay_statements(statements, now_ms, cache);
+        // A rollback must now revert all statements.
+        self.footprint.undo_log = UndoLog::default();
+        let failed = result.map_err(|interruption| self.interrupt(interruption))?.is_some();
+        Ok(StatementOutput { keeps_writes: !failed, failed, ..StatementOutput::default() })
+    }
+
+    fn get_read_mode(&self) -> ReadMode {
+        if self.job.is_some() { ReadMode::Blocking } else { ReadMode::NonBlocking }
+    }
+
+    fn interrupt(&mut self, interruption: Interruption) -> Interrupt {
+        self.stop = Some(Stop::Interrupted(interruption));
+        Interrupt
+    }
+
+    fn fail_statement(&mut self, error: CommandError) -> Interrupt {
+        self.stop = Some(Stop::Failed(error));
+        Interrupt
+    }
+
+    fn record_read_error(&mut self, error: &ReadError) -> Interrupt {
+        self.interrupt(match error {
+            ReadError::WouldBlock => Interruption::WouldBlock,
+            _ => Interruption::ReadFailed,
+        })
+    }
+
+    fn check_memory(&mut self) -> Result<(), Interrupt> {
+        let Footprint { writes, undo_log, .. } = &self.footprint;
+        let write_bytes = writes.get_memory_bytes().saturating_sub(self.initial_write_bytes);
+        let total_bytes = self.reserved_bytes + write_bytes + undo_log.get_memory_bytes();
+        let Some(job) = &mut self.job else {
+            let fits = total_bytes <= MAX_INLINE_MEMORY_BYTES;
+            return if fits { Ok(()) } else { Err(self.interrupt(Interruption::NeedsQueryThread)) };
+        };
+        if !job.grant.try_grow(total_bytes) {
+            return Err(self.interrupt(Interruption::NeedsMemory { total_bytes }));
+        }
+        job.control.memory_bytes.store(total_bytes, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn buffer_write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), Interrupt> {
+        self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64)?;
+        let Footprint { writes, undo_log, empty_ranges, .. } = self.footprint;
+        if value.is_some() {
+            empty_ranges.remove_key(&key);
+        }
+        undo_log.insert_write(writes, key, value);
+        let limits = &self.settings.limits;
+        if writes.get_size_bytes() > limits.max_transaction_write_bytes {
+            return Err(self.fail_statement(build_too_large_error(limits)));
+        }
+        self.check_memory()
+    }
+}
+
+impl KeyValueAccess for Access<'_> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        let result = self.view.get_after(&self.footprint.writes, key, self.get_read_mode());
+        let value = result.map_err(|error| self.record_read_error(&error))?;
+        self.footprint.reads.add_key(key);
+        self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
+        Ok(value)
+    }
+
+    fn scan(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        is_reverse: bool,
+        limit: usize,
+        rows: &mut Rows,
+    ) -> Result<(), Interrupt> {
+        let (range, mode, first_index) =
+            (ScanRange { start, end, is_reverse, limit }, self.get_read_mode(), rows.len());
+        let Footprint { writes, empty_ranges, .. } = self.footprint;
+        self.view.scan_after(writes, empty_ranges, range, mode, self.meter, rows).map_err(|error| match error {
+            ScanError::Read(error) => self.record_read_error(&error),
+            ScanError::TimeLimitExceeded => self.interrupt(Interruption::NeedsQueryThread),
+        })?;
+        let (rows, reads) = (&rows[first_index..], &mut self.footprint.reads);
+        match rows.last().filter(|_| rows.len() == limit) {
+            _ if is_planted(PlantedBug::NoRangeCheck) => rows.iter().for_each(|(key, _)| reads.add_key(key)),
+            Some((last_key, _)) if is_reverse => reads.add_range(last_key, end, false),
+            Some((last_key, _)) => reads.add_range(start, last_key, true),
+            None => reads.add_range(start, end, false),
+        }
+        let row_ns: usize = rows.iter().map(|(_, value)| ROW_NS + value.len() / 4).sum();
+        self.charge_work_ns(LOOKUP_NS + row_ns as u64)
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
+        self.buffer_write(key, Some(value))
+    }
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Interrupt> {
+        self.buffer_write(key, None)
+    }
+
+    #[inline]
+    fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
+        if self.job.as_ref().is_some_and(|job| job.control.is_cancelled()) {
+            return Err(self.interrupt(Interruption::Cancelled));
+        }
+        self.meter.charge_work_ns(duration_ns).map_err(|_| self.interrupt(Interruption::NeedsQueryThread))
+    }
+
+    fn begin_blocking_call(&mut self) -> Result<(), Interrupt> {
+        match self.job.as_ref().map(|job| job.class) {
+            Some(JobClass::Query) => self.charge_work_ns(WorkMeter::CHECK_INTERVAL_NS),
+            _ => Err(self.interrupt(Interruption::NeedsQueryThread)),
+        }
+    }
+
+    fn reserve_memory(&mut self, total_bytes: usize) -> Result<(), Interrupt> {
+        self.reserved_bytes = total_bytes;
+        self.check_memory()
+    }
+
+    fn report_plan(&mut self, summary: &dyn std::fmt::Display) {
+        if let Some(job) = &self.job {
+            job.control.plan_summary.get_or_init(|| summary.to_string());
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The totals that the worker threads of one store share. Each is a fraction of the store's memory budget.
+
+mod replies;
+mod snapshots;
+mod statements;
+
+pub(crate) use replies::{FrontBacklog, UnsentReplies};
+pub(crate) use statements::{MemoryGrant, MemoryRequest};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// A shared handle. Create one per store.
+#[derive(Clone)]
+pub struct StoreMemory {
+    pub(crate) statements: Arc<statements::StatementPools>,
+    pub(crate) snapshots: Arc<snapshots::SnapshotTotal>,
+    pub(crate) replies: Arc<replies::ReplyTotals>,
+}
+
+impl StoreMemory {
+    pub fn new(memory_budget_bytes: usize) -> Self {
+        Self {
+            statements: Arc::new(statements::StatementPools::new(memory_budget_bytes)),
+            snapshots: Arc::new(snapshots::SnapshotTotal::new(memory_budget_bytes)),
+            replies: Arc::new(replies::ReplyTotals::new(memory_budget_bytes)),
+        }
+    }
+}
+
+impl Default for StoreMemory {
+    fn default() -> Self {
+        Self::new(hearthdb_storage::StorageSettings::default().memory_budget_bytes)
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no code panics while it holds this lock")
+}

@@ -1,0 +1,191 @@
+//! Bounds the memory of the statements that jobs run: intermediate results, writes and replies.
+//!
+//! Statements are divided into size classes with separate pools, so a statement never waits for much larger ones. One
+//! that cannot grow is interrupted, frees its memory, and queues for a larger grant with which it starts again. No
+//! statement waits while it holds memory, so none can deadlock.
+//!
+//! # Invariants
+//! - A pool exceeds its capacity only for a statement that is alone in it, or that its database's writes wait for.
+
+use super::{FrontBacklog, lock_mutex};
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+/// A statement needs no grant for this much. The number of job threads bounds the sum.
+const UNPOOLED_BYTES: usize = 1 << 20;
+/// The largest statement of each class, and the divisor of the memory budget that gives its pool's capacity.
+const SIZE_CLASSES: [(usize, usize); 3] = [(4 << 20, 32), (32 << 20, 16), (usize::MAX, 8)];
+/// The default `QueryLimits::max_memory_bytes` and a reply. Only writes make a statement larger.
+const MAX_READ_BYTES: usize = 120 << 20;
+
+#[derive(Default)]
+struct Pool {
+    capacity_bytes: usize,
+    used_bytes: usize,
+    /// The grants whose jobs have not finished.
+    running_count: usize,
+    /// The serial numbers of the `MemoryRequest`s, oldest first.
+    queue: VecDeque<u64>,
+    last_serial: u64,
+}
+
+impl Pool {
+    fn has_room(&self, size_bytes: usize) -> bool {
+        self.used_bytes == 0 || self.used_bytes + size_bytes <= self.capacity_bytes
+    }
+}
+
+pub(crate) struct StatementPools(Mutex<[Pool; SIZE_CLASSES.len()]>);
+
+impl StatementPools {
+    pub fn new(memory_budget_bytes: usize) -> Self {
+        let create_pool = |(_, divisor)| Pool { capacity_bytes: memory_budget_bytes / divisor, ..Pool::default() };
+        Self(Mutex::new(SIZE_CLASSES.map(create_pool)))
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        lock_mutex(&self.0).iter().map(|pool| pool.used_bytes).sum()
+    }
+}
+
+fn find_class(size_bytes: usize) -> usize {
+    SIZE_CLASSES.partition_point(|(max_bytes, _)| *max_bytes < size_bytes)
+}
+
+/// The memory of one statement, until this is dropped.
+pub(crate) struct MemoryGrant {
+    pools: Arc<StatementPools>,
+    /// 0 while the statement is in no pool.
+    size_bytes: usize,
+    is_running: bool,
+    /// The finished statements that hold memory may be waiting for this one, so it must not wait for them.
+    has_write_priority: bool,
+    front_backlog: Option<FrontBacklog>,
+}
+
+impl MemoryGrant {
+    /// `front_backlog` is that of the front that receives the reply.
+    pub fn new(pools: &Arc<StatementPools>, front_backlog: Option<FrontBacklog>, has_write_priority: bool) -> Self {
+        Self { pools: pools.clone(), size_bytes: 0, is_running: true, has_write_priority, front_backlog }
+    }
+
+    /// Returns whether the statement may now use `total_bytes`.
+    #[inline]
+    pub fn try_grow(&mut self, total_bytes: usize) -> bool {
+        total_bytes <= self.size_bytes.max(UNPOOLED_BYTES) || self.try_reserve(total_bytes, None)
+    }
+
+    /// Keeps at most `output_bytes`, for the writes and the reply of a statement that has finished.
+    pub fn finish_statement(&mut self, output_bytes: usize) {
+        if self.size_bytes > 0 {
+            let mut pools = lock_mutex(&self.pools.0);
+            let size_bytes = if output_bytes <= UNPOOLED_BYTES { 0 } else { output_bytes.min(self.size_bytes) };
+            self.leave_pool(&mut pools[..]);
+            pools[find_class(size_bytes)].used_bytes += size_bytes;
+            self.size_bytes = size_bytes;
+        }
+        self.is_running = false;
+    }
+
+    /// Frees the memory of a statement that will start again.
+    pub fn release_memory(&mut self) {
+        self.finish_statement(0);
+        self.is_running = true;
+    }
+
+    /// Returns the request for the next run of a statement that could not grow to `needed_bytes`.
+    pub fn create_request(&self, needed_bytes: usize) -> MemoryRequest {
+        // Asking for more than was needed bounds the number of restarts.
+        let size_bytes = match SIZE_CLASSES[find_class(needed_bytes)].0 {
+            usize::MAX if needed_bytes <= MAX_READ_BYTES => MAX_READ_BYTES,
+            max_bytes => max_bytes.min(2 * needed_bytes),
+        };
+        MemoryRequest { pools: self.pools.clone(), size_bytes, serial: None }
+    }
+
+    /// Returns whether `request` is granted. Otherwise it keeps its position in the queue.
+    pub fn try_acquire(&mut self, request: &mut MemoryRequest) -> bool {
+        // The request would block the queue for as long as its front does not read.
+        if self.is_front_backlogged(request.size_bytes) {
+            request.leave_queue();
+            return false;
+        }
+        let serial = request.join_queue();
+        self.try_reserve(request.size_bytes, Some(serial))
+    }
+
+    fn is_front_backlogged(&self, size_bytes: usize) -> bool {
+        !self.has_write_priority
+            && find_class(size_bytes) > 0
+            && self.front_backlog.as_ref().is_some_and(FrontBacklog::is_full)
+    }
+
+    fn try_reserve(&mut self, total_bytes: usize, serial: Option<u64>) -> bool {
+        // The margin keeps the number of calls logarithmic.
+        let class = find_class(total_bytes);
+        let size_bytes = if serial.is_some() { total_bytes } else { SIZE_CLASSES[class].0.min(total_bytes / 8 * 9) };
+        let is_in_pool = self.size_bytes > 0 && find_class(self.size_bytes) == class;
+        if !is_in_pool && self.is_front_backlogged(size_bytes) {
+            return false;
+        }
+        let mut pools = lock_mutex(&self.pools.0);
+        self.leave_pool(&mut pools[..]);
+        let pool = &pools[class];
+        let is_granted = match self.has_write_priority {
+            true => pool.has_room(size_bytes) || pool.running_count == 0,
+            false => pool.has_room(size_bytes) && (is_in_pool || pool.queue.front().copied() == serial),
+        };
+        if is_granted {
+            self.size_bytes = size_bytes;
+        }
+        if self.size_bytes > 0 {
+            let pool = &mut pools[find_class(self.size_bytes)];
+            (pool.used_bytes, pool.running_count) = (pool.used_bytes + self.size_bytes, pool.running_count + 1);
+        }
+        is_granted
+    }
+
+    fn leave_pool(&self, pools: &mut [Pool]) {
+        if self.size_bytes > 0 {
+            let pool = &mut pools[find_class(self.size_bytes)];
+            pool.used_bytes -= self.size_bytes;
+            pool.running_count -= usize::from(self.is_running);
+        }
+    }
+}
+
+impl Drop for MemoryGrant {
+    fn drop(&mut self) {
+        self.finish_statement(0);
+    }
+}
+
+/// A position in a pool's queue, until this is dropped.
+pub(crate) struct MemoryRequest {
+    pools: Arc<StatementPools>,
+    size_bytes: usize,
+    serial: Option<u64>,
+}
+
+impl MemoryRequest {
+    fn join_queue(&mut self) -> u64 {
+        *self.serial.get_or_insert_with(|| {
+            let pool = &mut lock_mutex(&self.pools.0)[find_class(self.size_bytes)];
+            pool.last_serial += 1;
+            pool.queue.push_back(pool.last_serial);
+            pool.last_serial
+        })
+    }
+
+    fn leave_queue(&mut self) {
+        if let Some(serial) = self.serial.take() {
+            lock_mutex(&self.pools.0)[find_class(self.size_bytes)].queue.retain(|other| *other != serial);
+        }
+    }
+}
+
+impl Drop for MemoryRequest {
+    fn drop(&mut self) {
+        self.leave_queue();
+    }
+}

@@ -1,0 +1,131 @@
+//! Lets one task commit in several steps, while the database's other commits wait.
+//!
+//! A task needs that to finish however busy the database is: when it repeats a statement that lost to a concurrent
+//! commit, repairs a transaction in a job, validates for longer than one step, or sends large writes to the log in
+//! parts. Reads and other databases continue.
+//!
+//! # Invariants
+//! - Only the holder proposes writes, so what it has validated stays valid until its commit.
+//! - The holder never waits for another task of the database. `Database` releases the priority when it would.
+//! - Staged parts are invisible. They end with the holder's commit, with a discard, with the term or with the keyspace.
+
+use super::ServingCopy;
+use crate::read_set::ReadSet;
+use crate::shard::Shard;
+use crate::task::{Blocked, Progress, TaskId};
+use crate::versions::{Conflict, Pin, ValidationPosition, Versions};
+use crate::write_set::WriteSet;
+use hearthdb_protocol::service::{ProposalId, WritePressure};
+use hearthdb_storage::KeyspaceId;
+
+/// The unapplied parts of all databases of a shard, each up to 128 KiB. Every later commit is replicated behind them.
+const MAX_UNAPPLIED_PART_COUNT: usize = 8;
+
+struct Holder {
+    task: TaskId,
+    staged_part_count: usize,
+    last_part_proposal: ProposalId,
+}
+
+#[derive(Default)]
+pub(super) struct WritePriority(Option<Holder>);
+
+impl WritePriority {
+    pub fn get_holder(&self) -> Option<TaskId> {
+        self.0.as_ref().map(|holder| holder.task)
+    }
+
+    pub fn get_staged_part_count(&self) -> usize {
+        self.0.as_ref().map_or(0, |holder| holder.staged_part_count)
+    }
+
+    /// The task must have passed `wait_until_writable` in this run.
+    pub fn acquire(&mut self, task: TaskId) {
+        self.get_or_create_holder(task);
+    }
+
+    /// Ends the priority with the holder's commit. Returns the number of its staged parts, or `None` without a holder.
+    pub fn finish_commit(&mut self) -> Option<usize> {
+        self.0.take().map(|holder| holder.staged_part_count)
+    }
+
+    /// Finds a conflict of `reads` within the task's time limit, or else yields and continues at `position`.
+    pub fn validate_reads(
+        &mut self,
+        shard: &mut Shard<'_>,
+        versions: &mut Versions,
+        (reads, pin): (&ReadSet, &Pin),
+        (task, position): (TaskId, &mut ValidationPosition),
+    ) -> Result<Option<Conflict>, Blocked> {
+        let meter = shard.create_meter();
+        let result = versions.find_conflict(reads, 0, pin, position, &meter);
+        shard.record_work(&meter);
+        result.map_err(|_| {
+            self.acquire(task);
+            Blocked::Yield
+        })
+    }
+
+    /// Proposes the encoded parts of validated `writes`, a few at a time, and returns once all are proposed.
+    pub fn stage_writes(
+        &mut self,
+        shard: &mut Shard<'_>,
+        keyspace: KeyspaceId,
+        task: TaskId,
+        writes: &WriteSet,
+    ) -> Result<(), Blocked> {
+        let Some(encoded) = writes.get_encoded() else { return Ok(()) };
+        let holder = self.get_or_create_holder(task);
+        let (term, applied_proposal) = (shard.context.get_term(), shard.state.applied_proposal);
+        while shard.state.unapplied_parts.pop_front_if(|proposal| *proposal <= applied_proposal).is_some() {}
+        while let Some(part) = encoded.parts.get(holder.staged_part_count) {
+            // Each database may have one part in flight, whose application wakes it.
+            let is_window_full = shard.state.unapplied_parts.len() >= MAX_UNAPPLIED_PART_COUNT;
+            if is_window_full && holder.last_part_proposal > applied_proposal {
+                return Err(Blocked::StagedParts);
+            }
+            let part_index = holder.staged_part_count;
+            holder.last_part_proposal = shard.propose(|batch| batch.stage_part(keyspace, term, part_index, part));
+            holder.staged_part_count += 1;
+            shard.state.unapplied_parts.push_back(holder.last_part_proposal);
+        }
+        Ok(())
+    }
+
+    fn get_or_create_holder(&mut self, task: TaskId) -> &mut Holder {
+        let holder = self.0.get_or_insert(Holder { task, staged_part_count: 0, last_part_proposal: ProposalId(0) });
+        assert_eq!(holder.task, task, "two tasks have the write priority");
+        holder
+    }
+}
+
+impl ServingCopy {
+    /// Every path to `propose_writes` passes through here, in the same call.
+    pub(super) fn wait_until_writable(&self, shard: &Shard<'_>, progress: &Progress) -> Result<(), Blocked> {
+        let is_other_commit_ahead = match self.write_priority.get_holder() {
+            Some(holder) => holder != progress.id,
+            None => self.versions.is_backlogged(),
+        };
+        if self.is_frozen || is_other_commit_ahead {
+            return Err(Blocked::Wait);
+        }
+        if shard.context.get_write_pressure() == WritePressure::Overloaded {
+            return Err(Blocked::Poll);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `writes` will be rejected for a full disk, which their parts must then not fill further.
+    pub(super) fn is_rejected_for_full_disk(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
+        shard.context.get_write_pressure() == WritePressure::DiskFull && self.check_capacity(shard, writes).is_err()
+    }
+
+    /// Does nothing unless `task` has the priority.
+    pub fn release_write_priority(&mut self, shard: &mut Shard<'_>, task: TaskId) {
+        let Some(holder) = self.write_priority.0.take_if(|holder| holder.task == task) else { return };
+        self.should_resume = true;
+        if holder.staged_part_count > 0 {
+            shard.propose(|batch| batch.discard_staged(self.identity.keyspace));
+        }
+    }
+}

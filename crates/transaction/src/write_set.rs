@@ -1,0 +1,198 @@
+//! The buffered writes of a transaction, and the log that reverts one statement's.
+//!
+//! Both can have millions of entries. So a worker's thread never iterates over a large one, and never frees one.
+
+use bytes::Bytes;
+use hearthdb_base::drop_in_background;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_storage::{KeyspaceId, WriteBatch};
+use std::collections::{BTreeMap, btree_map};
+use std::ops::Bound;
+
+/// An upper bound on the bytes that a write occupies in a log entry besides its key and value.
+const WRITE_OVERHEAD_BYTES: usize = 12;
+/// The memory of one entry in a half-full tree node.
+const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(Bytes, Option<Bytes>)>();
+/// Freeing this many entries takes about 50 microseconds.
+pub(crate) const MAX_INLINE_DROP_COUNT: usize = 1024;
+
+/// Returns the bounds of `start..end` for `BTreeMap::range`, which panics if `start > end`.
+pub(crate) fn to_bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    (Bound::Included(start), Bound::Excluded(end.max(start)))
+}
+
+pub(crate) fn compute_write_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
+    key.len() + value.map_or(0, Bytes::len) + WRITE_OVERHEAD_BYTES
+}
+
+pub(crate) fn compute_write_memory_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
+    compute_write_bytes(key, value) + ENTRY_OVERHEAD_BYTES
+}
+
+pub(crate) fn append_write(batch: &mut WriteBatch, keyspace: KeyspaceId, key: &[u8], value: Option<&Bytes>) {
+    match value {
+        Some(value) => batch.put(keyspace, key, value),
+        None => batch.delete(keyspace, key),
+    }
+}
+
+/// A large write set in the form in which it enters the log.
+#[derive(Clone, Debug)]
+pub(crate) struct EncodedWrites {
+    pub parts: Vec<Bytes>,
+    /// The few writes that were added after the encoding, such as the outcome record.
+    pub later_writes: Vec<(Bytes, Option<Bytes>)>,
+}
+
+/// The latest write to each key. `None` is a deletion.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct WriteSet {
+    entries: BTreeMap<Bytes, Option<Bytes>>,
+    size_bytes: usize,
+    encoded: Option<Box<EncodedWrites>>,
+}
+
+impl WriteSet {
+    /// Returns the write that this one replaces.
+    pub fn insert(&mut self, key: Bytes, value: Option<Bytes>) -> Option<Option<Bytes>> {
+        if let Some(encoded) = &mut self.encoded {
+            encoded.later_writes.push((key.clone(), value.clone()));
+        }
+        let deletion_bytes = compute_write_bytes(&key, None);
+        self.size_bytes += compute_write_bytes(&key, value.as_ref());
+        let replaced = self.entries.insert(key, value)?;
+        self.size_bytes -= deletion_bytes + replaced.as_ref().map_or(0, Bytes::len);
+        Some(replaced)
+    }
+
+    pub fn insert_all(&mut self, writes: &WriteSet) {
+        for (key, value) in writes.iter() {
+            self.insert(key.clone(), value.clone());
+        }
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        self.encoded = None;
+        if let Some(value) = self.entries.remove(key) {
+            self.size_bytes -= compute_write_bytes(key, value.as_ref());
+        }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&Option<Bytes>> {
+        self.entries.get(key)
+    }
+
+    pub fn iter(&self) -> btree_map::Iter<'_, Bytes, Option<Bytes>> {
+        self.entries.iter()
+    }
+
+    pub fn iter_range(&self, bounds: (Bound<&[u8]>, Bound<&[u8]>)) -> btree_map::Range<'_, Bytes, Option<Bytes>> {
+        self.entries.range::<[u8], _>(bounds)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns an upper bound on the size of the writes in a log entry.
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.size_bytes + self.entries.len() * ENTRY_OVERHEAD_BYTES
+    }
+
+    pub fn overlaps_range(&self, start: &[u8], end: &[u8]) -> bool {
+        !self.is_empty() && self.iter_range(to_bounds(start, end)).next().is_some()
+    }
+
+    /// Returns whether encoding, copying or applying the writes is too much work for one step of a worker's thread.
+    pub fn is_large(&self, limits: &Limits) -> bool {
+        self.size_bytes > limits.max_inline_write_set_bytes
+            || hearthdb_storage::needs_staging(self.entries.len(), self.size_bytes)
+    }
+
+    /// Only for a job's thread.
+    pub fn encode_parts(&mut self) {
+        let rows = self.entries.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        let parts = hearthdb_storage::encode_staged_parts(rows);
+        self.encoded = Some(Box::new(EncodedWrites { parts, later_writes: Vec::new() }));
+    }
+
+    pub fn get_encoded(&self) -> Option<&EncodedWrites> {
+        self.encoded.as_deref()
+    }
+
+    pub fn take_encoded(&mut self) -> Option<Box<EncodedWrites>> {
+        self.encoded.take()
+    }
+}
+
+impl Drop for WriteSet {
+    fn drop(&mut self) {
+        if self.entries.len() > MAX_INLINE_DROP_COUNT || self.encoded.is_some() {
+            drop_in_background((std::mem::take(&mut self.entries), self.encoded.take()));
+        }
+    }
+}
+
+/// A written key, and the write that it replaced.
+type UndoEntry = (Bytes, Option<Option<Bytes>>);
+
+/// What reverts the writes of one statement.
+#[derive(Clone, Default)]
+pub(crate) struct UndoLog {
+    /// `None` if the write set was empty before the statement.
+    entries: Option<Vec<UndoEntry>>,
+    memory_bytes: usize,
+}
+
+impl UndoLog {
+    pub fn new(writes: &WriteSet) -> Self {
+        Self { entries: (!writes.is_empty()).then(Vec::new), memory_bytes: 0 }
+    }
+
+    pub fn insert_write(&mut self, writes: &mut WriteSet, key: Bytes, value: Option<Bytes>) {
+        let Some(entries) = &mut self.entries else { return drop(writes.insert(key, value)) };
+        let replaced = writes.insert(key.clone(), value);
+        self.memory_bytes += size_of::<UndoEntry>() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
+        entries.push((key, replaced));
+    }
+
+    /// Returns the keys that a rollback restores, or `None` if it empties the write set.
+    pub fn list_keys(&self) -> Option<impl Iterator<Item = &Bytes>> {
+        self.entries.as_ref().map(|entries| entries.iter().map(|(key, _)| key))
+    }
+
+    /// `writes` must be as the statement left it. Takes less time than the statement's writes did.
+    pub fn roll_back_writes(&self, writes: &mut WriteSet) {
+        let Some(entries) = &self.entries else {
+            *writes = WriteSet::default();
+            return;
+        };
+        for (key, replaced) in entries.iter().rev() {
+            match replaced {
+                Some(value) => drop(writes.insert(key.clone(), value.clone())),
+                None => writes.remove(key),
+            }
+        }
+    }
+
+    /// Includes the replaced values, which only this log keeps alive.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+}
+
+impl Drop for UndoLog {
+    fn drop(&mut self) {
+        if let Some(entries) = self.entries.take_if(|entries| entries.len() > MAX_INLINE_DROP_COUNT) {
+            drop_in_background(entries);
+        }
+    }
+}
