@@ -52,6 +52,9 @@ pub enum Table {
     /// The unfinished moves of each database, by name.
     Moves,
     MoveQueue,
+    /// Both by the name of the database.
+    SchemaFailures,
+    ResolvedSchemaFailures,
 }
 
 impl Table {
@@ -66,6 +69,8 @@ impl Table {
             Self::Tasks => (6, 0),
             Self::Moves => (7, 0),
             Self::MoveQueue => (8, 0),
+            Self::SchemaFailures => (9, 0),
+            Self::ResolvedSchemaFailures => (10, 0),
         };
         KeyspaceId(number << 4 | kind)
     }

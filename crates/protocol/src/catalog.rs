@@ -44,6 +44,24 @@ pub struct Schema {
     pub collections: Bytes,
 }
 
+/// The state of a database that cannot adopt a version of its schema, or that could not before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SchemaReport {
+    pub name: String,
+    pub database: DatabaseId,
+    pub adopted_version: u64,
+    /// The version that failed, and why. The reason leaves the home region, so it quotes no document.
+    pub failure: Option<(u64, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaFailure {
+    pub schema: Arc<str>,
+    pub adopted_version: u64,
+    pub failed_version: u64,
+    pub reason: String,
+}
+
 /// Names an entry that the catalog replicates to the directories.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum EntryKey {
@@ -166,6 +184,8 @@ pub enum Query {
     ListSchemas(PageRequest),
     /// Replies `Moves`. The page counts databases, each of which may have several moves.
     ListMoves(PageRequest),
+    /// Replies `SchemaFailures`.
+    ListSchemaFailures(PageRequest),
     /// Replies `Status`.
     GetStatus,
 }
@@ -186,6 +206,7 @@ pub enum Reply {
     Users(Page<Arc<User>>),
     Schemas(Page<(String, Schema)>),
     Moves(Page<MoveDescription>),
+    SchemaFailures(Page<(String, SchemaFailure)>),
     Status(CatalogStatus),
     /// `None` means that the database is dropped or being dropped.
     Location(Option<DatabaseLocation>),
@@ -309,6 +330,8 @@ pub enum CatalogRequest {
         name: String,
         database: DatabaseId,
     },
+    /// From a data shard. Replies `Done`.
+    ReportSchema(Box<SchemaReport>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

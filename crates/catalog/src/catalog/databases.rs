@@ -164,7 +164,7 @@ impl Catalog {
             (Step::Create, Done) | (Step::Release { .. } | Step::Discard { .. }, Done | NotHere) => {
                 self.finish_task(context, task.id, &[]);
             }
-            (Step::Drop, Done | NotHere) => self.finish_drop(context, task),
+            (Step::Drop, Done | NotHere) => self.finish_drop(context, task)?,
             (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop, Moved(home)) if home.epoch > task.home.epoch => {
                 // Any other answer is the result of a move that the catalog has lost. The task's own work then follows.
                 let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
@@ -176,7 +176,7 @@ impl Catalog {
                 }
             }
             // The shard has lost the move that brought the database back to it.
-            (Step::Drop, Moved(_)) => self.finish_drop(context, task),
+            (Step::Drop, Moved(_)) => self.finish_drop(context, task)?,
             (Step::Activate { .. }, Moved(home)) if home.epoch > task.home.epoch => {
                 let mut database = self.read_task_database(context, &task)?;
                 self.record_new_home(&mut database, task.clone(), *home);
@@ -226,7 +226,9 @@ impl Catalog {
         }
     }
 
-    fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) {
+    fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
+        let schema_rows = self.read_schema_rows(context, &task.name)?;
+        self.delete_schema_rows(&task.name, &schema_rows);
         let mut conditions = Vec::new();
         if let Completion::Replace { staged_name, route } = task.completion {
             conditions.push(self.switch_route(&staged_name, route));
@@ -235,11 +237,14 @@ impl Catalog {
         }
         conditions.push(Condition::CommitApplied(self.state.get_last_commit_number()));
         self.finish_task(context, task.id, &conditions);
+        Ok(())
     }
 
     /// Deletes the route and the queued moves of a database that has no task, and that its shard has already dropped.
     pub(super) fn forget_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> Result<(), Blocked> {
         let Some(mut database) = self.read_database(context, name)? else { return Ok(()) };
+        let schema_rows = self.read_schema_rows(context, name)?;
+        self.delete_schema_rows(name, &schema_rows);
         self.cancel_moves(context, &mut database, None, &build_not_found_refusal(name));
         self.delete_route(name);
         Ok(())

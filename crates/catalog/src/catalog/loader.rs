@@ -2,6 +2,7 @@
 //!
 //! After a recovery the entries are newer than the counters, tasks and moves, which no directory holds. The counters are
 //! then computed again, and every move is cancelled, because the lost commits may have finished or cancelled it.
+//! The rows of schema failures are deleted: a database that still fails reports that again when it is used.
 
 use super::commands::build_refusal;
 use super::moves::Move;
@@ -13,6 +14,7 @@ use super::users::is_root;
 use super::{Catalog, GENERATION_DURATION};
 use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, scan_rows};
 use crate::startup::ServiceLoader;
+use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
@@ -35,9 +37,10 @@ pub struct StoredCatalog {
     metadata: Metadata,
     tasks: Vec<Task>,
     staged_names: Vec<String>,
-    /// Read only after a recovery: the routes that the tasks name, and the unfinished moves.
+    /// Read only after a recovery: the routes that the tasks name, the unfinished moves, and the rows to delete.
     task_routes: BTreeMap<String, Route>,
     moves: Vec<(String, Vec<Move>)>,
+    obsolete_rows: Vec<(Table, Bytes)>,
 }
 
 /// Passes the remainder of the key and the value of each row whose key has `prefix` to `visit`. Blocks.
@@ -46,8 +49,8 @@ fn visit_rows<T: Row>(
     prefix: &[u8],
     mut visit: impl FnMut(&[u8], T),
 ) -> Result<(), ReadError> {
-    let mut start_key = Some(Default::default());
-    while let Some::<bytes::Bytes>(key) = start_key {
+    let mut start_key = Some(Bytes::new());
+    while let Some(key) = start_key {
         let page = scan_rows(snapshot, prefix, &key, SCAN_PAGE_ROWS, usize::MAX)?;
         for (key, value) in &page.rows {
             visit(&key[prefix.len()..], decode_value(value)?);
@@ -85,6 +88,8 @@ impl ServiceLoader for CatalogLoader {
     ) -> impl FnOnce() -> Result<StoredCatalog, ReadError> + Send + 'static {
         let tables = [self.metadata.get_entries_table(Feed::Names), Table::Tasks, Table::Moves];
         let [names, tasks, moves] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
+        let schema_tables = [Table::SchemaFailures, Table::ResolvedSchemaFailures]
+            .map(|table| (table, context.get_snapshot(table.get_keyspace())));
         let metadata = self.metadata.clone();
         move || {
             let mut stored = StoredCatalog { metadata, ..StoredCatalog::default() };
@@ -95,6 +100,10 @@ impl ServiceLoader for CatalogLoader {
             })?;
             if stored.metadata.has_lost_commits {
                 stored.read_recovered_state(&*names, &*moves)?;
+                for (table, snapshot) in schema_tables {
+                    let rows = scan_rows(&*snapshot, &[], &[], usize::MAX, usize::MAX)?.rows;
+                    stored.obsolete_rows.extend(rows.into_iter().map(|(key, _)| (table, key)));
+                }
             }
             Ok(stored)
         }
@@ -116,6 +125,8 @@ impl ServiceLoader for CatalogLoader {
         }
         metadata.generation = metadata.generation.max(1);
         if metadata.has_lost_commits {
+            metadata.schema_failure_count = 0;
+            stored.obsolete_rows.iter().for_each(|(table, key)| catalog.state.delete_row(*table, key));
             catalog.reconcile_operations(&stored.task_routes, stored.moves);
         }
         for name in stored.staged_names {

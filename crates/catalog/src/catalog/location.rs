@@ -40,7 +40,9 @@ impl Catalog {
             running_move: task.as_ref().and_then(Task::get_move),
             last_ended_move: MoveId(database.get_first_move().map_or(self.state.metadata.last_move_id, |id| id.0 - 1)),
             is_activating: matches!(task, Some(Task { step: Step::Activate { .. }, .. })),
-            activating_source: task.as_ref().and_then(|task| if let Step::Activate { source } = task.step { Some(source) } else { None }),
+            activating_source: task
+                .as_ref()
+                .and_then(|task| if let Step::Activate { source } = task.step { Some(source) } else { None }),
         };
         if let Some(task) = task.filter(|task| task.get_move().is_some()) {
             // A response of the shard's lost leader may still be in flight. Storing the task again discards it.

@@ -15,6 +15,7 @@ mod queries;
 mod recovery;
 mod regions;
 mod salvage;
+mod schema_failures;
 mod service;
 mod staging;
 mod state;
@@ -172,6 +173,7 @@ impl Catalog {
                 self.await_move(context, name, *move_id, *is_cancelling)?
             }
             CatalogRequest::LocateDatabase { name, database } => self.locate_database(context, name, *database)?,
+            CatalogRequest::ReportSchema(report) => self.record_schema_report(context, report)?,
             CatalogRequest::Query(query) => {
                 self.answer_query(context, caller, query.clone());
                 return Ok(());
@@ -315,6 +317,7 @@ impl Catalog {
 fn record_metrics(status: &CatalogStatus) {
     metrics::gauge!("hearthdb_catalog_databases").set(status.database_count as f64);
     metrics::gauge!("hearthdb_catalog_users").set(status.user_count as f64);
+    metrics::gauge!("hearthdb_catalog_schema_failures").set(status.schema_failure_count as f64);
     metrics::gauge!("hearthdb_catalog_queued_moves").set(status.queued_move_count as f64);
     metrics::gauge!("hearthdb_catalog_running_moves").set(status.running_move_count as f64);
 }

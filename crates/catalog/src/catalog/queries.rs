@@ -140,6 +140,12 @@ impl Catalog {
                 Ok(build_response(Reply::Schemas(list_entries(&snapshots, EntryKey::Schema, &request, build_item)?)))
             }),
             Query::ListMoves(request) => self.list_moves(context, caller, snapshots.names, request),
+            Query::ListSchemaFailures(request) => {
+                let failures = context.get_snapshot(Table::SchemaFailures.get_keyspace());
+                self.reader.answer_scan(context, caller, move || {
+                    Ok(build_response(Reply::SchemaFailures(read_page(&*failures, &[], &request)?)))
+                });
+            }
             Query::GetStatus => {
                 let status = self.get_status(context.get_time());
                 context.send_unconfirmed_response(caller, build_response(Reply::Status(status)));

@@ -4,7 +4,8 @@ use super::{Layout, Row, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, CommandOrder, DatabaseDescription, Entry, EntryKey, FeedBatch, History, HistoryClaim, HistoryStart,
-    PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema, ScramVerifier, SnapshotPosition, User, UserId,
+    PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema, SchemaFailure, ScramVerifier, SnapshotPosition, User,
+    UserId,
 };
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::MoveId;
@@ -15,6 +16,9 @@ impl Row for Entry {}
 impl Row for Vec<Change> {}
 impl Row for FeedBatch {}
 impl Row for History {}
+impl Row for SchemaFailure {}
+/// The version that resolved a `SchemaFailure`.
+impl Row for u64 {}
 impl Row for Option<Arc<Topology>> {}
 
 define_struct_layout!(DatabaseId { 0 });
@@ -33,6 +37,7 @@ define_struct_layout!(RoleGrant { role, database_pattern });
 define_struct_layout!(User { id, name, revocation_count, verifier, roles, auto_create_region });
 
 define_struct_layout!(Schema { version, collections });
+define_struct_layout!(SchemaFailure { schema, adopted_version, failed_version, reason });
 
 define_enum_layout!(NodeRole { 0 => Front, 1 => Store, 2 => Catalog });
 define_struct_layout!(NodeDescriptor { name, role, region, zone, peer_address });

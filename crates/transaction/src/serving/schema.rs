@@ -1,4 +1,11 @@
-//! Adopts a newer version of the database's schema, in one transaction, when a request announces it.
+//! Adopts a newer version of the database's schema when a request announces it.
+//!
+//! A version takes effect in one commit, after any steps that build its indexes. If the data violates an index, the
+//! database keeps its indexes, adopts only the version's validators, and reports the failure to the catalog.
+
+mod reports;
+
+pub(crate) use reports::SchemaReporter;
 
 use super::ServingCopy;
 use super::statement::build_program;
@@ -6,8 +13,10 @@ use crate::execution::ProgramKind;
 use crate::record::{decode_value, encode_value};
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
+use crate::view::WriteSet;
 use bytes::Bytes;
 use hearthdb_base::Instant;
+use hearthdb_document::ErrorCode;
 use hearthdb_protocol::data::SchemaHint;
 use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::service::ProposalId;
@@ -19,6 +28,9 @@ const SCHEMA_STATE_KEY: &[u8] = &[0, 0];
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A database in use tries a failed version again this often, because its data may have been corrected.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A failure is reported again this often while the database is in use. The catalog ignores the reports of a staged
+/// database, and forgets all reports if it loses commits.
+const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct SchemaState {
@@ -36,6 +48,13 @@ enum Stage {
         collections: Bytes,
     },
     Running,
+    /// The next run is requested once the writes of the previous one are applied.
+    Continuing {
+        proposal: ProposalId,
+        version: u64,
+        collections: Bytes,
+    },
+    /// The new `SchemaState` is being replicated.
     Proposed(ProposalId),
 }
 
@@ -45,6 +64,28 @@ pub(super) struct SchemaAdoption {
     state: Option<SchemaState>,
     stage: Stage,
     started_at: Option<Instant>,
+    /// Set while the validators of a version that has failed are being adopted.
+    failure: Option<Failure>,
+    reported_at: Option<Instant>,
+}
+
+struct Failure {
+    message: String,
+    /// `message` without the values of documents.
+    reason: String,
+}
+
+impl Failure {
+    fn from_reply(reply: &[u8]) -> Self {
+        let reply = bson::RawDocument::from_bytes(reply).ok();
+        let message = reply.and_then(|reply| reply.get_str("errmsg").ok()).unwrap_or_default();
+        let code = reply.and_then(|reply| reply.get_i32("code").ok()).unwrap_or_default();
+        let reason = match message.split_once(" dup key:") {
+            Some((index, _)) if code == ErrorCode::DuplicateKey.get_number() => index.to_owned(),
+            _ => format!("error {code} ({})", ErrorCode::from_number(code).get_name()),
+        };
+        Self { message: message.to_owned(), reason }
+    }
 }
 
 impl SchemaAdoption {
@@ -55,13 +96,16 @@ impl SchemaAdoption {
         Some(task)
     }
 
-    /// Returns whether an adoption has just been applied.
+    /// Returns whether an adoption, or a step of one, has just been applied.
     pub fn handle_applied(&mut self, applied_proposal: ProposalId) -> bool {
-        let is_applied = matches!(self.stage, Stage::Proposed(proposal) if proposal <= applied_proposal);
-        if is_applied {
-            self.stage = Stage::Idle;
-        }
-        is_applied
+        self.stage = match &self.stage {
+            Stage::Proposed(proposal) if *proposal <= applied_proposal => Stage::Idle,
+            Stage::Continuing { proposal, version, collections } if *proposal <= applied_proposal => {
+                Stage::Requested { version: *version, collections: collections.clone() }
+            }
+            _ => return false,
+        };
+        true
     }
 }
 
@@ -82,6 +126,8 @@ impl ServingCopy {
         let (version, failed_version) = (state.version, state.failure.as_ref().map_or(0, |(version, _)| *version));
         let elapsed = self.schema.started_at.map_or(Duration::MAX, |started_at| shard.now - started_at);
         let has_failed = hint.version <= failed_version;
+        // The first version is always awaited, so that a new database never serves without its schema.
+        let wait_from = |start| if version == 0 { Blocked::Wait } else { Blocked::WaitUntil(start + ADOPTION_TIMEOUT) };
         match (&self.schema.stage, &hint.collections) {
             (Stage::Proposed(_), _) => Err(Blocked::Wait),
             _ if hint.version <= version => Ok(false),
@@ -90,10 +136,11 @@ impl ServingCopy {
             (Stage::Idle, Some(collections)) => {
                 self.schema.stage = Stage::Requested { version: hint.version, collections: collections.clone() };
                 self.schema.started_at = Some(shard.now);
-                if has_failed { Ok(false) } else { Err(Blocked::Wait) }
+                if has_failed { Ok(false) } else { Err(wait_from(shard.now)) }
             }
-            // The first version is always awaited, so that a new database never serves without its schema.
-            _ if !has_failed && (version == 0 || elapsed < ADOPTION_TIMEOUT) => Err(Blocked::Wait),
+            _ if !has_failed && (version == 0 || elapsed < ADOPTION_TIMEOUT) => {
+                Err(wait_from(self.schema.started_at.unwrap_or(shard.now)))
+            }
             _ => Ok(false),
         }
     }
@@ -114,14 +161,38 @@ impl ServingCopy {
         let view = self.get_newest_view(shard);
         let program = build_program(shard, ProgramKind::ApplySchema, collections, 1);
         let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
-        let state = if output.keeps_writes {
-            SchemaState { version, failure: None }
-        } else {
+        if !output.keeps_writes {
+            writes = WriteSet::default();
+        }
+        let next_collections = if output.is_unfinished {
+            Some(collections.clone())
+        } else if output.failed && self.schema.failure.is_none() {
             shard.resources.schema_failures.increment(1);
-            let error = bson::RawDocument::from_bytes(&output.reply).and_then(|reply| reply.get_str("errmsg"));
-            SchemaState { version: previous.version, failure: Some((version, error.unwrap_or_default().to_owned())) }
+            self.schema.failure = Some(Failure::from_reply(&output.reply));
+            Some(hearthdb_query::build_validators_only_schema(collections).into())
+        } else {
+            None
         };
-        if state == previous {
+        if let Some(collections) = next_collections {
+            self.schema.stage = match writes.is_empty() {
+                true => Stage::Requested { version, collections },
+                false => Stage::Continuing { proposal: self.propose_writes(shard, writes), version, collections },
+            };
+            return Ok(());
+        }
+
+        let (state, reason) = match self.schema.failure.take() {
+            None => (SchemaState { version, failure: None }, None),
+            Some(Failure { message, reason }) => {
+                (SchemaState { version: previous.version, failure: Some((version, message)) }, Some((version, reason)))
+            }
+        };
+        let is_report_due = self.schema.reported_at.is_none_or(|time| shard.now - time >= REPORT_INTERVAL);
+        if (state.failure.is_some() || previous.failure.is_some()) && (state != previous || is_report_due) {
+            self.schema.reported_at = Some(shard.now);
+            reports::queue_report(shard, self.get_name(), state.version, reason);
+        }
+        if state == previous && writes.is_empty() {
             (self.schema.stage, self.should_resume) = (Stage::Idle, true);
             return Ok(());
         }
@@ -137,5 +208,18 @@ impl ServingCopy {
             self.schema.state = Some(decode_value(value));
         }
         Ok(self.schema.state.get_or_insert_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_state_has_the_bytes_of_format_version_1() {
+        let state = SchemaState { version: 2, failure: Some((300, "a".into())) };
+        let encoded = Bytes::from_static(b"\x01\x02\x01\xac\x02\x01a");
+        assert_eq!(encode_value(&state), encoded);
+        assert!(decode_value::<SchemaState>(Some(encoded)) == state);
     }
 }

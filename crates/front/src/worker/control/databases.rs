@@ -1,13 +1,13 @@
 //! The commands that create, move, describe and drop databases, and `applySchema`.
 
-use super::{ControlRequest, FrontWorker, Result, split_bulk_responder, validate_name};
+use super::{ControlRequest, FrontWorker, Result, build_reply_fields, split_bulk_responder, validate_name};
 use crate::arguments::Arguments;
 use crate::authorization::{CATALOG_READER_ROLES, is_reserved_database, require_role, validate_database_name};
 use bson::raw::{RawBsonRef, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
-    Command, DatabaseDescription, Query, Role, STAGED_NAME_PREFIX, User, get_original_name,
+    Command, DatabaseDescription, Query, Reply, Role, STAGED_NAME_PREFIX, User, get_original_name,
 };
 use hearthdb_protocol::worker::Context;
 
@@ -66,7 +66,18 @@ pub fn describe_database(worker: &mut FrontWorker, _: &mut dyn Context, request:
     } else {
         require_role(&request.user, Role::Read, name, command.name)?;
     }
-    worker.run_catalog_query(Query::DescribeDatabase { name: name.into() }, request.respond);
+    let (can_read, respond) = (request.user.get_role(name).is_some(), request.respond);
+    let ticket = worker.directory.start_query(worker.now, Query::DescribeDatabase { name: name.into() });
+    worker.continuations.await_ticket(ticket, move |worker, context, mut result| {
+        // What follows the version can quote a document.
+        if let Ok(Reply::Database(description)) = &mut result
+            && let Some(error) = description.status.as_mut().and_then(|status| status.schema_error.as_mut())
+            && !can_read
+        {
+            error.truncate(error.find(':').unwrap_or(0));
+        }
+        respond(worker, context, result.and_then(build_reply_fields));
+    });
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Paginated listings of databases, moves, schemas and users.
+//! Paginated listings of databases, moves, schemas, schema failures and users.
 //!
 //! The catalog is asked only for the name ranges that the user's roles cover, so neither an item nor the `next` value
 //! reveals another name. Without `limit` a listing is complete or fails; it is never silently truncated.
@@ -79,6 +79,18 @@ pub fn list_schemas(worker: &mut FrontWorker, context: &mut dyn Context, request
     request.require_any_role(&CATALOG_READER_ROLES)?;
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
     let listing = Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
+    listing.fetch_next_page(worker, context, request.respond);
+    Ok(())
+}
+
+pub fn list_schema_failures(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    request: ControlRequest<'_>,
+) -> Result {
+    let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
+    let ranges = list_visible_ranges(&request.user);
+    let listing = Listing::new(arguments, ranges, Query::ListSchemaFailures, cstr!("failures"))?;
     listing.fetch_next_page(worker, context, request.respond);
     Ok(())
 }
@@ -282,6 +294,16 @@ impl Listing {
                 let collections =
                     RawDocument::from_bytes(&schema.collections).expect("applySchema validated the document");
                 description.append(cstr!("collections"), collections);
+                (name, description)
+            }),
+            Reply::SchemaFailures(page) => convert_page(page, |(name, failure)| {
+                let description = rawdoc! {
+                    "database": name.as_str(),
+                    "schema": &*failure.schema,
+                    "adoptedVersion": failure.adopted_version as i64,
+                    "failedVersion": failure.failed_version as i64,
+                    "reason": failure.reason,
+                };
                 (name, description)
             }),
             Reply::Moves(page) => convert_page(page, |item| {

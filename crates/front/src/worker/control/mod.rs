@@ -69,6 +69,7 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
         "listDatabases" => (Read, listing::list_databases),
         "listMoves" => (Read, listing::list_moves),
         "listSchemas" => (Read, listing::list_schemas),
+        "listSchemaFailures" => (Read, listing::list_schema_failures),
         "usersInfo" => (Read, listing::list_users),
         "createUser" => (Write, users::create_user),
         "createUsers" => (Write, users::create_users),
