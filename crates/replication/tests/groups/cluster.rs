@@ -1,4 +1,6 @@
 //! A seeded scheduler that connects nodes, runs their jobs and injects faults.
+//!
+//! A node can run twice. `get_second_instance` returns the id under which the tests control its second instance.
 
 use crate::context::{Output, TestContext};
 use crate::history::History;
@@ -80,7 +82,10 @@ pub struct Cluster {
     pub config: ReplicationConfig,
     pub now: Instant,
     pub random: SmallRng,
+    /// The first instance of each node, and then the second ones.
     nodes: Vec<Node>,
+    /// Each sending instance and the node whose second instance it reaches.
+    pub second_instance_links: BTreeSet<(NodeId, NodeId)>,
     pub history: History,
     pub counts: Counts,
     pub blocked_links: BTreeSet<(NodeId, NodeId)>,
@@ -99,8 +104,8 @@ impl Cluster {
     pub fn new(seed: u64, node_count: u64, config: ReplicationConfig) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let now = Instant::from_micros(1);
-        let create_node = |_| Node {
-            disk: Disk::new(random.random()),
+        let create_node = |index| Node {
+            disk: Disk::new(if index < node_count { random.random() } else { index }),
             process: None,
             is_paused: false,
             is_export_failing: false,
@@ -110,7 +115,8 @@ impl Cluster {
         let mut cluster = Self {
             config,
             now,
-            nodes: (0..node_count).map(create_node).collect(),
+            nodes: (0..2 * node_count).map(create_node).collect(),
+            second_instance_links: BTreeSet::new(),
             random,
             history: History::default(),
             counts: Counts::default(),
@@ -141,7 +147,45 @@ impl Cluster {
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u64 / 2).map(NodeId)
+    }
+
+    pub fn list_instances(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.nodes.len() as u64).map(NodeId)
+    }
+
+    pub fn get_second_instance(&self, node: NodeId) -> NodeId {
+        NodeId(node.0 + self.nodes.len() as u64 / 2)
+    }
+
+    /// Returns the id by which the other nodes know `instance`.
+    fn get_name(&self, instance: NodeId) -> NodeId {
+        NodeId(instance.0 % (self.nodes.len() as u64 / 2))
+    }
+
+    fn resolve_name(&self, sender: NodeId, name: NodeId) -> NodeId {
+        if self.second_instance_links.contains(&(sender, name)) { self.get_second_instance(name) } else { name }
+    }
+
+    /// Starts a second instance of `node`, which every other node then reaches instead of the first.
+    pub fn start_second_instance(&mut self, node: NodeId, disk: Disk) -> NodeId {
+        let instance = self.get_second_instance(node);
+        self.second_instance_links.extend(self.list_instances().map(|sender| (sender, node)));
+        self.replace_disk(instance, disk);
+        instance
+    }
+
+    /// Crashes both instances of `node`, and starts it again on the disk of `kept_instance`.
+    pub fn merge_instances(&mut self, node: NodeId, kept_instance: NodeId) {
+        [node, self.get_second_instance(node)].into_iter().for_each(|instance| self.crash_node(instance));
+        self.second_instance_links.retain(|(_, name)| *name != node);
+        self.nodes.swap(node.0 as usize, kept_instance.0 as usize);
+        self.get_node(node).disk.files.set_capacity_bytes(1 << 40);
+        self.restart_node(node);
+    }
+
+    pub fn get_failure(&self, instance: NodeId) -> Option<&str> {
+        self.get_process(instance)?.replication.get_failure()
     }
 
     pub fn get_node(&mut self, node: NodeId) -> &mut Node {
@@ -157,7 +201,8 @@ impl Cluster {
     }
 
     pub fn try_start_node(&mut self, id: NodeId) -> io::Result<()> {
-        let (context, config) = (TestContext::new(id, self.now, self.random.random()), self.config.clone());
+        let (context, config) =
+            (TestContext::new(self.get_name(id), self.now, self.random.random()), self.config.clone());
         let node = self.get_node(id);
         node.process = Some(Process::open(context, config, &mut node.disk)?);
         self.update_process(id, |_, _| ());
@@ -186,7 +231,8 @@ impl Cluster {
     /// Crashes the node and resets its connections.
     pub fn kill_node(&mut self, node: NodeId) {
         self.crash_node(node);
-        self.list_nodes().for_each(|peer| self.transmit_input(node, peer, false, Input::Disconnection(node)));
+        let name = self.get_name(node);
+        self.list_nodes().for_each(|peer| self.transmit_input(node, peer, false, Input::Disconnection(name)));
     }
 
     pub fn restart_node(&mut self, node: NodeId) {
@@ -201,7 +247,7 @@ impl Cluster {
     }
 
     pub fn isolate_node(&mut self, node: NodeId) {
-        self.blocked_links.extend(self.list_nodes().flat_map(|peer| [(node, peer), (peer, node)]));
+        self.blocked_links.extend(self.list_instances().flat_map(|peer| [(node, peer), (peer, node)]));
     }
 
     pub fn discard_replica(&mut self, node: NodeId, shard: ShardId) {
@@ -235,10 +281,11 @@ impl Cluster {
         match output {
             Output::Message(to, batch) => {
                 self.counts.batch_count += 1;
+                let (name, to) = (self.get_name(from), self.resolve_name(from, to));
                 if self.random.random_bool(self.fault_probability) {
-                    self.schedule_input(to, 0..2_000_000, Input::Message(from, batch.clone()));
+                    self.schedule_input(to, 0..2_000_000, Input::Message(name, batch.clone()));
                 }
-                self.transmit_input(from, to, batch.is_bulk, Input::Message(from, batch));
+                self.transmit_input(from, to, batch.is_bulk, Input::Message(name, batch));
             }
             Output::Job(id, job) => {
                 self.counts.sync_count += u64::from(job.class == JobClass::Log);
@@ -248,7 +295,8 @@ impl Cluster {
         }
     }
 
-    fn send_snapshot(&mut self, from: NodeId, to: NodeId, shard: ShardId, snapshot: Snapshot) {
+    fn send_snapshot(&mut self, from: NodeId, name: NodeId, shard: ShardId, snapshot: Snapshot) {
+        let to = self.resolve_name(from, name);
         self.counts.snapshot_count += 1;
         if self.random.random_bool(self.fault_probability) {
             self.schedule_input(to, 0..5_000_000, Input::Snapshot(shard, snapshot.clone()));
@@ -256,7 +304,7 @@ impl Cluster {
         if !self.get_node(from).is_export_failing {
             self.transmit_input(from, to, true, Input::Snapshot(shard, snapshot));
         }
-        self.schedule_input(from, 10_000..300_000, Input::SnapshotFinished(shard, to));
+        self.schedule_input(from, 10_000..300_000, Input::SnapshotFinished(shard, name));
     }
 
     fn transmit_input(&mut self, from: NodeId, to: NodeId, is_bulk: bool, input: Input) {
@@ -281,7 +329,7 @@ impl Cluster {
 
     fn find_next_step(&self) -> Option<(Instant, NodeId)> {
         let running =
-            self.nodes.iter().zip(self.list_nodes()).filter(|(node, _)| node.process.is_some() && !node.is_paused);
+            self.nodes.iter().zip(self.list_instances()).filter(|(node, _)| node.process.is_some() && !node.is_paused);
         running
             .map(|(node, id)| (node.inputs.keys().next().map_or(node.flush_time, |key| key.0.min(node.flush_time)), id))
             .min()
@@ -303,14 +351,23 @@ impl Cluster {
 
     /// Checks that no replaced leader could get a read confirmed, even if it could reach every running node.
     fn check_claims(&self) {
-        for (node, process) in self.list_nodes().filter_map(|node| Some((node, self.get_process(node)?))) {
+        for (node, process) in self.list_instances().filter_map(|node| Some((node, self.get_process(node)?))) {
             for (&shard, &term) in
                 process.leader_terms.iter().filter(|&(&shard, &term)| term < self.history.get_leader_term(shard))
             {
                 let claim = process.replication.get_term_claim(shard, term).expect("a leader has a claim");
-                let verdict =
-                    claim.check_answers(node, |voter| self.get_process(voter)?.replication.get_probe_answer(shard));
-                assert_ne!(verdict, ClaimVerdict::Confirmed, "stale claim: shard={shard} term={term}");
+                let get_answer = |instance| self.get_process(instance)?.replication.get_probe_answer(shard);
+                // Bit `n` selects the instance of node `n` that answers.
+                for instance_bits in 0..1 << self.list_nodes().count() {
+                    let verdict = claim.check_answers(self.get_name(node), |voter| {
+                        get_answer(if instance_bits >> voter.0 & 1 == 1 {
+                            self.get_second_instance(voter)
+                        } else {
+                            voter
+                        })
+                    });
+                    assert_ne!(verdict, ClaimVerdict::Confirmed, "stale claim: shard={shard} term={term}");
+                }
             }
         }
     }
@@ -327,7 +384,7 @@ impl Cluster {
     }
 
     fn format_replicas(&self) -> String {
-        let replicas = (0..4).flat_map(|index| self.list_nodes().map(move |node| (get_shard(index), node)));
+        let replicas = (0..4).flat_map(|index| self.list_instances().map(move |node| (get_shard(index), node)));
         replicas
             .filter_map(|(shard, node)| Some(format!("{shard} {node:?} {:?}\n", self.get_status(node, shard)?)))
             .collect()
@@ -336,7 +393,7 @@ impl Cluster {
     /// Returns the node that serves in the latest term in which any has served.
     pub fn find_leader(&self, shard: ShardId) -> Option<NodeId> {
         let term = self.history.get_leader_term(shard);
-        self.list_nodes()
+        self.list_instances()
             .find(|&node| self.get_process(node).is_some_and(|process| process.leader_terms.get(&shard) == Some(&term)))
     }
 
@@ -391,7 +448,7 @@ impl Cluster {
         let get_state = |history: &History| (history.get_leader_term(SHARD), history.get_applied_index(SHARD));
         let expected = get_state(&self.history);
         for _ in 0..10 {
-            self.list_nodes().for_each(|node| _ = self.propose_entry(node, SHARD, 10));
+            self.list_instances().for_each(|node| _ = self.propose_entry(node, SHARD, 10));
             self.advance_time(1000);
         }
         assert_eq!(get_state(&self.history), expected);

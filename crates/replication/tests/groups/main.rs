@@ -5,6 +5,7 @@ mod context;
 mod disk_tests;
 mod election_tests;
 mod history;
+mod instance_tests;
 mod membership_tests;
 mod node;
 mod random_tests;

@@ -70,7 +70,42 @@ impl Run {
         self.cluster.advance_time(duration_ms);
     }
 
+    fn has_second_instance(&self, node: NodeId) -> bool {
+        self.cluster.get_process(self.cluster.get_second_instance(node)).is_some()
+    }
+
+    /// Starts a second instance of a node, changes who reaches it, or ends it.
+    fn run_instance_step(&mut self) {
+        let nodes: Vec<_> = self.cluster.list_nodes().collect();
+        let [node, peer] = [(); 2].map(|()| *nodes.choose(&mut self.cluster.random).unwrap());
+        let (second, step) = (self.cluster.get_second_instance(node), self.cluster.random.random_range(0..100));
+        if !self.has_second_instance(node) {
+            if step < 10 && self.reserve_damage(node) {
+                let is_empty = self.cluster.random.random();
+                let disk = if is_empty { Disk::new(0) } else { create_usable_copy(&self.cluster.get_node(node).disk) };
+                self.cluster.start_second_instance(node, disk);
+            }
+            return;
+        }
+        match step {
+            0 => self.cluster.merge_instances(node, node),
+            1 => self.cluster.merge_instances(node, second),
+            2..6 => self.cluster.second_instance_links.retain(|(_, name)| *name != node),
+            6..14 => _ = self.cluster.second_instance_links.remove(&(peer, node)),
+            14..22 => _ = self.cluster.second_instance_links.insert((peer, node)),
+            22..26 => self.cluster.isolate_node(peer),
+            _ => _ = self.cluster.propose_entry(second, get_shard(step % SHARD_COUNT), 100),
+        }
+    }
+
     fn repair_node(&mut self, node: NodeId) {
+        if let Some(reason) = self.cluster.get_failure(node) {
+            assert!(!reason.contains("lacks entry"), "{reason}");
+            if reason.contains("superseded") {
+                // It keeps running, because safety must not depend on its exit.
+                return assert!(self.has_second_instance(node), "{reason}");
+            }
+        }
         self.cluster.get_node(node).is_paused = false;
         self.cluster.get_node(node).disk.files.set_capacity_bytes(1 << 40);
         if self.cluster.get_process(node).is_none_or(|process| process.replication.get_failure().is_some()) {
@@ -91,13 +126,23 @@ impl Run {
         }
     }
 
-    fn damage_node(&mut self, node: NodeId, shard: ShardId) {
-        let is_damaged = |node: &NodeId| (0..SHARD_COUNT).any(|index| !self.is_healthy(*node, get_shard(index)));
+    /// Returns false if the damaged nodes would no longer be a minority with `node`.
+    fn reserve_damage(&mut self, node: NodeId) -> bool {
+        let is_damaged = |node: &NodeId| {
+            self.has_second_instance(*node) || (0..SHARD_COUNT).any(|index| !self.is_healthy(*node, get_shard(index)))
+        };
         let damaged_nodes: BTreeSet<_> = self.damaged_nodes.iter().copied().filter(is_damaged).chain([node]).collect();
-        if damaged_nodes.len() > self.voter_count / 2 {
+        let is_minority = damaged_nodes.len() <= self.voter_count / 2;
+        if is_minority {
+            self.damaged_nodes = damaged_nodes;
+        }
+        is_minority
+    }
+
+    fn damage_node(&mut self, node: NodeId, shard: ShardId) {
+        if !self.reserve_damage(node) {
             return;
         }
-        self.damaged_nodes = damaged_nodes;
         match (self.cluster.random.random_range(0..5), self.old_disks.get(&node)) {
             (0, _) => self.cluster.discard_replica(node, shard),
             (1, _) => {
@@ -122,8 +167,18 @@ impl Run {
     }
 
     /// Returns each shard's final term and index.
-    fn finish_run(mut self) -> Vec<(u64, u64)> {
-        (0..STEP_COUNT).for_each(|_| self.run_step());
+    fn finish_run(mut self, has_second_instances: bool) -> Vec<(u64, u64)> {
+        for _ in 0..STEP_COUNT {
+            self.run_step();
+            if has_second_instances {
+                self.run_instance_step();
+            }
+        }
+        for node in self.cluster.list_nodes() {
+            if self.has_second_instance(node) {
+                self.cluster.merge_instances(node, node);
+            }
+        }
         self.cluster.blocked_links.clear();
         self.cluster.fault_probability = 0.0;
         for _ in 0..2 {
@@ -147,17 +202,27 @@ fn create_usable_copy(disk: &Disk) -> Disk {
     copy
 }
 
-#[test]
-fn survive_random_faults() {
+fn run_seeds(has_second_instances: bool) {
     let seeds = std::env::var("HEARTHDB_REPLICATION_SEEDS").unwrap_or("0..54".to_owned());
     let (start, end) = seeds.split_once("..").expect("HEARTHDB_REPLICATION_SEEDS has the form START..END");
     let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
-    let failed_seeds: Vec<_> =
-        seeds.filter(|&seed| std::panic::catch_unwind(|| Run::new(seed).finish_run()).is_err()).collect();
+    let failed_seeds: Vec<_> = seeds
+        .filter(|&seed| std::panic::catch_unwind(|| Run::new(seed).finish_run(has_second_instances)).is_err())
+        .collect();
     assert_eq!(failed_seeds, [], "these seeds failed");
 }
 
 #[test]
+fn survive_random_faults() {
+    run_seeds(false);
+}
+
+#[test]
+fn survive_random_faults_with_second_instances() {
+    run_seeds(true);
+}
+
+#[test]
 fn replay_seed_identically() {
-    assert_eq!(Run::new(7).finish_run(), Run::new(7).finish_run());
+    assert_eq!(Run::new(7).finish_run(true), Run::new(7).finish_run(true));
 }

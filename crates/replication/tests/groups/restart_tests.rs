@@ -1,8 +1,9 @@
 //! The restart quorum rule, group creation and the operator's override.
 
-use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config};
+use crate::cluster::{A, B, C, Cluster, D, SHARD, create_small_config};
 use crate::node::Disk;
 use hearthdb_base::NodeId;
+use hearthdb_protocol::replication::QuorumOverride;
 use hearthdb_replication::{MembershipChange, WaitReason};
 
 fn assert_wait_reason(
@@ -167,4 +168,88 @@ fn replace_leader_that_cannot_send_snapshot_needed_for_quorum() {
     cluster.replace_disk(C, Disk::new(0));
     cluster.wait_for_convergence(SHARD);
     assert_eq!(cluster.find_leader(SHARD), Some(B));
+}
+
+/// Lets C override A and B after they have committed `lost_entry_count` entries and held two elections without it.
+fn override_lagging_survivor(seed: u64, lost_entry_count: usize) -> Cluster {
+    let mut cluster = Cluster::with_group(seed);
+    let common_index = cluster.history.get_applied_index(SHARD);
+    cluster.isolate_node(C);
+    for (leader, successor) in [(A, B), (B, A)] {
+        cluster.update_replication(leader, |replication| replication.transfer_leadership(SHARD, successor).unwrap());
+        cluster.advance_time(100);
+    }
+    cluster.commit_entries(SHARD, lost_entry_count);
+    cluster.advance_time(1000);
+    [A, B].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.history.forget_entries(SHARD, common_index);
+    cluster.update_replication(C, |replication| replication.override_quorum(SHARD, &[A, B]));
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(C));
+    cluster
+}
+
+/// Starts lost nodes, which first apply the committed entries of the abandoned history.
+fn start_lost_nodes(cluster: &mut Cluster, nodes: &[NodeId]) {
+    let history = std::mem::take(&mut cluster.history);
+    nodes.iter().for_each(|node| cluster.start_node(*node));
+    cluster.advance_time(100);
+    cluster.history = history;
+    cluster.blocked_links.clear();
+}
+
+#[test]
+fn record_an_override_durably_in_a_term_that_the_lost_nodes_never_reached() {
+    let mut cluster = override_lagging_survivor(9, 1);
+    let term = cluster.history.get_leader_term(SHARD);
+    assert!(term > 1000, "term={term}");
+    cluster.restart_node(C);
+    cluster.wait_for_convergence(SHARD);
+    cluster.commit_entries(SHARD, 600);
+    cluster.blocked_links.clear();
+    cluster.change_membership(MembershipChange::AddLearner(D));
+    cluster.wait_for_convergence(SHARD);
+    for node in [C, D] {
+        assert_eq!(
+            cluster.get_status(node, SHARD).unwrap().membership.overrides,
+            [QuorumOverride { term, surviving_term: 1 }]
+        );
+    }
+}
+
+#[test]
+fn remove_lost_nodes_that_return_on_their_old_disks() {
+    let mut cluster = override_lagging_survivor(10, 10);
+    let term = cluster.history.get_leader_term(SHARD);
+    start_lost_nodes(&mut cluster, &[A, B]);
+    cluster.wait_until(|cluster| [A, B].iter().all(|node| cluster.get_status(*node, SHARD).is_none()));
+    assert_eq!((cluster.find_leader(SHARD), cluster.history.get_leader_term(SHARD)), (Some(C), term));
+}
+
+#[test]
+fn rebuild_a_lost_node_that_has_truncated_its_log_beyond_the_leaders_end() {
+    let mut cluster = override_lagging_survivor(11, 1000);
+    cluster.change_membership(MembershipChange::AddLearner(A));
+    start_lost_nodes(&mut cluster, &[A]);
+    cluster.change_membership(MembershipChange::PromoteLearner(A));
+    cluster.wait_for_convergence(SHARD);
+}
+
+#[test]
+fn stop_and_keep_the_data_if_a_leader_lacks_a_commit_without_an_override() {
+    let mut cluster = Cluster::with_group(12);
+    let old_disks = [A, B, C].map(|node| (node, cluster.get_node(node).disk.copy_disk()));
+    cluster.commit_entries(SHARD, 10);
+    cluster.wait_for_convergence(SHARD);
+    let (complete_disk, index) = (cluster.get_node(C).disk.copy_disk(), cluster.history.get_applied_index(SHARD));
+    [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.history = Default::default();
+    old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+    cluster.wait_for_convergence(SHARD);
+    let leader = cluster.find_leader(SHARD).unwrap();
+    let follower = if leader == C { B } else { C };
+    cluster.crash_node(follower);
+    cluster.get_node(follower).disk = complete_disk;
+    start_lost_nodes(&mut cluster, &[follower]);
+    cluster.wait_until(|cluster| cluster.get_failure(follower).is_some_and(|reason| reason.contains("lacks entry")));
+    assert_eq!(cluster.get_status(follower, SHARD).unwrap().last_index, index);
 }
