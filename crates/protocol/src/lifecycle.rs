@@ -1,9 +1,9 @@
 //! Requests that create, drop and move a database, sent by the catalog to the leaders of data shards.
 //!
 //! The catalog runs one operation per database at a time, and repeats each step until it is answered. Data shards
-//! never call the catalog.
+//! call the catalog only after a quorum override.
 //!
-//! - A move: `Move` at the source until `Moved`; `Activate` at the target, and the new home in the catalog; `Release`
+//! - A move: `Move` at the source until `Moved`; `CompleteMove` at the target, and the new home in the catalog; `Release`
 //!   at the source.
 //! - A cancellation: `CancelMove` at the source. On `Moved`, finish the move. On `Done`, `Discard` at the target.
 //!
@@ -11,8 +11,10 @@
 //! database need not wait for them.
 
 use crate::data::Home;
+use crate::transfer::AttemptId;
 use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Positive, and higher for each later move of a database.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,6 +32,7 @@ pub enum LifecycleOperation {
     Create {
         name: String,
     },
+    /// Answered with `Moved`, and without effect, if the database has left the shard.
     Drop,
     /// Answered with `Moved`, or with `Moving` after about a second.
     Move {
@@ -41,8 +44,22 @@ pub enum LifecycleOperation {
         move_id: MoveId,
         source_epoch: u64,
     },
+    /// From the source, so that the target serves without waiting for the catalog.
     Activate {
         epoch: u64,
+    },
+    /// Like `Activate`. A target that has lost its copy in a quorum override answers with `Moved` instead, and names
+    /// `source` at a later epoch, where the copy that has not been released serves again.
+    CompleteMove {
+        epoch: u64,
+        source: Home,
+    },
+    /// From a source that may have lost its decision in a quorum override. The target activates a copy that one of
+    /// `attempts` has prepared. It answers with `Moved` if it has served an epoch after `source_epoch`. Otherwise it
+    /// rejects the attempts before the end of `attempts` from then on, and answers with `Done`.
+    ResolveMove {
+        source_epoch: u64,
+        attempts: Range<AttemptId>,
     },
     /// Deletes the copy that served `source_epoch`.
     Release {

@@ -30,6 +30,8 @@ impl TransferRequest {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransferPart {
+    /// The database's name, in part 0.
+    pub name: Option<String>,
     /// The next chunk of the source's snapshot.
     pub chunk: Option<Bytes>,
     /// Keys written since that snapshot; `None` deletes.
@@ -40,7 +42,6 @@ pub struct TransferPart {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferSeal {
-    pub name: String,
     /// The epoch at which the copy will serve.
     pub epoch: u64,
     /// CRC-32C over all parts.

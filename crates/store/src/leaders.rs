@@ -9,7 +9,7 @@ use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::Request;
 use hearthdb_protocol::service::{Caller, LeaderContext, ShardService};
 use hearthdb_protocol::worker::Context;
-use hearthdb_transaction::{DataService, WorkerResources};
+use hearthdb_transaction::{DataService, OverriddenDataService, WorkerResources};
 use std::collections::BTreeMap;
 
 /// Further requests for a service that is about to start are answered with `NotLeader`.
@@ -76,8 +76,10 @@ impl Leaders {
             return;
         };
         let state = LeaderState::new(id, metadata.membership.overrides);
-        let service: Box<dyn ShardService> = if shard.is_data() {
+        let service: Box<dyn ShardService> = if shard.is_data() && state.overrides.is_empty() {
             Box::new(DataService::new(self.transaction_resources.clone()))
+        } else if shard.is_data() {
+            Box::new(OverriddenDataService::new(self.transaction_resources.clone()))
         } else if shard == ShardId::CATALOG {
             Box::new(CatalogService::new(host.settings.catalog.clone().expect("only catalog nodes host the catalog")))
         } else if shard == ShardId::for_directory(shard.region) {

@@ -4,19 +4,23 @@
 //! left to change, and responds. Repeated and delayed requests take the same path.
 
 mod ownership;
+mod reconciliation;
 mod sweep;
 
 pub(crate) use ownership::{OwnershipCheck, build_absence_response};
 pub use sweep::OverriddenDataService;
 
 use crate::database::Database;
-use crate::record::{ActivatedCopy, DatabaseRecord, RECORD_KEYSPACE, Residence};
+use crate::record::{DatabaseRecord, RECORD_KEYSPACE, Residence};
 use crate::serving::ServingCopy;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, read_or_prefetch};
+use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::transfer::AttemptId;
+use std::ops::Range;
 
 impl Database {
     pub fn load_record(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
@@ -30,7 +34,10 @@ impl Database {
     }
 
     /// Proposes `record` in place of the current one, and deletes the keyspaces that it no longer names.
-    pub fn propose_record(&mut self, shard: &mut Shard<'_>, record: DatabaseRecord) {
+    pub fn propose_record(&mut self, shard: &mut Shard<'_>, mut record: DatabaseRecord) {
+        if record.list_keyspaces().next().is_none() {
+            record.name.clear();
+        }
         let previous = std::mem::replace(&mut self.record, record);
         let key = DatabaseRecord::build_key(shard.database);
         self.record_proposal = Some(shard.propose(|batch| {
@@ -48,12 +55,16 @@ impl Database {
 
     /// Starts serving a prepared copy. A request for its epoch proves that the source has decided the move, and the
     /// copy is the decided one: that attempt was prepared here, and no later attempt for the epoch can exist.
+    ///
+    /// A later epoch that no copy was prepared for proves that the target of the last move has returned the database.
     pub fn activate_if_prepared(&mut self, shard: &mut Shard<'_>, epoch: u64) -> Result<(), Blocked> {
-        let Some(incoming) = self.record.incoming.filter(|copy| copy.prepared_epoch == Some(epoch)) else {
-            return Ok(());
+        let keyspace = match (self.record.get_prepared_copy(), self.record.residence, self.record.retired) {
+            (Some((prepared_epoch, keyspace)), ..) if prepared_epoch == epoch => keyspace,
+            (_, Residence::Moved(home), Some(retired)) if epoch == home.epoch + 1 => retired.keyspace,
+            _ => return Ok(()),
         };
-        let copy = ActivatedCopy { epoch, keyspace: incoming.keyspace, start_index: shard.context.get_applied_index() };
-        self.update_record(shard, |record| (record.residence, record.incoming) = (Residence::Serving(copy), None))
+        let start_index = shard.context.get_applied_index();
+        self.update_record(shard, |record| record.activate_copy(keyspace, epoch, start_index))
     }
 
     pub fn handle_lifecycle(
@@ -65,9 +76,17 @@ impl Database {
         let mut response = LifecycleResponse::Done;
         match *operation {
             LifecycleOperation::Create { ref name } => self.create_database(shard, name)?,
-            LifecycleOperation::Drop => self.update_record(shard, |record| {
-                *record = DatabaseRecord { residence: Residence::Dropped, ..DatabaseRecord::default() };
-            })?,
+            LifecycleOperation::Drop => match self.record.residence {
+                // Only a catalog that has lost the move sends this here.
+                Residence::Moved(home) => response = LifecycleResponse::Moved(home),
+                _ => self.update_record(shard, |record| *record = DatabaseRecord::build_dropped_record())?,
+            },
+            LifecycleOperation::CompleteMove { epoch, source } => {
+                response = self.complete_move(shard, epoch, source)?
+            }
+            LifecycleOperation::ResolveMove { source_epoch, ref attempts } => {
+                response = self.resolve_move(shard, source_epoch, attempts)?;
+            }
             LifecycleOperation::Activate { epoch } => self.activate_if_prepared(shard, epoch)?,
             LifecycleOperation::Release { source_epoch } => self.update_record(shard, |record| {
                 record.retired.take_if(|copy| copy.epoch <= source_epoch);
@@ -103,25 +122,65 @@ impl Database {
     /// Returns the answer to a move of `source_epoch` if the shard no longer serves that epoch.
     fn check_source(&mut self, shard: &mut Shard<'_>, source_epoch: u64) -> Result<Option<LifecycleResponse>, Blocked> {
         self.activate_if_prepared(shard, source_epoch)?;
-        Ok(self.get_move_outcome(source_epoch))
+        Ok(self.get_move_outcome(shard, source_epoch))
     }
 
-    pub fn get_move_outcome(&self, source_epoch: u64) -> Option<LifecycleResponse> {
-        match self.record.residence {
-            Residence::Serving(copy) if copy.epoch == source_epoch => None,
-            Residence::Moved(home) if home.epoch == source_epoch + 1 => Some(LifecycleResponse::Moved(home)),
-            _ => Some(LifecycleResponse::NotHere),
+    pub fn get_move_outcome(&self, shard: &Shard<'_>, source_epoch: u64) -> Option<LifecycleResponse> {
+        let is_serving = self.record.get_serving_copy().is_some_and(|copy| copy.epoch == source_epoch);
+        let later_home = self.find_later_home(shard, source_epoch);
+        (!is_serving).then(|| later_home.map_or(LifecycleResponse::NotHere, LifecycleResponse::Moved))
+    }
+
+    fn find_later_home(&self, shard: &Shard<'_>, epoch: u64) -> Option<Home> {
+        self.record.get_home(shard.context.get_shard()).filter(|home| home.epoch > epoch)
+    }
+
+    fn complete_move(&mut self, shard: &mut Shard<'_>, epoch: u64, source: Home) -> Result<LifecycleResponse, Blocked> {
+        self.activate_if_prepared(shard, epoch)?;
+        let is_copy_lost = !shard.context.list_quorum_overrides().is_empty()
+            && self.record.residence != Residence::Dropped
+            && self.record.get_home(shard.context.get_shard()).is_none_or(|home| home.epoch < epoch);
+        // Two shards that have both lost the database would otherwise return it to each other indefinitely.
+        if is_copy_lost && !self.record.is_returned {
+            tracing::warn!(database = shard.database.0, "returning a database whose move a quorum override has lost");
+            let residence = Residence::Moved(Home { epoch: epoch + 1, ..source });
+            self.update_record(shard, |record| {
+                (record.residence, record.incoming, record.is_returned) = (residence, None, true)
+            })?;
         }
+        Ok(self.find_later_home(shard, epoch).map_or(LifecycleResponse::Done, LifecycleResponse::Moved))
+    }
+
+    fn resolve_move(
+        &mut self,
+        shard: &mut Shard<'_>,
+        source_epoch: u64,
+        attempts: &Range<AttemptId>,
+    ) -> Result<LifecycleResponse, Blocked> {
+        if let Some((epoch, _)) = self.record.get_prepared_copy()
+            && self.record.last_attempt.is_some_and(|attempt| attempts.contains(&attempt))
+        {
+            self.activate_if_prepared(shard, epoch)?;
+        }
+        if let Some(home) = self.find_later_home(shard, source_epoch) {
+            return Ok(LifecycleResponse::Moved(home));
+        }
+        // Otherwise a delayed seal and a duplicate of this request could activate a copy after the source has resumed.
+        if self.record.last_attempt < Some(attempts.end) {
+            self.update_record(shard, |record| (record.last_attempt, record.incoming) = (Some(attempts.end), None))?;
+        }
+        Ok(LifecycleResponse::Done)
     }
 
     fn create_database(&mut self, shard: &mut Shard<'_>, name: &str) -> Result<(), Blocked> {
         if self.record != DatabaseRecord::default() {
             return Ok(());
         }
-        let start_index = shard.context.get_applied_index();
-        let residence =
-            Residence::Serving(ActivatedCopy { epoch: 1, keyspace: shard.allocate_keyspace(), start_index });
-        self.update_record(shard, |record| (record.name, record.residence) = (name.to_owned(), residence))
+        let (keyspace, start_index) = (shard.allocate_keyspace(), shard.context.get_applied_index());
+        self.update_record(shard, |record| {
+            record.name = name.to_owned();
+            record.activate_copy(keyspace, 1, start_index);
+        })
     }
 
     fn cancel_move(&mut self, shard: &mut Shard<'_>, move_id: MoveId) -> Result<(), Blocked> {

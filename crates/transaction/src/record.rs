@@ -6,7 +6,7 @@
 mod stored;
 
 use bytes::Bytes;
-use hearthdb_base::DatabaseId;
+use hearthdb_base::{DatabaseId, ShardId};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::transfer::AttemptId;
@@ -62,9 +62,15 @@ pub(crate) struct DatabaseRecord {
     pub last_abandoned_attempt: Option<AttemptId>,
     /// The term of the last quorum override after which the record was compared with the catalog, or 0.
     pub checked_override_term: u64,
+    /// The shard lost the copy of a decided move in a quorum override, and `residence` names that move's source.
+    pub is_returned: bool,
 }
 
 impl DatabaseRecord {
+    pub fn build_dropped_record() -> Self {
+        Self { residence: Residence::Dropped, ..Self::default() }
+    }
+
     pub fn build_key(database: DatabaseId) -> [u8; 8] {
         database.0.to_be_bytes()
     }
@@ -74,6 +80,39 @@ impl DatabaseRecord {
             Residence::Serving(copy) => Some(copy),
             _ => None,
         }
+    }
+
+    /// Returns the epoch and the keyspace of the incoming copy if it is complete.
+    pub fn get_prepared_copy(&self) -> Option<(u64, KeyspaceId)> {
+        self.incoming.and_then(|copy| Some((copy.prepared_epoch?, copy.keyspace)))
+    }
+
+    /// Returns the newest home that the record knows. `own_shard` is the shard that stores the record.
+    pub fn get_home(&self, own_shard: ShardId) -> Option<Home> {
+        match self.residence {
+            Residence::Serving(copy) => Some(Home { shard: own_shard, epoch: copy.epoch }),
+            Residence::Moved(home) => Some(home),
+            Residence::Absent | Residence::Dropped => None,
+        }
+    }
+
+    /// Makes the copy in `keyspace` serve `epoch`. Any other serving copy is given up.
+    pub fn activate_copy(&mut self, keyspace: KeyspaceId, epoch: u64, start_index: u64) {
+        self.residence = Residence::Serving(ActivatedCopy { epoch, keyspace, start_index });
+        self.incoming.take_if(|copy| copy.keyspace == keyspace);
+        self.retired.take_if(|copy| copy.keyspace == keyspace);
+        self.is_returned = false;
+    }
+
+    /// Records that the database has moved to `home`, and keeps the serving copy until the catalog releases it.
+    pub fn retire_copy(&mut self, home: Home) {
+        self.retired = self.get_serving_copy().or(self.retired);
+        self.residence = Residence::Moved(home);
+    }
+
+    /// Returns whether the record holds a copy, and has not been compared with the catalog since the override.
+    pub fn is_unchecked(&self, override_term: u64) -> bool {
+        self.checked_override_term < override_term && !self.name.is_empty()
     }
 
     /// Returns the keyspaces that the record keeps alive.

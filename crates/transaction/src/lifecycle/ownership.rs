@@ -1,20 +1,170 @@
-//! Compares a database's record with the catalog after a quorum override.
+//! Compares a database's record with the catalog after a quorum override, before any task may use it.
+//!
+//! The lost entries may have dropped the database or moved it away, so the record cannot be trusted. The catalog knows
+//! every ended operation. Only the target knows the outcome of a move that is still running, so it is asked next.
+//!
+//! # Invariants
+//! - No task runs while the record holds a copy and `checked_override_term` is before the shard's last override. That
+//!   includes a record that is created afterwards, whose request may be a delayed duplicate.
+//! - The check ends with one record change, so a later leader either has its result or repeats it.
 
+use super::reconciliation::reconcile_record;
 use crate::database::Database;
-use crate::shard::Shard;
+use crate::record::DatabaseRecord;
+use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, TaskKind};
-use hearthdb_protocol::data::DataResponse;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DatabaseLocation, Reply};
+use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{CallError, LeaderContext};
+use hearthdb_protocol::transfer::AttemptId;
+use std::ops::Range;
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// After a failed check, tasks fail for this long before one of them starts the next.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
-pub(crate) struct OwnershipCheck {}
+pub(crate) enum OwnershipCheck {
+    #[default]
+    Idle,
+    Locating(CallId),
+    /// The record is reconciled with the catalog, but not proposed.
+    Resolving(CallId, Box<DatabaseRecord>),
+    Failed {
+        reason: String,
+        retry_at: Instant,
+    },
+}
 
-pub(crate) fn build_absence_response(_: &Shard<'_>) -> DataResponse {
-    DataResponse::NotHere
+impl OwnershipCheck {
+    pub fn owns_call(&self, call: CallId) -> bool {
+        matches!(*self, Self::Locating(own) | Self::Resolving(own, _) if own == call)
+    }
+}
+
+/// Returns the term of the last override that requires a check, or 0.
+pub(super) fn get_override_term(context: &dyn LeaderContext) -> u64 {
+    let last = context.list_quorum_overrides().last();
+    last.filter(|_| !is_planted(PlantedBug::NoCatalogCheckAfterOverride)).map_or(0, |last| last.term)
+}
+
+/// Returns the response to a request for an epoch that the shard knows nothing of.
+pub(crate) fn build_absence_response(shard: &Shard<'_>) -> DataResponse {
+    if shard.context.list_quorum_overrides().is_empty() { DataResponse::NotHere } else { DataResponse::Lost }
+}
+
+fn start_call(shard: &mut Shard<'_>, destination: ShardId, request: Request) -> CallId {
+    let call = shard.context.start_call(destination, request, CALL_TIMEOUT);
+    shard.state.calls.insert(call, shard.database);
+    call
+}
+
+/// Only a request without effects is refused: an earlier delivery of any other may have been applied. Its caller
+/// sends it again.
+fn fail_task(shard: &mut Shard<'_>, task: &TaskKind, reason: &str) {
+    if let TaskKind::Data(caller, request) = task
+        && matches!(request.operation, DataOperation::Read { .. } | DataOperation::Begin { .. })
+    {
+        let message = format!(
+            "the database is unavailable: after a quorum override, shard {} must confirm that it is the home, but {reason}",
+            shard.context.get_shard()
+        );
+        let response = DataResponse::Refused { code: ErrorCode::FailedToSatisfyReadPreference.get_number(), message };
+        shard.send_response(*caller, Response::Data(response), Validity::CurrentTerm);
+    }
 }
 
 impl Database {
-    /// Returns whether the task may run.
-    pub fn check_ownership(&mut self, _: &mut Shard<'_>, _: &TaskKind) -> Result<bool, Blocked> {
-        Ok(true)
+    pub fn is_unchecked(&self, shard: &Shard<'_>) -> bool {
+        self.record.is_unchecked(get_override_term(shard.context))
+    }
+
+    /// Returns whether the task may run. After `false` it has ended.
+    pub fn check_ownership(&mut self, shard: &mut Shard<'_>, task: &TaskKind) -> Result<bool, Blocked> {
+        if !self.is_unchecked(shard) {
+            return Ok(true);
+        }
+        match &self.ownership_check {
+            OwnershipCheck::Locating(_) | OwnershipCheck::Resolving(..) => {}
+            OwnershipCheck::Failed { reason, retry_at } if shard.now < *retry_at => {
+                fail_task(shard, task, reason);
+                return Ok(false);
+            }
+            OwnershipCheck::Idle | OwnershipCheck::Failed { .. } => {
+                let request =
+                    CatalogRequest::LocateDatabase { name: self.record.name.clone(), database: shard.database };
+                self.ownership_check =
+                    OwnershipCheck::Locating(start_call(shard, ShardId::CATALOG, Request::Catalog(request)));
+            }
+        }
+        Err(Blocked::Wait)
+    }
+
+    /// Handles the response to the call that `ownership_check` owns.
+    pub fn continue_ownership_check(&mut self, shard: &mut Shard<'_>, result: Result<Response, CallError>) {
+        let reason = match (std::mem::take(&mut self.ownership_check), result) {
+            (_, Ok(Response::Catalog(CatalogResponse::Completed(Ok(Reply::Location(location)))))) => {
+                return self.handle_location(shard, location.as_ref());
+            }
+            (OwnershipCheck::Resolving(_, mut record), Ok(Response::Lifecycle(response))) => {
+                if let LifecycleResponse::Moved(home) = response {
+                    record.retire_copy(home);
+                }
+                return self.finish_ownership_check(shard, *record);
+            }
+            (OwnershipCheck::Resolving(..), _) => "the target of the database's move does not answer".to_owned(),
+            (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => refusal.message,
+            _ => "the catalog does not answer".to_owned(),
+        };
+        self.ownership_check = OwnershipCheck::Failed { reason, retry_at: shard.now + RETRY_DELAY };
+        self.should_resume = true;
+    }
+
+    fn handle_location(&mut self, shard: &mut Shard<'_>, location: Option<&DatabaseLocation>) {
+        let (own_shard, applied_index) = (shard.context.get_shard(), shard.context.get_applied_index());
+        let record = reconcile_record(self.record.clone(), location, own_shard, applied_index);
+        match location {
+            Some(&DatabaseLocation { home, running_move: Some((move_id, target)), .. })
+                if home.shard == own_shard && record.get_home(own_shard) == Some(home) =>
+            {
+                let attempts = self.list_possibly_decided_attempts(shard, move_id);
+                let operation = LifecycleOperation::ResolveMove { source_epoch: home.epoch, attempts };
+                let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
+                self.ownership_check = OwnershipCheck::Resolving(start_call(shard, target, request), Box::new(record));
+            }
+            _ => self.finish_ownership_check(shard, record),
+        }
+    }
+
+    /// Returns the attempts whose decision may be among the lost entries. No surviving commit follows their freeze, so
+    /// it is safe to complete one of them whether or not it was decided. An earlier attempt was never decided, because
+    /// the surviving log continues after its term, or records it as abandoned.
+    fn list_possibly_decided_attempts(&self, shard: &Shard<'_>, move_id: MoveId) -> Range<AttemptId> {
+        let mut overrides = shard.context.list_quorum_overrides().iter();
+        let first_unchecked = overrides.find(|other| other.term > self.record.checked_override_term);
+        let surviving_term = first_unchecked.expect("the record is unchecked").surviving_term;
+        let build_bound = |source_term| AttemptId { move_id, source_term, serial: 0 };
+        let after_abandoned = self.record.last_abandoned_attempt.map(|id| AttemptId { serial: id.serial + 1, ..id });
+        let start = after_abandoned.into_iter().fold(build_bound(surviving_term), AttemptId::max);
+        start..build_bound(get_override_term(shard.context))
+    }
+
+    fn finish_ownership_check(&mut self, shard: &mut Shard<'_>, record: DatabaseRecord) {
+        if record.residence != self.record.residence {
+            tracing::warn!(
+                database = self.record.name, from = ?self.record.residence, to = ?record.residence,
+                "corrected a database's record after a quorum override"
+            );
+        }
+        self.propose_record(
+            shard,
+            DatabaseRecord { checked_override_term: get_override_term(shard.context), ..record },
+        );
     }
 }

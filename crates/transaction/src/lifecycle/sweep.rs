@@ -1,3 +1,154 @@
 //! Checks every database of an overridden shard in the background.
+//!
+//! A request would start the same check. The sweep also deletes the copies that nobody asks for, and ends the shard's
+//! dependence on the catalog. It sends `Describe` to its own shard for each unchecked record, a page at a time.
 
-pub struct OverriddenDataService;
+use super::ownership::get_override_term;
+use crate::record::{DatabaseRecord, RECORD_KEYSPACE};
+use crate::{DataService, WorkerResources};
+use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
+use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
+use rustc_hash::FxHashSet;
+use std::time::Duration;
+
+/// No database has this id. Its record's `checked_override_term` says that a sweep has finished.
+const SHARD_MARKER: DatabaseId = DatabaseId(0);
+/// Also the most checks that the sweep has in flight.
+const PAGE_RECORD_COUNT: usize = 256;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delay before another pass, after one in which a check failed.
+const PASS_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Page {
+    unchecked_databases: Vec<DatabaseId>,
+    next_database: Option<DatabaseId>,
+    is_sweep_finished: bool,
+}
+
+/// Blocks.
+fn read_page(records: &dyn Snapshot, first_database: DatabaseId, override_term: u64) -> Result<Page, ReadError> {
+    let (mut rows, mut page) = (Vec::new(), Page::default());
+    let start = DatabaseRecord::build_key(first_database);
+    let range = ScanRange { start: &start, end: &[0xff; 9], is_reverse: false, limit: PAGE_RECORD_COUNT };
+    records.scan(range, ReadMode::Blocking, &mut rows)?;
+    for (key, value) in &rows {
+        let database =
+            DatabaseId(u64::from_be_bytes(key[..].try_into().expect("the key of a record is a database id")));
+        let record = DatabaseRecord::decode_record(Some(value));
+        page.is_sweep_finished |= database == SHARD_MARKER && record.checked_override_term >= override_term;
+        page.unchecked_databases.extend(record.is_unchecked(override_term).then_some(database));
+        page.next_database = (rows.len() == PAGE_RECORD_COUNT).then_some(DatabaseId(database.0 + 1));
+    }
+    Ok(page)
+}
+
+/// The `DataService` of a shard whose history has a quorum override.
+pub struct OverriddenDataService {
+    service: Box<DataService>,
+    /// `None` during a pass, and after the last one.
+    next_pass_at: Option<Instant>,
+    page_job: Option<JobId>,
+    calls: FxHashSet<CallId>,
+    next_database: Option<DatabaseId>,
+    has_pass_failed: bool,
+}
+
+impl OverriddenDataService {
+    pub fn new(resources: WorkerResources) -> Self {
+        Self {
+            service: Box::new(DataService::new(resources)),
+            next_pass_at: Some(Instant::default()),
+            page_job: None,
+            calls: FxHashSet::default(),
+            next_database: None,
+            has_pass_failed: false,
+        }
+    }
+
+    /// Reads the next page or ends the pass, unless checks are in flight.
+    fn advance_pass(&mut self, context: &mut dyn LeaderContext) {
+        if !self.calls.is_empty() {
+            return;
+        }
+        let override_term = get_override_term(context);
+        if let Some(first_database) = self.next_database.take() {
+            let records = context.get_snapshot(RECORD_KEYSPACE);
+            let job = Job::new(JobClass::Background, move || read_page(&*records, first_database, override_term));
+            self.page_job = Some(context.spawn_job(job));
+        } else if std::mem::take(&mut self.has_pass_failed) {
+            context.set_timer(*self.next_pass_at.insert(context.get_time() + PASS_INTERVAL));
+        } else {
+            tracing::info!(shard = %context.get_shard(), "checked every database after the quorum override");
+            let marker = DatabaseRecord { checked_override_term: override_term, ..DatabaseRecord::default() };
+            let key = DatabaseRecord::build_key(SHARD_MARKER);
+            context.extend_proposal().1.put(RECORD_KEYSPACE, &key, &marker.encode_record());
+        }
+    }
+}
+
+impl ShardService for OverriddenDataService {
+    fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
+        self.service.handle_request(context, caller, request);
+    }
+
+    fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId) {
+        self.service.handle_applied(context, proposal);
+    }
+
+    fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
+        if !self.calls.remove(&call) {
+            return self.service.handle_response(context, call, result);
+        }
+        self.has_pass_failed |= result.is_err();
+        self.advance_pass(context);
+    }
+
+    fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
+        if self.page_job.take_if(|own| *own == job).is_none() {
+            return self.service.handle_job(context, job, output);
+        }
+        match *output.downcast::<Result<Page, ReadError>>().expect("the job reads a page") {
+            Ok(page) if page.is_sweep_finished => return,
+            Ok(page) => {
+                self.next_database = page.next_database;
+                for database in page.unchecked_databases {
+                    let request = LifecycleRequest { database, operation: LifecycleOperation::Describe { epoch: 0 } };
+                    self.calls.insert(context.start_call(
+                        context.get_shard(),
+                        Request::Lifecycle(request),
+                        CHECK_TIMEOUT,
+                    ));
+                }
+            }
+            Err(_) => self.has_pass_failed = true,
+        }
+        self.advance_pass(context);
+    }
+
+    fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
+        self.service.handle_timer(context);
+        if self.next_pass_at.take_if(|time| *time <= context.get_time()).is_some() {
+            self.next_database = Some(SHARD_MARKER);
+            self.advance_pass(context);
+        }
+        if let Some(time) = self.next_pass_at {
+            context.set_timer(time);
+        }
+    }
+
+    fn set_draining(&mut self, context: &mut dyn LeaderContext, is_draining: bool) {
+        self.service.set_draining(context, is_draining);
+    }
+
+    fn is_drained(&self) -> bool {
+        self.service.is_drained()
+    }
+
+    fn stop(self: Box<Self>) -> Vec<Caller> {
+        self.service.stop()
+    }
+}

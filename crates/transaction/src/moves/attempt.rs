@@ -6,6 +6,7 @@ use crate::serving::ServingCopy;
 use crate::shard::{JobContinuation, Shard};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
+use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
@@ -70,13 +71,22 @@ pub(super) enum AttemptStatus {
 
 pub(super) struct Attempt {
     pub id: AttemptId,
-    target: ShardId,
+    /// The home that the attempt prepares.
+    pub home: Home,
+    /// Until the first part is built.
+    name: Option<String>,
     phase: Phase,
     unconfirmed_parts: Vec<UnconfirmedPart>,
     next_part_index: u32,
     checksum: u32,
     failure: Option<String>,
     _count: Charge,
+}
+
+/// A decision that was lost in a quorum override may have revealed an epoch, and a request for that epoch would
+/// activate an undecided copy. So each override adds one to the step.
+fn compute_next_epoch(shard: &Shard<'_>, epoch: u64) -> u64 {
+    epoch + 1 + shard.context.list_quorum_overrides().len() as u64
 }
 
 impl Attempt {
@@ -87,7 +97,8 @@ impl Attempt {
         shard.context.start_call(target, Request::Lifecycle(request), PART_TIMEOUT);
         Self {
             id,
-            target,
+            home: Home { shard: target, epoch: compute_next_epoch(shard, copy.get_epoch()) },
+            name: Some(copy.get_name().to_owned()),
             phase: Phase::Snapshot { snapshot: copy.start_change_capture(shard), position: None, reservation: None },
             unconfirmed_parts: Vec::new(),
             next_part_index: 0,
@@ -95,6 +106,10 @@ impl Attempt {
             failure: None,
             _count: shard.resources.move_attempts.add_charge(1),
         }
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.phase, Phase::Frozen { .. })
     }
 
     pub fn handle_export(&mut self, shard: &mut Shard<'_>, result: ExportResult) {
@@ -108,7 +123,8 @@ impl Attempt {
             }
             _ => self.phase = Phase::Changes { started_at: shard.now },
         }
-        self.add_part(shard, chunk.data.len(), TransferPart { chunk: Some(chunk.data), ..TransferPart::default() });
+        let (size_bytes, name) = (chunk.data.len(), self.name.take());
+        self.add_part(shard, size_bytes, TransferPart { name, chunk: Some(chunk.data), ..TransferPart::default() });
     }
 
     pub fn handle_response(&mut self, call: CallId, result: Result<Response, CallError>, now: Instant) {
@@ -181,8 +197,7 @@ impl Attempt {
         }
         let mut part = TransferPart { changes: changes.remove_first(change_bytes), ..TransferPart::default() };
         let checksum = extend_checksum(self.checksum, &part);
-        part.seal =
-            Some(Box::new(TransferSeal { name: copy.get_name().to_owned(), epoch: copy.get_epoch() + 1, checksum }));
+        part.seal = Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum }));
         copy.freeze_writes();
         self.phase = Phase::Frozen { deadline: shard.now + FREEZE_TIMEOUT };
         self.add_part(shard, change_bytes, part);
@@ -211,8 +226,11 @@ impl Attempt {
                 Delivery::Sent(_) => {}
                 Delivery::RetryAt(time) if shard.now < time => return Some(time),
                 Delivery::RetryAt(_) => {
-                    let call =
-                        shard.context.start_call(self.target, Request::Transfer(part.request.clone()), PART_TIMEOUT);
+                    let call = shard.context.start_call(
+                        self.home.shard,
+                        Request::Transfer(part.request.clone()),
+                        PART_TIMEOUT,
+                    );
                     shard.state.calls.insert(call, shard.database);
                     part.delivery = Delivery::Sent(call);
                 }

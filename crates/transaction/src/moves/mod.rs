@@ -10,6 +10,8 @@
 //! - The leader that froze writes proposes the decision, in the same term, with no commit in between. So the freeze
 //!   needs no log entry: a later leader either has the decision, or knows that the attempt can never be decided.
 //! - An attempt that is not prepared within `FREEZE_TIMEOUT` is forgotten, and therefore never decided.
+//! - No commit follows a freeze in its term unless the log first records the attempt as abandoned. After a quorum
+//!   override, that shows whether the target's copy holds every surviving commit.
 //! - Each attempt writes to a keyspace of its own at the target, and a higher attempt deletes the lower one's.
 
 mod attempt;

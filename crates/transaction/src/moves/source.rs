@@ -2,10 +2,9 @@
 
 use super::attempt::{Attempt, AttemptStatus, ExportResult};
 use crate::database::Database;
-use crate::record::{DatabaseRecord, Residence};
+use crate::record::DatabaseRecord;
 use crate::shard::{Shard, Validity};
 use hearthdb_base::{Instant, JobOutput, ShardId};
-use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller};
@@ -113,14 +112,16 @@ impl Database {
         call: CallId,
         result: Result<Response, CallError>,
     ) {
-        if let Some(attempt) = self.get_attempt() {
+        if self.ownership_check.owns_call(call) {
+            self.continue_ownership_check(shard, result);
+        } else if let Some(attempt) = self.get_attempt() {
             attempt.handle_response(call, result, shard.now);
             self.advance_move(shard);
         }
     }
 
     pub fn advance_move(&mut self, shard: &mut Shard<'_>) {
-        let outcome = self.outgoing.as_ref().and_then(|outgoing| self.get_move_outcome(outgoing.source_epoch));
+        let outcome = self.outgoing.as_ref().and_then(|outgoing| self.get_move_outcome(shard, outgoing.source_epoch));
         let Some(outgoing) = &mut self.outgoing else { return };
         if shard.now - outgoing.requested_at >= POLL_TIMEOUT {
             outgoing.report_progress(shard);
@@ -166,22 +167,18 @@ impl Database {
         match attempt.advance(shard, copy) {
             Ok(AttemptStatus::Running { deadline }) => outgoing.deadline = deadline.unwrap_or(shard.now + POLL_TIMEOUT),
             Ok(AttemptStatus::Prepared) => {
+                let mut record = self.record.clone();
+                record.retire_copy(attempt.home);
                 outgoing.attempt = None;
-                let record = DatabaseRecord {
-                    name: String::new(),
-                    residence: Residence::Moved(Home { shard: outgoing.target, epoch: outgoing.source_epoch + 1 }),
-                    retired: self.record.get_serving_copy(),
-                    ..self.record.clone()
-                };
                 self.propose_record(shard, record);
             }
             Err(failure) => {
                 tracing::debug!(database = shard.database.0, failure, "move attempt failed");
                 shard.resources.failed_move_attempts.increment(1);
-                copy.stop_change_capture();
-                (outgoing.attempt, outgoing.last_failure) = (None, Some(failure));
+                outgoing.last_failure = Some(failure);
                 outgoing.deadline = shard.now + outgoing.backoff;
                 outgoing.backoff = (outgoing.backoff * 2).min(MAX_BACKOFF);
+                self.abandon_attempt(shard);
             }
         }
     }
@@ -190,11 +187,26 @@ impl Database {
         self.outgoing.as_mut()?.attempt.as_mut()
     }
 
+    /// Resumes writes. If they were frozen, the log first records that the target's copy of the attempt is outdated.
+    fn abandon_attempt(&mut self, shard: &mut Shard<'_>) {
+        let attempt = self.outgoing.as_mut().and_then(|outgoing| outgoing.attempt.take());
+        if let Some(attempt) = attempt.filter(Attempt::is_frozen) {
+            self.propose_record(
+                shard,
+                DatabaseRecord { last_abandoned_attempt: Some(attempt.id), ..self.record.clone() },
+            );
+        }
+        if let Some(copy) = &mut self.copy {
+            copy.stop_change_capture();
+        }
+    }
+
     /// Gives up an undecided move.
     fn end_move(&mut self, shard: &mut Shard<'_>) {
-        if let (Some(mut outgoing), Some(copy)) = (self.outgoing.take(), &mut self.copy) {
+        if let Some(outgoing) = &mut self.outgoing {
             outgoing.report_progress(shard);
-            copy.stop_change_capture();
+            self.abandon_attempt(shard);
+            self.outgoing = None;
         }
     }
 }

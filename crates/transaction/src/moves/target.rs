@@ -35,6 +35,10 @@ impl Database {
         request: &TransferRequest,
     ) -> Result<(), Blocked> {
         let response = self.store_part(shard, request);
+        if self.record_proposal.is_some() && self.is_unchecked(shard) {
+            // The check with the catalog runs before the first part is confirmed, and so before writes are frozen.
+            return Err(Blocked::Wait);
+        }
         shard.send_response_when_applied(caller, Response::Transfer(response), Validity::Permanent);
         Ok(())
     }
@@ -52,11 +56,12 @@ impl Database {
             return TransferResponse::Busy;
         }
         if Some(attempt) > self.record.last_attempt {
-            if part_index > 0 {
-                return TransferResponse::Busy;
-            }
+            let Some(name) = part.name.clone().filter(|_| part_index == 0) else { return TransferResponse::Busy };
             let incoming = Some(IncomingCopy { keyspace: shard.allocate_keyspace(), prepared_epoch: None });
-            self.propose_record(shard, DatabaseRecord { incoming, last_attempt: Some(attempt), ..self.record.clone() });
+            self.propose_record(
+                shard,
+                DatabaseRecord { name, incoming, last_attempt: Some(attempt), ..self.record.clone() },
+            );
             self.incoming = Some(IncomingMove { next_part_index: 0, checksum: 0, last_part_at: shard.now });
         }
         let (keyspace, progress) = match (self.record.incoming, &mut self.incoming) {
@@ -85,7 +90,7 @@ impl Database {
                 return TransferResponse::Rejected;
             }
             let incoming = Some(IncomingCopy { keyspace, prepared_epoch: Some(seal.epoch) });
-            self.propose_record(shard, DatabaseRecord { name: seal.name.clone(), incoming, ..self.record.clone() });
+            self.propose_record(shard, DatabaseRecord { incoming, ..self.record.clone() });
         }
         TransferResponse::Stored
     }

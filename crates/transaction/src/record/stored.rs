@@ -30,6 +30,7 @@ struct StoredRecord<'a> {
 struct StoredRecovery {
     last_abandoned_attempt: Option<StoredAttempt>,
     checked_override_term: u64,
+    is_returned: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +106,7 @@ impl DatabaseRecord {
         let recovery = StoredRecovery {
             last_abandoned_attempt: self.last_abandoned_attempt.map(Into::into),
             checked_override_term: self.checked_override_term,
+            is_returned: self.is_returned,
         };
         encode_with_version(FORMAT_VERSION, &(record, recovery))
     }
@@ -142,6 +144,7 @@ fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
         last_cancelled_move: MoveId(record.last_cancelled_move),
         last_abandoned_attempt: recovery.last_abandoned_attempt.map(Into::into),
         checked_override_term: recovery.checked_override_term,
+        is_returned: recovery.is_returned,
     })
 }
 
@@ -180,9 +183,13 @@ mod tests {
             assert_eq!(decode_stored_record(&[&[1], &body[..]].concat()), Some(build_record(residence)));
 
             let last_abandoned_attempt = Some(AttemptId { move_id: MoveId(14), source_term: 15, serial: 16 });
-            let record =
-                DatabaseRecord { last_abandoned_attempt, checked_override_term: 17, ..build_record(residence) };
-            let expected = [&[2], &body[..], &[1, 14, 15, 16, 17]].concat();
+            let record = DatabaseRecord {
+                last_abandoned_attempt,
+                checked_override_term: 17,
+                is_returned: true,
+                ..build_record(residence)
+            };
+            let expected = [&[2], &body[..], &[1, 14, 15, 16, 17, 1]].concat();
             assert_eq!(record.encode_record(), expected);
             assert_eq!(decode_stored_record(&expected), Some(record));
         }
