@@ -4,7 +4,7 @@ use crate::activity::{DiskUsageScan, list_operations, select_largest};
 use crate::database::Database;
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
-use crate::serving::ServingCopy;
+use crate::serving::{SchemaReporter, ServingCopy};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
 use crate::task::{Task, TaskKind};
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
@@ -34,6 +34,7 @@ pub struct DataService {
     timers: BinaryHeap<Reverse<(Instant, DatabaseId)>>,
     intake: TransferIntake,
     disk_usage_scan: DiskUsageScan,
+    schema_reporter: SchemaReporter,
     next_maintenance_at: Instant,
     has_recent_transactions: bool,
 }
@@ -47,6 +48,7 @@ impl DataService {
             timers: BinaryHeap::new(),
             intake: TransferIntake::default(),
             disk_usage_scan: DiskUsageScan::default(),
+            schema_reporter: SchemaReporter::default(),
             next_maintenance_at: Instant::default(),
             has_recent_transactions: false,
         }
@@ -220,6 +222,8 @@ impl ShardService for DataService {
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
         if let Some(id) = self.state.calls.remove(&call) {
             self.dispatch_event(context, id, |database, shard| database.handle_transfer_response(shard, call, result));
+        } else if self.schema_reporter.owns_call(call) {
+            self.schema_reporter.handle_response(context, call, result.ok());
         }
     }
 
@@ -228,6 +232,8 @@ impl ShardService for DataService {
             self.dispatch_event(context, id, |database, shard| database.handle_job(shard, continuation, output));
         } else if self.disk_usage_scan.job == Some(job) {
             self.disk_usage_scan.handle_job(context, output);
+        } else if self.schema_reporter.owns_job(job) {
+            self.schema_reporter.handle_job(context, output);
         }
     }
 
@@ -243,6 +249,7 @@ impl ShardService for DataService {
         if let Some(Reverse((deadline, _))) = self.timers.peek() {
             context.set_timer(self.next_maintenance_at.min(*deadline));
         }
+        self.schema_reporter.handle_timer(context);
     }
 
     fn set_draining(&mut self, context: &mut dyn LeaderContext, is_draining: bool) {

@@ -189,3 +189,39 @@ impl Drop for MemoryRequest {
         self.leave_queue();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn create_grants<const COUNT: usize>(pools: &Arc<StatementPools>) -> [MemoryGrant; COUNT] {
+        std::array::from_fn(|_| MemoryGrant::new(pools, None, false))
+    }
+
+    #[test]
+    fn bound_concurrent_statements_and_admit_waiting_ones_in_order() {
+        let pools = Arc::new(StatementPools::new(2048 * MIB));
+        let [mut first, mut second, mut third, mut fourth, mut small] = create_grants(&pools);
+        assert_eq!([&mut first, &mut second, &mut third].map(|grant| grant.try_grow(99 * MIB)), [true, true, false]);
+        assert!(small.try_grow(3 * MIB) && small.try_grow(20 * MIB));
+        let mut request = third.create_request(99 * MIB);
+        assert!(!third.try_acquire(&mut request));
+        drop(first);
+        assert!(!fourth.try_grow(40 * MIB));
+        assert!(third.try_acquire(&mut request));
+        drop((second, third, small, request));
+        assert_eq!(pools.get_used_bytes(), 0);
+        assert!(fourth.try_grow(1000 * MIB), "a statement that is alone may exceed the capacity");
+    }
+
+    #[test]
+    fn never_make_the_holder_of_the_write_priority_wait_for_a_finished_statement() {
+        let pools = Arc::new(StatementPools::new(2048 * MIB));
+        let ([mut earlier, mut other], mut holder) = (create_grants(&pools), MemoryGrant::new(&pools, None, true));
+        assert!(earlier.try_grow(200 * MIB) && !holder.try_grow(200 * MIB));
+        earlier.finish_statement(200 * MIB);
+        assert!(!other.try_grow(200 * MIB) && holder.try_grow(200 * MIB));
+    }
+}

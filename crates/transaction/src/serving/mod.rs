@@ -11,6 +11,7 @@ mod transaction;
 mod write;
 mod write_priority;
 
+pub(crate) use schema::SchemaReporter;
 pub(crate) use transaction::Transaction;
 
 use crate::captured_changes::CapturedChanges;

@@ -2,7 +2,7 @@
 
 use crate::harness::TestShard;
 use crate::session::*;
-use bson::{Document, doc};
+use bson::doc;
 use hearthdb_protocol::data::{DataOperation, DataResponse, SchemaHint};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::limits::Limits;
@@ -11,10 +11,6 @@ use std::time::Duration;
 
 fn create_shard() -> TestShard {
     create_habits(Limits { max_transaction_duration_ms: u32::MAX.into(), ..Limits::default() }, 10_000)
-}
-
-fn build_increment_all() -> Document {
-    doc! {"update": "habits", "updates": [{"q": {}, "u": {"$inc": {"count": 1}}, "multi": true}]}
 }
 
 /// Returns a read that takes hours unless it is interrupted.

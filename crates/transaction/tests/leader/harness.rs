@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, MemoryFileSystem, NodeId, RegionId, ShardId, WorkClock};
+use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, OperationReport};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::limits::Limits;
@@ -14,18 +15,25 @@ use hearthdb_storage::{
     Engine, EngineOptions, ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, StorageSettings,
     WriteBatch,
 };
-use hearthdb_transaction::{DataService, WorkerResources};
+use hearthdb_transaction::{DataService, StoreMemory, WorkerResources};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-struct SmallCacheSnapshot {
+thread_local! {
+    /// The rows that scans have returned, on the worker's thread and in jobs.
+    pub static SCANNED_ROW_COUNTS: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+}
+
+/// Counts scanned rows, and fails non-blocking reads of large values.
+struct ObservedSnapshot {
     snapshot: Arc<dyn Snapshot>,
     max_value_bytes: usize,
 }
 
-impl Snapshot for SmallCacheSnapshot {
+impl Snapshot for ObservedSnapshot {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         match self.snapshot.get(key, mode)? {
             Some(value) if mode == ReadMode::NonBlocking && value.len() > self.max_value_bytes => {
@@ -36,7 +44,14 @@ impl Snapshot for SmallCacheSnapshot {
     }
 
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
-        self.snapshot.scan(range, mode, rows)
+        let previous_length = rows.len();
+        self.snapshot.scan(range, mode, rows)?;
+        let row_count = rows.len() - previous_length;
+        SCANNED_ROW_COUNTS.set(match (SCANNED_ROW_COUNTS.get(), mode) {
+            ((worker_count, job_count), ReadMode::NonBlocking) => (worker_count + row_count, job_count),
+            ((worker_count, job_count), ReadMode::Blocking) => (worker_count, job_count + row_count),
+        });
+        Ok(())
     }
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
@@ -113,10 +128,7 @@ impl LeaderContext for TestContext {
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
         let snapshot = self.engine.get_snapshot(self.shard, keyspace);
-        match self.max_cached_value_bytes {
-            Some(max_value_bytes) => Arc::new(SmallCacheSnapshot { snapshot, max_value_bytes }),
-            None => snapshot,
-        }
+        Arc::new(ObservedSnapshot { snapshot, max_value_bytes: self.max_cached_value_bytes.unwrap_or(usize::MAX) })
     }
 
     fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {
@@ -227,6 +239,37 @@ impl TestShard {
         shard
     }
 
+    /// Starts a new term in a store with this memory budget.
+    pub fn set_memory_budget(&mut self, limits: Limits, memory_budget_bytes: usize) {
+        self.resources = WorkerResources::with_store_memory(limits, StoreMemory::new(memory_budget_bytes));
+        self.replace_leader();
+    }
+
+    /// Makes requests name the database `id`, which is created if it is new.
+    pub fn select_database(&mut self, id: u64) {
+        self.database = DatabaseId(id);
+        self.send_lifecycle(LifecycleOperation::Create { name: format!("user_{id}") });
+        self.apply_proposals();
+    }
+
+    pub fn run_activity(&mut self, request: ActivityRequest) -> ActivityResponse {
+        let caller = self.send_request(Request::Activity(request));
+        while !self.context.responses.contains_key(&caller) {
+            self.run_next_job();
+        }
+        match self.context.responses.remove(&caller) {
+            Some((Response::Activity(response), _)) => response,
+            other => panic!("expected an activity response: {other:?}"),
+        }
+    }
+
+    pub fn list_operations(&mut self) -> Vec<OperationReport> {
+        match self.run_activity(ActivityRequest::ListOperations { user: None, includes_idle: true, max_count: 1000 }) {
+            ActivityResponse::Operations(operations) => operations,
+            other => panic!("expected operations: {other:?}"),
+        }
+    }
+
     pub fn send_request(&mut self, request: Request) -> Caller {
         let caller =
             Caller { address: Address { node: NodeId(1), worker: 0 }, call: CallId(self.context.allocate_id()) };
@@ -294,6 +337,15 @@ impl TestShard {
             self.service.handle_timer(&mut self.context);
         }
         is_due
+    }
+
+    /// Runs jobs and timers, but applies nothing.
+    pub fn run_jobs(&mut self) {
+        while !self.context.jobs.is_empty() || self.run_next_iteration() {
+            if !self.context.jobs.is_empty() {
+                self.run_next_job();
+            }
+        }
     }
 
     pub fn run_until_idle(&mut self) {

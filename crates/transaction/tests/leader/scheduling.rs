@@ -1,13 +1,14 @@
-//! Retries on a contended key, and the time slices of a busy database.
+//! Retries on a contended key, and the bounds on a database's use of the worker's thread.
 
-use crate::harness::TestShard;
+use crate::harness::{SCANNED_ROW_COUNTS, TestShard};
 use crate::session::*;
 use bson::doc;
-use hearthdb_base::DatabaseId;
-use hearthdb_protocol::data::DataRequest;
+use hearthdb_base::{DatabaseId, Instant, WorkClock};
+use hearthdb_protocol::data::{DataRequest, DataResponse};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::Request;
 use hearthdb_protocol::service::Caller;
+use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -121,4 +122,100 @@ fn defer_a_burst_only_on_a_shared_thread() {
     assert!(shard.get_response(other_caller).is_some());
     shard.run_until_idle();
     assert_eq!(count_answered(shard, &callers), 400);
+}
+
+/// A client that reads and then increments `account_ids` in their order, with one request in flight.
+struct Transfer {
+    session: Session,
+    account_ids: Vec<i32>,
+    /// The number of requests that the current attempt has sent.
+    request_count: usize,
+    caller: Option<Caller>,
+    commit_count: i32,
+}
+
+impl Transfer {
+    /// Sends the next request if the previous one has a response.
+    fn advance_attempt(&mut self, shard: &mut TestShard) {
+        if let Some(caller) = self.caller {
+            let Some(response) = shard.get_response(caller) else { return };
+            match self.session.accept_response(response) {
+                DataResponse::Committed => (self.request_count, self.commit_count) = (0, self.commit_count + 1),
+                DataResponse::Aborted { code: 112, .. } => self.request_count = 0,
+                response => assert_eq!(get_error_code(&response), None),
+            }
+        }
+        let id = self.account_ids[self.request_count % self.account_ids.len()];
+        let operation = match self.request_count / self.account_ids.len() {
+            0 if self.request_count == 0 => self.session.build_begin(&build_find(doc! {"_id": id})),
+            0 => self.session.build_continue(&build_find(doc! {"_id": id})),
+            1 => self.session.build_continue(&build_increment(id)),
+            _ => self.session.build_commit(),
+        };
+        (self.caller, self.request_count) = (Some(shard.send_operation(operation)), self.request_count + 1);
+    }
+}
+
+/// The clock almost stands still, so a cycle of waits would never end by the expiry of a priority slot.
+#[test]
+fn commit_transfers_in_any_order_without_a_timeout() {
+    for (seed, (account_count, accounts_per_transfer)) in (0..).zip([(2, 2), (3, 2), (3, 3), (5, 2), (6, 4), (8, 8)]) {
+        let (shard, random) =
+            (&mut create_habits(Limits::default(), account_count), &mut SmallRng::seed_from_u64(seed));
+        let create_transfer = |index| {
+            let mut account_ids = Vec::from_iter(0..account_count);
+            account_ids.shuffle(random);
+            account_ids.truncate(accounts_per_transfer);
+            Transfer { session: Session::new(index), account_ids, request_count: 0, caller: None, commit_count: 0 }
+        };
+        let mut transfers = Vec::from_iter((0..12).map(create_transfer));
+        // If all run one at a time, each client commits once per 12 attempts.
+        for _ in 0..12 * 5 * (2 * accounts_per_transfer + 2) {
+            transfers.shuffle(random);
+            transfers.iter_mut().for_each(|transfer| transfer.advance_attempt(shard));
+            shard.run_until_idle();
+        }
+        let commit_counts = Vec::from_iter(transfers.iter().map(|transfer| transfer.commit_count));
+        assert!(commit_counts.iter().all(|count| *count >= 3), "seed={seed} commit_counts={commit_counts:?}");
+    }
+}
+
+#[test]
+fn select_the_thread_by_measured_time_and_not_by_the_estimate() {
+    fn get_slow_time() -> Instant {
+        Instant::from_micros(50 * SCANNED_ROW_COUNTS.get().0 as u64)
+    }
+    let (slow_clock, stopped_clock): (fn() -> Instant, fn() -> Instant) = (get_slow_time, Instant::default);
+    for (get_time, habit_count, expects_job) in [(slow_clock, 1000, true), (stopped_clock, 20_000, false)] {
+        let shard = &mut create_habits(Limits::default(), habit_count);
+        shard.context.clock = Some(WorkClock { get_time, get_thread_cpu_time: Duration::default });
+        SCANNED_ROW_COUNTS.set((shard.context.now.as_micros() as usize / 50, 0));
+        let initial_row_count = SCANNED_ROW_COUNTS.get().0;
+        let caller = shard.send_operation(build_read(&build_find(doc! {"title": "swim"})));
+        assert_eq!(!shard.context.jobs.is_empty(), expects_job);
+        assert!(!expects_job || SCANNED_ROW_COUNTS.get().0 - initial_row_count <= 32);
+        shard.run_until_idle();
+        assert_eq!(decode_documents(&shard.get_response(caller).unwrap()), []);
+    }
+}
+
+#[test]
+fn repair_a_long_transaction_in_a_job_ahead_of_other_commits() {
+    for (projection, expected_error) in [(doc! {"title": 1}, None), (doc! {"count": 1}, Some(112))] {
+        let shard = &mut create_habits(Limits::default(), 10_000);
+        let (mut session, mut other) = (Session::new(1), Session::new(2));
+        let find = doc! {"find": "habits", "sort": {"title": 1}, "limit": 1, "projection": projection};
+        session.begin_transaction(shard, &find);
+        session.run_statement(shard, &build_increment(0));
+        other.run_write(shard, &build_increment(0));
+        let commit = shard.send_operation(session.build_commit());
+        assert_eq!(shard.context.jobs.len(), 1);
+        let write = shard.send_operation(other.build_write(&build_increment(0), Default::default()));
+        shard.run_next_iteration();
+        assert!(shard.context.unapplied.is_empty());
+        shard.run_until_idle();
+        assert_eq!(get_error_code(&shard.get_response(commit).unwrap()), expected_error);
+        assert_eq!(get_error_code(&shard.get_response(write).unwrap()), None);
+        assert_eq!(read_count(shard, 0), 2 + i32::from(expected_error.is_none()));
+    }
 }

@@ -37,6 +37,14 @@ pub fn build_increment(id: i32) -> Document {
     build_update(id, doc! {"$inc": {"count": 1}})
 }
 
+pub fn build_increment_all() -> Document {
+    doc! {"update": "habits", "updates": [{"q": {}, "u": {"$inc": {"count": 1}}, "multi": true}]}
+}
+
+pub fn build_delete(filter: Document) -> Document {
+    doc! {"delete": "habits", "deletes": [{"q": filter, "limit": 0}]}
+}
+
 pub fn decode_reply(response: &DataResponse) -> Document {
     let DataResponse::Executed { reply, .. } = response else { panic!("expected a reply: {response:?}") };
     Document::from_reader(&reply[..]).unwrap()
