@@ -7,6 +7,7 @@
 use crate::group::{CatchUpState, Groups};
 use crate::host::Host;
 use crate::log::{FrameNumber, Record};
+use hearthdb_base::file_system::is_transient_error;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId};
 use hearthdb_protocol::worker::Context;
 use std::collections::BTreeMap;
@@ -70,6 +71,10 @@ impl CatchUpReader {
             Ok(records) => records,
             // The segment was recycled during the read.
             Err(_) if read.last_frame < host.log.get_first_frame() => return,
+            Err(error) if is_transient_error(&error) => {
+                (self.next_read_time, self.next_read_written_bytes) = (host.now + MAX_READ_INTERVAL, u64::MAX);
+                return;
+            }
             Err(error) => {
                 tracing::error!(%error, "cannot read the log; lagging replicas will get snapshots");
                 metrics::counter!("hearthdb_log_corruptions_total").increment(1);

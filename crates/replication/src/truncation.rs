@@ -3,17 +3,31 @@
 //! # Invariants
 //! - An entry stays in the log until a durable checkpoint covers it.
 //! - Every group, tombstones included, has a state record in a retained segment.
+//! - Only the transfer of a snapshot keeps a checkpointed entry beyond `max_log_age`, so that erased data leaves the log.
 
+use crate::Replication;
 use crate::group::Groups;
 use crate::host::Host;
+use hearthdb_base::ShardId;
 
 /// How much more log is retained for a follower whose rebuild is in progress, since truncation would restart it.
 const REBUILD_RETENTION_FACTOR: u64 = 8;
 
+impl Replication {
+    /// Keeps the entries after `snapshot_index` beyond `max_log_age`, without which a longer transfer could never
+    /// succeed. Call it about ten times per second while the snapshot is being sent.
+    pub fn hold_log(&mut self, shard: ShardId, snapshot_index: u64) {
+        if let Some(frame) = self.groups.get(&shard).and_then(|group| group.entries.get_frame(snapshot_index + 1)) {
+            self.host.log.hold_frame(frame, self.host.now);
+        }
+    }
+}
+
 pub fn truncate_log(host: &mut Host, groups: &mut Groups) {
     // A limit per call spreads the checkpoints over time.
     let mut remaining_request_count = groups.len().div_ceil(16);
-    let checkpoint_frame = host.log.find_expired_frame(host.config.checkpoint_log_bytes);
+    let aged_frame = host.log.find_aged_frame(host.now);
+    let checkpoint_frame = host.log.find_expired_frame(host.config.checkpoint_log_bytes).max(aged_frame);
     for group in groups.values_mut() {
         if remaining_request_count > 0 && group.request_checkpoint(host, checkpoint_frame) {
             remaining_request_count -= 1;
@@ -23,10 +37,11 @@ pub fn truncate_log(host: &mut Host, groups: &mut Groups) {
     let retained_bytes = if host.log.is_disk_full() { 0 } else { host.config.max_retained_log_bytes };
     let lagging_frame = host.log.find_expired_frame(retained_bytes);
     let rebuilding_frame = host.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
+    let aged_frame = host.log.find_first_held_frame(&host.config, host.now).map_or(aged_frame, |held| aged_frame.min(held - 1));
     while let Some(frame) = host.log.get_truncation_frame() {
         let is_obsolete = groups.values().all(|group| {
             let expired_frame = if group.is_rebuilding_follower(host) { rebuilding_frame } else { lagging_frame };
-            group.is_checkpointed(frame) && (frame <= expired_frame || group.is_replicated(frame))
+            group.is_checkpointed(frame) && (frame <= expired_frame.max(aged_frame) || group.is_replicated(frame))
         });
         if !is_obsolete {
             break;

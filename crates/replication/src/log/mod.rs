@@ -4,6 +4,7 @@
 //! - One write is in flight at a time. The records appended meanwhile form the next frame.
 //! - A sync is never repeated alone, because the kernel may have dropped the data: the whole frame is written again.
 //! - A segment is released only when the records that replace its contents are durable.
+//! - A segment that holds entry data is closed within a seventh of `max_log_age`, and expires within `max_log_age`.
 
 mod format;
 #[cfg(test)]
@@ -17,11 +18,12 @@ pub use replay::{ReplayedLog, replay_log};
 pub use segment::LogDirectory;
 
 use crate::ReplicationConfig;
+use hearthdb_base::file_system::is_disk_full_error;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::worker::Context;
 use pool::{SegmentPool, generate_name};
 use segment::SegmentFile;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
@@ -40,9 +42,28 @@ struct Segment {
     first_frame: FrameNumber,
     /// The end offset of each durable frame.
     frame_ends: Vec<u64>,
+    /// The file may hold entry data after the last frame.
+    has_stale_tail: bool,
+}
+
+/// Returns how long one segment receives entries. A lagging replica can rely on the rest of `max_log_age`.
+fn get_rotation_interval(config: &ReplicationConfig) -> Duration {
+    config.max_log_age / 7
 }
 
 impl Segment {
+    /// `file` is a spare, or new.
+    fn new(mut file: SegmentFile, first_frame: FrameNumber) -> Self {
+        let has_stale_tail = file.expiry_time.take().is_some();
+        Self { file, first_frame, frame_ends: Vec::new(), has_stale_tail }
+    }
+
+    fn erase_tail(&self, pool: &mut SegmentPool) {
+        if self.has_stale_tail && self.get_used_bytes() < self.file.capacity_bytes {
+            pool.stale_tails.push_back((self.file.clone(), self.get_used_bytes()));
+        }
+    }
+
     fn get_end_frame(&self) -> FrameNumber {
         self.first_frame + self.frame_ends.len() as u64
     }
@@ -71,6 +92,10 @@ pub struct SharedLog {
     /// Truncated segments, each with the frame that must be durable before its release.
     retired: VecDeque<(FrameNumber, SegmentFile)>,
     pool: SegmentPool,
+    /// When the active segment must be closed, if it holds entry data.
+    rotation_time: Option<Instant>,
+    /// The first frame that the receiver of a snapshot will need, with the first and last time that it was held.
+    held_frames: BTreeMap<FrameNumber, (Instant, Instant)>,
     pending_records: Vec<Record>,
     pending_bytes: u64,
     pending_frame: FrameNumber,
@@ -95,18 +120,29 @@ impl SharedLog {
         context: &mut dyn Context,
         config: &ReplicationConfig,
         directory: LogDirectory,
-        replayed: ReplayedLog,
+        mut replayed: ReplayedLog,
     ) -> io::Result<Self> {
         replayed.remove_tail(&directory)?;
         let mut segments = replayed.segments;
+        let (now, rotation_interval, mut rotation_time) = (context.get_time(), get_rotation_interval(config), None);
+        for (segment, unix_time_ms) in segments.iter_mut().zip(replayed.data_unix_times_ms) {
+            let age = unix_time_ms.map(|time| Duration::from_millis(context.get_unix_time_ms().abs_diff(time)));
+            // After a long outage, the peers get one interval to fetch the entries that they lack.
+            segment.file.expiry_time = age.map(|age| now + config.max_log_age.saturating_sub(age).max(rotation_interval));
+            rotation_time = age.map(|age| now + rotation_interval.saturating_sub(age));
+        }
         if segments.is_empty() {
             let file = directory.create_segment(generate_name(context, 1), config.min_segment_bytes)?;
-            segments.push_back(Segment { file, first_frame: 1, frame_ends: Vec::new() });
+            segments.push_back(Segment::new(file, 1));
         }
         let active = &segments[segments.len() - 1];
+        let mut pool = SegmentPool::new(directory, generate_name(context, active.file.name.number + 1));
+        segments.range(..segments.len() - 1).for_each(|segment| segment.erase_tail(&mut pool));
         Ok(Self {
             retired: VecDeque::new(),
-            pool: SegmentPool::new(directory, generate_name(context, active.file.name.number + 1)),
+            pool,
+            rotation_time,
+            held_frames: BTreeMap::new(),
             pending_records: Vec::new(),
             pending_bytes: 0,
             pending_frame: active.get_end_frame(),
@@ -182,25 +218,31 @@ impl SharedLog {
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
-        matches!(self.write_state, WriteState::Running(write_job) if write_job == job) || self.pool.job == Some(job)
+        matches!(self.write_state, WriteState::Running(write_job) if write_job == job) || self.pool.owns_job(job)
     }
 
     pub fn start_jobs(&mut self, context: &mut dyn Context, config: &ReplicationConfig, now: Instant) {
         if self.is_write_due(now) && self.failure.is_none() {
             match std::mem::replace(&mut self.write_state, WriteState::Idle) {
                 WriteState::Failed(records) => self.start_write(context, records),
-                _ if self.pending_records.is_empty() => {}
+                // An idle log starts its next segment with an empty frame.
+                _ if self.pending_records.is_empty() && !(self.is_rotation_due(now) && self.pool.has_spare()) => {}
                 _ => {
-                    let records = self.close_frame(config, now);
+                    let records = self.close_frame(context, config, now);
                     self.start_write(context, records);
                 }
             }
         }
         let active = self.get_active_segment();
-        let is_spare_required =
-            active.get_used_bytes() >= active.file.capacity_bytes / 2 || active.first_frame <= self.damaged_frame;
-        let next_bytes = (active.file.capacity_bytes * 4).clamp(config.min_segment_bytes, config.max_segment_bytes);
+        let is_half_full = active.get_used_bytes() >= active.file.capacity_bytes / 2;
+        let is_spare_required = is_half_full || active.first_frame <= self.damaged_frame || self.is_rotation_due(now);
+        let base_bytes = if is_half_full { active.file.capacity_bytes } else { active.get_used_bytes() };
+        let next_bytes = (base_bytes * 4).clamp(config.min_segment_bytes, config.max_segment_bytes);
         self.pool.start_job(context, config, now, is_spare_required.then_some(next_bytes));
+    }
+
+    fn is_rotation_due(&self, now: Instant) -> bool {
+        self.rotation_time.is_some_and(|time| time <= now)
     }
 
     fn get_active_segment(&self) -> &Segment {
@@ -208,16 +250,24 @@ impl SharedLog {
     }
 
     /// Takes the pending records, selects their segment and schedules the following write.
-    fn close_frame(&mut self, config: &ReplicationConfig, now: Instant) -> Vec<Record> {
+    fn close_frame(&mut self, context: &dyn Context, config: &ReplicationConfig, now: Instant) -> Vec<Record> {
         const MAX_RECORD_OVERHEAD_BYTES: u64 = 128;
         let active = self.get_active_segment();
         let frame_bytes = self.pending_bytes + self.pending_records.len() as u64 * MAX_RECORD_OVERHEAD_BYTES;
         let is_full = active.get_used_bytes() + frame_bytes > active.file.capacity_bytes;
-        if (is_full || active.first_frame <= self.damaged_frame)
+        if (is_full || active.first_frame <= self.damaged_frame || self.is_rotation_due(now))
             && !active.frame_ends.is_empty()
-            && let Some(file) = self.pool.spares.pop_front()
+            && let Some(file) = self.pool.take_spare()
         {
-            self.segments.push_back(Segment { file, first_frame: self.pending_frame, frame_ends: Vec::new() });
+            self.segments[self.segments.len() - 1].erase_tail(&mut self.pool);
+            self.segments.push_back(Segment::new(file, self.pending_frame));
+            self.rotation_time = None;
+        }
+        let active = self.segments.back_mut().expect("the log has a segment");
+        if active.file.expiry_time.is_none() && (self.pending_bytes > 0 || active.has_stale_tail) {
+            active.file.expiry_time = Some(now + config.max_log_age);
+            self.rotation_time = Some(now + get_rotation_interval(config));
+            self.pending_records.insert(0, Record::Time { unix_time_ms: context.get_unix_time_ms() });
         }
 
         let decay = (-(now - self.write_start_time).as_secs_f64() / RATE_WINDOW_SECONDS).max(-1.0) + 1.0;
@@ -241,7 +291,7 @@ impl SharedLog {
     }
 
     pub fn handle_job(&mut self, context: &mut dyn Context, now: Instant, job: JobId, output: JobOutput) {
-        if self.pool.job == Some(job) {
+        if self.pool.owns_job(job) {
             return self.pool.handle_job(context, now, output);
         }
         match *output.downcast::<WriteResult>().expect("the output of a log write") {
@@ -251,7 +301,7 @@ impl SharedLog {
                     tracing::error!(%error, frame = self.durable_frame + 1, "log write failed");
                 }
                 metrics::counter!("hearthdb_log_write_errors_total").increment(1);
-                self.is_disk_full = error.kind() == io::ErrorKind::StorageFull;
+                self.is_disk_full = is_disk_full_error(&error);
                 self.failure_count += u32::from(!self.is_disk_full);
                 if self.failure_count >= MAX_WRITE_FAILURES {
                     self.failure = Some(format!("a log write failed {MAX_WRITE_FAILURES} times: {error}"));
@@ -305,6 +355,24 @@ impl SharedLog {
             newer_bytes += segment.get_used_bytes();
         }
         0
+    }
+
+    /// Returns the last frame of the newest closed segment whose `expiry_time` has passed, or 0.
+    pub fn find_aged_frame(&self, now: Instant) -> FrameNumber {
+        let is_aged = |segment: &&Segment| segment.file.expiry_time.is_some_and(|time| time <= now);
+        self.segments.iter().rev().skip(1).find(is_aged).map_or(0, |segment| segment.get_end_frame() - 1)
+    }
+
+    /// Exempts `frame` and the later ones from `max_log_age`. Repeat the call while the snapshot is being sent.
+    pub fn hold_frame(&mut self, frame: FrameNumber, now: Instant) {
+        self.held_frames.entry(frame).or_insert((now, now)).1 = now;
+    }
+
+    /// A hold outlasts its transfer by the transfer's duration, because the replica must then fetch the entries since.
+    pub fn find_first_held_frame(&mut self, config: &ReplicationConfig, now: Instant) -> Option<FrameNumber> {
+        let min_duration = get_rotation_interval(config).max(config.election_timeout);
+        self.held_frames.retain(|_, (first_time, last_time)| now - *last_time <= min_duration.max(*last_time - *first_time));
+        self.held_frames.keys().next().copied()
     }
 
     /// Returns the last frame of the oldest segment, unless that segment receives the writes.

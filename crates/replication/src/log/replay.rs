@@ -14,6 +14,8 @@ use std::io;
 #[derive(Default)]
 pub struct ReplayedLog {
     pub(super) segments: VecDeque<Segment>,
+    /// For each of `segments` that may hold entry data, since when. That is 0 if no record says.
+    pub(super) data_unix_times_ms: Vec<Option<i64>>,
     /// The segments after the end of the log.
     unused_names: Vec<SegmentName>,
     /// The location of the corruption, if durable frames are unreadable.
@@ -34,7 +36,7 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
         let buffer = file.read_bytes(0..file.capacity_bytes.min(max_read_bytes))?;
         let mut expected_number = log.segments.back().map(Segment::get_end_frame);
         let mut frame_ends = Vec::new();
-        let mut offset = 0;
+        let (mut offset, mut data_unix_time_ms) = (0, None);
         while let Some(header) = FrameHeader::decode_header(name.salt, &buffer[offset..]) {
             if !(1..=FORMAT_VERSION).contains(&header.version) {
                 let (path, version) = (directory.format_path(name), header.version);
@@ -47,7 +49,14 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
             if !is_expected || !log.unused_names.is_empty() {
                 break;
             }
-            records.into_iter().for_each(|record| visit_record(header.number, record));
+            for record in records {
+                match &record {
+                    Record::Time { unix_time_ms } => _ = data_unix_time_ms.get_or_insert(*unix_time_ms),
+                    Record::Entry { entry, .. } if !entry.data.is_empty() => _ = data_unix_time_ms.get_or_insert(0),
+                    _ => {}
+                }
+                visit_record(header.number, record);
+            }
             offset += frame_bytes;
             frame_ends.push(offset as u64);
             expected_number = Some(header.number + 1);
@@ -60,7 +69,11 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
             });
         match expected_number {
             Some(end_frame) if !frame_ends.is_empty() => {
-                log.segments.push_back(Segment { file, first_frame: end_frame - frame_ends.len() as u64, frame_ends });
+                // A torn frame, or the file's earlier use.
+                let has_stale_tail = buffer[offset..].iter().any(|byte| *byte != 0);
+                let first_frame = end_frame - frame_ends.len() as u64;
+                log.segments.push_back(Segment { file, first_frame, frame_ends, has_stale_tail });
+                log.data_unix_times_ms.push(data_unix_time_ms.or(has_stale_tail.then_some(0)));
             }
             _ => log.unused_names.push(name),
         }
@@ -77,12 +90,13 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
 
 impl ReplayedLog {
     /// Makes the replayed frames durable, and removes those after the end so that no later replay reaches them.
-    pub(super) fn remove_tail(&self, directory: &LogDirectory) -> io::Result<()> {
+    pub(super) fn remove_tail(&mut self, directory: &LogDirectory) -> io::Result<()> {
         self.unused_names.iter().rev().try_for_each(|&name| directory.remove_segment(name))?;
-        let Some(segment) = self.segments.back() else { return Ok(()) };
-        let file = &segment.file.file;
+        let Some(segment) = self.segments.back_mut() else { return Ok(()) };
+        let file = segment.file.file.clone();
         if self.corruption.is_some() {
-            file.set_length(segment.get_used_bytes())?;
+            segment.file.capacity_bytes = segment.get_used_bytes();
+            file.set_length(segment.file.capacity_bytes)?;
         }
         // The last frame may be readable although its sync failed, and only a new write makes a sync cover it.
         let range = segment.get_frame_offset(segment.get_end_frame() - 1)..segment.get_used_bytes();

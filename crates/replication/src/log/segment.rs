@@ -4,6 +4,7 @@
 //! at each sync. The salt is in the name, so one atomic rename invalidates all frames of a recycled file.
 
 use super::format::{AlignedBuffer, FrameHeader, FrameNumber, Record, encode_frame};
+use hearthdb_base::Instant;
 use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenOptions};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use std::io;
@@ -25,6 +26,8 @@ pub struct SegmentFile {
     /// The pre-written length. A write beyond it extends the file.
     pub capacity_bytes: u64,
     pub file: Arc<dyn File>,
+    /// When the entry data in the file must be gone. `None` if it holds none.
+    pub expiry_time: Option<Instant>,
 }
 
 impl SegmentFile {
@@ -36,6 +39,15 @@ impl SegmentFile {
             self.file.sync_data()?;
         }
         Ok(frame.len() as u64)
+    }
+
+    /// Durably overwrites the file from `start` on. A hole would make later syncs wait for the file system's journal.
+    pub fn write_zeros(&self, start: u64) -> io::Result<()> {
+        let zeros = AlignedBuffer::new(ZERO_FILL_BYTES as usize);
+        for offset in (start..self.capacity_bytes).step_by(zeros.len()) {
+            self.file.write_all_at(&zeros[..zeros.len().min((self.capacity_bytes - offset) as usize)], offset)?;
+        }
+        self.file.sync_data()
     }
 
     pub fn read_bytes(&self, range: Range<u64>) -> io::Result<AlignedBuffer> {
@@ -101,19 +113,12 @@ impl LogDirectory {
             .file_system
             .open_file(&self.format_path(name), OpenOptions { should_create: true, is_direct: true })?;
         let length = file.get_length()?;
-        Ok(SegmentFile { name, capacity_bytes: length - length % DIRECT_IO_ALIGNMENT as u64, file })
+        Ok(SegmentFile { name, capacity_bytes: length - length % DIRECT_IO_ALIGNMENT as u64, file, expiry_time: None })
     }
 
     pub fn create_segment(&self, name: SegmentName, capacity_bytes: u64) -> io::Result<SegmentFile> {
         let segment = SegmentFile { capacity_bytes, ..self.open_segment(name)? };
-        let zeros = AlignedBuffer::new(ZERO_FILL_BYTES.min(capacity_bytes) as usize);
-        let result = (0..capacity_bytes)
-            .step_by(zeros.len())
-            .try_for_each(|offset| {
-                segment.file.write_all_at(&zeros[..zeros.len().min((capacity_bytes - offset) as usize)], offset)
-            })
-            .and_then(|()| segment.file.sync_data())
-            .and_then(|()| self.file_system.sync_directory(&self.path));
+        let result = segment.write_zeros(0).and_then(|()| self.file_system.sync_directory(&self.path));
         if result.is_err() {
             self.remove_segment(name)?;
         }

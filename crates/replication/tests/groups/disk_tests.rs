@@ -6,6 +6,7 @@ use hearthdb_base::file_system::{FileSystem, OpenOptions};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_replication::ReplicationConfig;
 use std::io::ErrorKind;
+use std::time::Duration;
 
 /// Returns a cluster whose only replica has nothing but its own log to recover from.
 fn create_single_node(seed: u64, config: ReplicationConfig) -> Cluster {
@@ -174,4 +175,111 @@ fn bound_log_size_and_keep_idle_group() {
     cluster.wait_for_convergence(SHARD);
     cluster.wait_for_convergence(idle_shard);
     assert_eq!(cluster.counts.snapshot_count, 1);
+}
+
+#[test]
+fn treat_exceeded_quota_as_full_disk() {
+    let mut cluster = create_single_node(12, create_small_config());
+    cluster.get_node(A).disk.files.set_quota_bytes(0);
+    let index = cluster.propose_entry(A, SHARD, 100 << 10).unwrap();
+    cluster.assert_stopped();
+    assert_eq!(cluster.get_process(A).unwrap().replication.get_failure(), None);
+    assert_eq!(get_write_pressure(&cluster, A), WritePressure::DiskFull);
+    cluster.get_node(A).disk.files.set_quota_bytes(1 << 30);
+    cluster.wait_until(|cluster| cluster.history.get_applied_index(SHARD) > index);
+}
+
+const MAX_LOG_AGE_MS: u64 = 14_000;
+/// The log gets 70% of the erasure deadline.
+const ERASURE_DEADLINE_MS: u64 = MAX_LOG_AGE_MS / 7 * 10;
+const MARKER: &[u8] = b"the contents of an erased document";
+
+fn create_aging_cluster(seed: u64) -> Cluster {
+    let config = ReplicationConfig { max_log_age: Duration::from_millis(MAX_LOG_AGE_MS), ..create_small_config() };
+    let mut cluster = Cluster::new(seed, 3, config);
+    cluster.create_group(SHARD, &[A, B, C]);
+    cluster.wait_for_convergence(SHARD);
+    cluster
+}
+
+fn commit_markers(cluster: &mut Cluster, entry_count: usize) {
+    for entry_index in 0..entry_count {
+        let term = cluster.get_status(A, SHARD).unwrap().term;
+        let data = MARKER.repeat(1 + entry_index * 97 % 400).into();
+        let index = cluster.update_replication(A, |replication| replication.propose(SHARD, term, data).unwrap());
+        cluster.wait_until(|cluster| Some(cluster.history.get_applied_index(SHARD)) >= index);
+    }
+}
+
+fn count_marked_files(cluster: &mut Cluster, node: NodeId) -> usize {
+    cluster.get_node(node).disk.files.find_files_containing(MARKER).len()
+}
+
+#[test]
+fn erase_old_entries_from_live_recycled_and_spare_segments() {
+    // 300 entries fill and recycle many segments. The later load leaves those unused, or overwrites them in part.
+    for (seed, (marker_count, later_entry_count)) in (20..).zip([(1, 0), (300, 0), (300, 1), (300, 40)]) {
+        let mut cluster = create_aging_cluster(seed);
+        commit_markers(&mut cluster, marker_count);
+        assert!(count_marked_files(&mut cluster, A) > 0);
+        let deadline = cluster.now + Duration::from_millis(ERASURE_DEADLINE_MS);
+        while cluster.now + Duration::from_secs(1) < deadline {
+            cluster.commit_entries(SHARD, later_entry_count);
+            cluster.advance_time(500);
+        }
+        assert_eq!([A, B, C].map(|node| count_marked_files(&mut cluster, node)), [0; 3], "seed={seed}");
+        assert_eq!(cluster.counts.snapshot_count, 0);
+
+        cluster.advance_time(2 * ERASURE_DEADLINE_MS);
+        let sync_count = cluster.counts.sync_count;
+        cluster.advance_time(2 * ERASURE_DEADLINE_MS);
+        assert_eq!(cluster.counts.sync_count, sync_count, "an idle log stops writing");
+    }
+}
+
+#[test]
+fn erase_old_entries_despite_restarts_and_a_replica_that_is_down() {
+    let mut cluster = create_aging_cluster(30);
+    commit_markers(&mut cluster, 100);
+    cluster.kill_node(C);
+    commit_markers(&mut cluster, 3);
+    for _ in 0..4 {
+        cluster.restart_node(B);
+        cluster.advance_time(ERASURE_DEADLINE_MS / 4);
+    }
+    assert_eq!([A, B].map(|node| count_marked_files(&mut cluster, node)), [0; 2]);
+
+    assert!(count_marked_files(&mut cluster, C) > 0);
+    cluster.start_node(C);
+    cluster.wait_for_convergence(SHARD);
+    cluster.advance_time(ERASURE_DEADLINE_MS / 4);
+    assert_eq!((count_marked_files(&mut cluster, C), cluster.counts.snapshot_count), (0, 1));
+}
+
+#[test]
+fn keep_young_entries_for_a_lagging_replica_across_a_restart() {
+    let mut cluster = create_aging_cluster(31);
+    cluster.kill_node(C);
+    cluster.commit_entries(SHARD, 20);
+    [A, B].into_iter().for_each(|node| cluster.restart_node(node));
+    cluster.advance_time(MAX_LOG_AGE_MS / 4 * 3);
+    cluster.start_node(C);
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!(cluster.counts.snapshot_count, 0);
+}
+
+#[test]
+fn keep_the_entries_after_a_snapshot_until_its_transfer_has_ended() {
+    let mut cluster = create_aging_cluster(32);
+    cluster.kill_node(C);
+    let snapshot_index = cluster.history.get_applied_index(SHARD);
+    commit_markers(&mut cluster, 1);
+    for _ in 0..ERASURE_DEADLINE_MS / 100 {
+        cluster.update_replication(A, |replication| replication.hold_log(SHARD, snapshot_index));
+        cluster.advance_time(100);
+    }
+    cluster.advance_time(ERASURE_DEADLINE_MS / 2);
+    assert_eq!([A, B].map(|node| count_marked_files(&mut cluster, node)), [1, 0]);
+    cluster.advance_time(ERASURE_DEADLINE_MS);
+    assert_eq!(count_marked_files(&mut cluster, A), 0);
 }

@@ -65,6 +65,9 @@ impl StoreWorker {
         self.rebuild_arbiter.handle_tick(context, host, now);
         self.quorum_override.handle_tick(context, host, now - self.start_time);
         self.snapshot_sender.handle_tick(context, host, now);
+        for (shard, snapshot_index) in self.snapshot_sender.iterate_transfers() {
+            host.replication.hold_log(shard, snapshot_index);
+        }
         self.view_cache.handle_tick(context, host, now);
         self.handover.announce_condition(context, host, condition);
         for shard in self.leaders.list_shards() {
