@@ -37,7 +37,8 @@ pub fn truncate_log(host: &mut Host, groups: &mut Groups) {
     let retained_bytes = if host.log.is_disk_full() { 0 } else { host.config.max_retained_log_bytes };
     let lagging_frame = host.log.find_expired_frame(retained_bytes);
     let rebuilding_frame = host.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
-    let aged_frame = host.log.find_first_held_frame(&host.config, host.now).map_or(aged_frame, |held| aged_frame.min(held - 1));
+    let aged_frame =
+        host.log.find_first_held_frame(&host.config, host.now).map_or(aged_frame, |held| aged_frame.min(held - 1));
     while let Some(frame) = host.log.get_truncation_frame() {
         let is_obsolete = groups.values().all(|group| {
             let expired_frame = if group.is_rebuilding_follower(host) { rebuilding_frame } else { lagging_frame };

@@ -128,7 +128,8 @@ impl SharedLog {
         for (segment, unix_time_ms) in segments.iter_mut().zip(replayed.data_unix_times_ms) {
             let age = unix_time_ms.map(|time| Duration::from_millis(context.get_unix_time_ms().abs_diff(time)));
             // After a long outage, the peers get one interval to fetch the entries that they lack.
-            segment.file.expiry_time = age.map(|age| now + config.max_log_age.saturating_sub(age).max(rotation_interval));
+            segment.file.expiry_time =
+                age.map(|age| now + config.max_log_age.saturating_sub(age).max(rotation_interval));
             rotation_time = age.map(|age| now + rotation_interval.saturating_sub(age));
         }
         if segments.is_empty() {
@@ -371,7 +372,8 @@ impl SharedLog {
     /// A hold outlasts its transfer by the transfer's duration, because the replica must then fetch the entries since.
     pub fn find_first_held_frame(&mut self, config: &ReplicationConfig, now: Instant) -> Option<FrameNumber> {
         let min_duration = get_rotation_interval(config).max(config.election_timeout);
-        self.held_frames.retain(|_, (first_time, last_time)| now - *last_time <= min_duration.max(*last_time - *first_time));
+        self.held_frames
+            .retain(|_, (first_time, last_time)| now - *last_time <= min_duration.max(*last_time - *first_time));
         self.held_frames.keys().next().copied()
     }
 

@@ -91,7 +91,8 @@ impl SegmentPool {
         if let Some(segment) = self.obsolete.front().cloned() {
             // Checkpoints release segments in bursts, and the pool holds one such burst.
             let has_room = self.spares.len() as u64 <= config.checkpoint_log_bytes / config.max_segment_bytes;
-            let has_full_size = (config.max_segment_bytes..2 * config.max_segment_bytes).contains(&segment.capacity_bytes);
+            let has_full_size =
+                (config.max_segment_bytes..2 * config.max_segment_bytes).contains(&segment.capacity_bytes);
             let has_stale_tail = self.stale_tails.iter().any(|(file, _)| file.name == segment.name);
             let (directory, name) = (self.directory.clone(), self.next_name);
             self.spawn_job(context, Operation::Release, move || match has_room && has_full_size && !has_stale_tail {

@@ -68,10 +68,11 @@ pub(super) struct ErasureState {
     /// The time of the first change that no pass is responsible for yet.
     first_change_unix_ms: Option<i64>,
     pub pass: Option<PurgePass>,
+    /// Both are `None` after a restart, so that frequent restarts cannot postpone the work for ever.
     #[serde(skip)]
-    stale_time: Instant,
+    stale_time: Option<Instant>,
     #[serde(skip)]
-    last_job_time: Instant,
+    last_job_time: Option<Instant>,
 }
 
 /// A clock that was set back makes a time due as if it had been set forward.
@@ -99,7 +100,8 @@ impl ErasureState {
         let is_waiting = self.is_keyspace_table_stale || !self.released_ranges.is_empty();
         !self.purging_keyspaces.is_empty()
             || !self.condemned_segments.is_empty()
-            || (is_waiting && clock.now - self.last_job_time >= settings.get_erasure_step_interval())
+            || (is_waiting
+                && self.last_job_time.is_none_or(|time| clock.now - time >= settings.get_erasure_step_interval()))
     }
 
     /// A pass starts at half of the period, and stops pacing itself at five eighths.
@@ -135,13 +137,13 @@ impl ErasureState {
 
     pub fn mark_keyspace_table_stale(&mut self, clock: Clock) {
         if !std::mem::replace(&mut self.is_keyspace_table_stale, true) {
-            self.stale_time = clock.now;
+            self.stale_time = Some(clock.now);
         }
     }
 
     /// Returns whether to purge the keyspace table now. The delay lets one purge serve all drops of a minute.
     pub fn take_keyspace_table_purge(&mut self, clock: Clock, settings: &StorageSettings) -> bool {
-        let is_due = clock.now - self.stale_time >= 2 * settings.get_erasure_step_interval();
+        let is_due = self.stale_time.is_none_or(|time| clock.now - time >= 2 * settings.get_erasure_step_interval());
         is_due && std::mem::take(&mut self.is_keyspace_table_stale)
     }
 
@@ -161,7 +163,7 @@ impl ErasureState {
 
     /// Erases the released ranges of `shard`, which is durable, or condemns their segments. Blocks.
     pub fn erase_ranges(&mut self, shard: &ImageShard, clock: Clock) -> Result<()> {
-        self.last_job_time = clock.now;
+        self.last_job_time = Some(clock.now);
         if self.released_ranges.is_empty() {
             return Ok(());
         }

@@ -133,3 +133,19 @@ fn manifest_of_an_unknown_version_is_refused_and_kept() {
     assert!(error.ends_with("unknown format version 200"), "{error}");
     assert_eq!(disk.list_files(), files);
 }
+
+#[test]
+fn lack_of_file_descriptors_fails_reads_without_damage() {
+    let disk = MemoryFileSystem::new(0);
+    let expected = populate_shard(get_options(&disk, BUDGET_BYTES)).read_keyspace(1);
+    let mut driver = Driver::open(get_options(&disk, BUDGET_BYTES));
+    disk.set_has_free_descriptors(false);
+    assert!(matches!(driver.read_keyspace(1), Err(ReadError::Unavailable(_))));
+    driver.apply_batch(|batch| batch.put(KeyspaceId(0), b"key", b"value"));
+    driver.advance_time(70);
+
+    disk.set_has_free_descriptors(true);
+    driver.advance_time(1);
+    assert_eq!((driver.read_keyspace(1), driver.count_damage_events()), (expected, 0));
+    assert_eq!(driver.engine.get_pressure(), Pressure::None);
+}

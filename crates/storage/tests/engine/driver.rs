@@ -45,6 +45,7 @@ pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub events: Vec<EngineEvent>,
     now: Instant,
+    unix_time_ms: i64,
     log_index: u64,
 }
 
@@ -53,7 +54,12 @@ impl Driver {
         let mut engine = open_engine(options).unwrap();
         engine.create_shard(SHARD);
         let log_index = engine.list_shards()[0].1.applied_index;
-        Self { engine, events: Vec::new(), now: Instant::default(), log_index }
+        Self { engine, events: Vec::new(), now: Instant::default(), unix_time_ms: 0, log_index }
+    }
+
+    /// Only the wall clock continues.
+    pub fn restart_engine(&mut self, options: EngineOptions) {
+        *self = Self { unix_time_ms: self.unix_time_ms, ..Self::open(options) };
     }
 
     pub fn apply_batch(&mut self, fill_batch: impl FnOnce(&mut WriteBatch)) {
@@ -65,6 +71,7 @@ impl Driver {
     }
 
     pub fn run_jobs(&mut self) {
+        self.engine.set_unix_time_ms(self.unix_time_ms);
         for _ in 0..10_000 {
             self.events.extend(std::iter::from_fn(|| self.engine.poll_event()));
             let Some(job) = self.engine.poll_job(self.now) else { return };
@@ -76,6 +83,7 @@ impl Driver {
     pub fn advance_time(&mut self, duration_s: u64) {
         for _ in 0..duration_s {
             self.now = self.now + Duration::from_secs(1);
+            self.unix_time_ms += 1000;
             self.run_jobs();
         }
     }

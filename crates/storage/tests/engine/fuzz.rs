@@ -2,6 +2,7 @@
 //! also ignores the inner ones.
 
 use crate::driver::{ALL_ROWS, Driver, SHARD, get_options, read_rows};
+use crate::staging::commit_parts;
 use bytes::Bytes;
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_base::file_system::{FileSystem, OpenOptions};
@@ -72,6 +73,15 @@ fn fuzz_write_batches() {
     run_target([batch.into_bytes()], |batch| {
         let mut driver = open_driver(&MemoryFileSystem::new(0));
         driver.engine.apply(SHARD, 1, &Bytes::copy_from_slice(batch)).is_ok() && use_keyspace(driver)
+    });
+}
+
+#[test]
+fn fuzz_staged_parts() {
+    run_target(encode_staged_parts([(&[1, 2][..], None), (&[1, 30][..], Some(&[7; 40][..]))]), |part| {
+        let (mut driver, mut batch) = (populate_disk(&MemoryFileSystem::new(0)), WriteBatch::default());
+        commit_parts(&mut batch, KEYSPACE, &[Bytes::copy_from_slice(part)]);
+        driver.engine.apply(SHARD, 2, &batch.into_bytes()).is_ok() && use_keyspace(driver)
     });
 }
 

@@ -2,6 +2,8 @@
 
 mod damage;
 mod driver;
+mod erasure;
 mod fuzz;
 mod model;
 mod resource_use;
+mod staging;

@@ -1,4 +1,5 @@
 //! Compares the engine with an in-memory model under random operations, job orders, full disks and crashes.
+//! In the end, no file may hold a key or a value that is no longer live.
 //!
 //! `HEARTHDB_SEED_COUNT` sets the number of seeds.
 
@@ -14,14 +15,50 @@ use std::time::Duration;
 
 const SHARD_COUNT: u32 = 2;
 const OPERATION_COUNT: usize = 1500;
+const DEADLINE_S: u64 = 20;
+/// Long keys and values contain a marker of this length, which starts with `MARKER_TAG` and is otherwise random.
+const MARKER_BYTES: usize = 16;
+const MARKER_TAG: [u8; 2] = [0xe5, 0x5e];
 
 type Rows = OrdMap<Bytes, Bytes>;
+type Writes = Vec<(Bytes, Option<Bytes>)>;
+
+#[derive(Clone)]
+struct StagedCommit {
+    writes: Writes,
+    parts: Vec<Bytes>,
+    staged_part_count: usize,
+}
 
 #[derive(Clone, Default)]
 struct Keyspace {
     rows: Rows,
     /// The chunks that are still to be ingested. Until then the keyspace holds a prefix of `rows`.
     pending_chunks: VecDeque<Bytes>,
+    staged: Option<StagedCommit>,
+    /// Every row that the keyspace has replaced or deleted since its last purge request.
+    unpurged_rows: imbl::Vector<(Bytes, Bytes)>,
+}
+
+impl Keyspace {
+    fn apply_writes(&mut self, writes: Writes) {
+        for (key, value) in writes {
+            let replaced = match value {
+                Some(value) => self.rows.insert(key.clone(), value),
+                None => self.rows.remove(&key),
+            };
+            // A tombstone holds its key even if no row had it.
+            self.unpurged_rows.push_back((key, replaced.unwrap_or_default()));
+        }
+    }
+}
+
+fn generate_marker(random: &mut SmallRng) -> Vec<u8> {
+    [&MARKER_TAG[..], &generate_bytes(random, MARKER_BYTES - MARKER_TAG.len())].concat()
+}
+
+fn find_markers(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.windows(MARKER_BYTES).filter(|window| window[0] == MARKER_TAG[0] && window[1] == MARKER_TAG[1])
 }
 
 type Keyspaces = OrdMap<KeyspaceId, Keyspace>;
@@ -50,6 +87,8 @@ struct Simulation {
     snapshots: Vec<(Arc<dyn Snapshot>, Keyspace)>,
     exports: Vec<Arc<dyn ShardExport>>,
     key_count: u32,
+    /// Every marker that was ever written.
+    markers: BTreeSet<Vec<u8>>,
 }
 
 fn get_metadata(state_index: usize) -> Bytes {
@@ -71,30 +110,49 @@ impl Simulation {
     fn generate_key(&mut self) -> Bytes {
         let number = self.random.random_range(0..self.key_count);
         let prefix = vec![(number % 3) as u8; [0, 7, 40][number as usize % 3]];
-        [&prefix, &number.to_be_bytes()[(number.leading_zeros() / 8) as usize..]].concat().into()
+        let marker =
+            if number % 5 == 4 { generate_marker(&mut SmallRng::seed_from_u64(number.into())) } else { Vec::new() };
+        [&prefix, &number.to_be_bytes()[(number.leading_zeros() / 8) as usize..], &marker].concat().into()
     }
 
     fn generate_value(&mut self) -> Bytes {
         let length = *[0, 5, 30, 30, 100, 700].choose(&mut self.random).unwrap();
-        generate_bytes(&mut self.random, length).repeat(self.random.random_range(1..4)).into()
+        let marker = if length > MARKER_BYTES { generate_marker(&mut self.random) } else { Vec::new() };
+        [marker, generate_bytes(&mut self.random, length).repeat(self.random.random_range(1..4))].concat().into()
     }
 
-    fn write_rows(&mut self, batch: &mut WriteBatch, id: KeyspaceId, rows: &mut Rows) {
+    fn generate_writes(&mut self, rows: &Rows) -> Writes {
         let row_count = *[1, 3, 10, 150].choose(&mut self.random).unwrap();
         let (keys, delete_probability): (Vec<Bytes>, _) = match self.random.random_range(0..8) {
             0 => (rows.range(self.generate_key()..).take(row_count * 2).map(|(key, _)| key.clone()).collect(), 1.0),
             1 | 2 => ((0..row_count).map(|index| format!("{:06}-{index:03}", self.states.len()).into()).collect(), 0.0),
             _ => ((0..row_count).map(|_| self.generate_key()).collect(), 0.2),
         };
-        for key in keys {
-            if self.random.random_bool(delete_probability) {
-                batch.delete(id, &key);
-                rows.remove(&key);
-            } else {
-                let value = self.generate_value();
-                batch.put(id, &key, &value);
-                rows.insert(key, value);
-            }
+        let generate_write = |key| (key, (!self.random.random_bool(delete_probability)).then(|| self.generate_value()));
+        let writes: Writes = keys.into_iter().map(generate_write).collect();
+        let fields = writes.iter().flat_map(|(key, value)| [Some(key), value.as_ref()]).flatten();
+        self.markers.extend(fields.flat_map(|field| find_markers(field)).map(Vec::from));
+        writes
+    }
+
+    /// Takes one step of a staged commit. Parts are cut small, so that crashes, exports and other writes separate them.
+    fn advance_staged_commit(&mut self, batch: &mut WriteBatch, id: KeyspaceId, keyspace: &mut Keyspace) {
+        let mut staged = keyspace.staged.take().filter(|_| self.random.random_bool(0.95)).unwrap_or_else(|| {
+            let writes = BTreeMap::from_iter(self.generate_writes(&keyspace.rows));
+            let encoded = encode_staged_parts(writes.iter().map(|(key, value)| (&key[..], value.as_deref()))).concat();
+            let part_bytes = self.random.random_range(encoded.len() / 3..=encoded.len());
+            let parts = encoded.chunks(part_bytes).map(Bytes::copy_from_slice).collect();
+            StagedCommit { writes: writes.into_iter().collect(), parts, staged_part_count: 0 }
+        });
+        if let Some(part) = staged.parts.get(staged.staged_part_count) {
+            batch.stage_part(id, 1, staged.staged_part_count, part);
+            staged.staged_part_count += 1;
+            keyspace.staged = Some(staged);
+        } else if self.random.random_bool(0.1) {
+            batch.discard_staged(id);
+        } else {
+            batch.commit_staged(id, staged.parts.len());
+            keyspace.apply_writes(staged.writes);
         }
     }
 
@@ -107,7 +165,7 @@ impl Simulation {
                 let copy = source.filter(|(_, source)| source.pending_chunks.is_empty()).map(|(snapshot, source)| {
                     let target_bytes = self.random.random_range(0..40_000);
                     let chunks = collect_chunks(|position| snapshot.export_chunk(position, target_bytes));
-                    Keyspace { rows: source.rows, pending_chunks: chunks.into() }
+                    Keyspace { rows: source.rows, pending_chunks: chunks.into(), ..Keyspace::default() }
                 });
                 keyspaces.insert(KeyspaceId(self.random.random()), copy.unwrap_or_default());
                 continue;
@@ -117,8 +175,20 @@ impl Simulation {
                 keyspaces.remove(&id);
             } else if let Some(chunk) = keyspace.pending_chunks.pop_front() {
                 batch.ingest_chunk(id, &chunk);
+            } else if self.random.random_bool(0.04) {
+                batch.purge_keyspace(id);
+                keyspace.unpurged_rows.clear();
+            } else if self.random.random_bool(0.25) {
+                self.advance_staged_commit(&mut batch, id, keyspace);
             } else {
-                self.write_rows(&mut batch, id, &mut keyspace.rows);
+                let writes = self.generate_writes(&keyspace.rows);
+                for (key, value) in &writes {
+                    match value {
+                        Some(value) => batch.put(id, key, value),
+                        None => batch.delete(id, key),
+                    }
+                }
+                keyspace.apply_writes(writes);
             }
         }
         let state_index = self.states.len();
@@ -134,7 +204,7 @@ impl Simulation {
         shard.recoverable_indexes.push(state_index);
     }
 
-    fn check_snapshot(&mut self, snapshot: &dyn Snapshot, Keyspace { rows, pending_chunks }: &Keyspace) {
+    fn check_snapshot(&mut self, snapshot: &dyn Snapshot, Keyspace { rows, pending_chunks, .. }: &Keyspace) {
         let actual = read_in_either_mode(|mode| read_rows(snapshot, ALL_ROWS, mode));
         let row_count = if pending_chunks.is_empty() { rows.len() } else { actual.len() };
         assert!(actual.into_iter().eq(rows.clone().into_iter().take(row_count)), "a full scan differs");
@@ -176,6 +246,7 @@ impl Simulation {
 
     fn advance_jobs(&mut self) {
         self.now = self.now + Duration::from_millis(self.random.random_range(0..400));
+        self.engine.set_unix_time_ms((self.now.as_micros() / 1000) as i64);
         self.started_jobs.extend(std::iter::from_fn(|| self.engine.poll_job(self.now)));
         if let Some(output) = take_random(&mut self.finished_jobs, &mut self.random) {
             self.engine.handle_job(output);
@@ -203,6 +274,36 @@ impl Simulation {
                 let snapshot = self.engine.get_snapshot(id, keyspace_id);
                 self.check_snapshot(&*snapshot, &keyspace);
             }
+        }
+    }
+
+    /// Runs jobs for `duration_s` after a crash. Then every marker in a file must belong to a live or a staged row or,
+    /// unless `is_period_over`, to one that was replaced after its keyspace's last purge request.
+    fn check_erasure(&mut self, duration_s: u64, is_period_over: bool) {
+        self.disk.set_capacity_bytes(u64::MAX / 2);
+        self.crash_and_check();
+        for _ in 0..duration_s {
+            self.now = self.now + Duration::from_secs(1);
+            self.engine.set_unix_time_ms((self.now.as_micros() / 1000) as i64);
+            while let Some(job) = self.engine.poll_job(self.now) {
+                self.engine.handle_job(job.run());
+            }
+            self.handle_events();
+        }
+        let mut erased_markers: BTreeSet<&[u8]> = self.markers.iter().map(Vec::as_slice).collect();
+        let states = self.shards.values().filter_map(|shard| Some(&self.states[shard.state_index?]));
+        for keyspace in states.flat_map(Keyspaces::values) {
+            let unpurged_rows =
+                keyspace.unpurged_rows.iter().filter(|_| !is_period_over).map(|(key, value)| (key, value));
+            let staged_writes = keyspace.staged.iter().flat_map(|staged| &staged.writes);
+            let staged_rows = staged_writes.map(|(key, value)| (key, value.as_ref().unwrap_or(key)));
+            for (key, value) in keyspace.rows.iter().chain(unpurged_rows).chain(staged_rows) {
+                find_markers(key).chain(find_markers(value)).for_each(|marker| _ = erased_markers.remove(marker));
+            }
+        }
+        for (path, contents) in self.disk.read_files() {
+            let marker = find_markers(&contents).find(|marker| erased_markers.contains(marker));
+            assert_eq!(marker, None, "{path} holds an erased row: is_period_over={is_period_over}");
         }
     }
 
@@ -268,6 +369,9 @@ fn engine_matches_the_model() {
         let (mut random, disk) = (SmallRng::seed_from_u64(seed), MemoryFileSystem::new(seed));
         let mut options = get_options(&disk, *[128 << 10, 1 << 20, 1 << 30].choose(&mut random).unwrap());
         options.settings.max_open_files = 8;
+        let period_s = *[80, 100_000].choose(&mut random).unwrap();
+        (options.settings.erasure_deadline_seconds, options.settings.purge_period_seconds) = (DEADLINE_S, period_s);
+        disk.set_supports_holes(random.random_bool(0.7));
         disk.set_cache_miss_probability(0.1);
         let mut simulation = Simulation {
             key_count: *[20, 500, 5000].choose(&mut random).unwrap(),
@@ -282,9 +386,13 @@ fn engine_matches_the_model() {
             shards: BTreeMap::new(),
             snapshots: Vec::new(),
             exports: Vec::new(),
+            markers: BTreeSet::new(),
         };
         (0..SHARD_COUNT).for_each(|number| simulation.set_state(get_shard(number), None));
         (0..OPERATION_COUNT).for_each(|_| simulation.run_operation());
+        simulation.check_erasure(DEADLINE_S, false);
+        simulation.now = simulation.now + Duration::from_secs(period_s / 4 * 3);
+        simulation.check_erasure(DEADLINE_S, true);
         simulation.crash_and_check();
     }
 }
