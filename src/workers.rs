@@ -40,6 +40,7 @@ pub fn create_store_factory(
         worker_count: worker_count.get(),
         limits: config.limits.clone(),
         storage: config.storage.clone(),
+        memory: hearthdb_store::StoreMemory::new(config.storage.memory_budget_bytes),
         placement: config.placement.clone(),
         log: config.raft_log.clone(),
         lost_nodes,

@@ -1,6 +1,8 @@
 //! The configurable limits and transaction settings of a node.
 
+use hearthdb_storage::StorageSettings;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The `logicalSessionTimeoutMinutes` of `hello`. A driver may retry a write for this long.
 pub const SESSION_TIMEOUT_MINUTES: u64 = 30;
@@ -29,6 +31,9 @@ pub struct Limits {
     /// Outcome records last at least this long. It is not configurable, because drivers rely on the default.
     #[serde(skip)]
     pub outcome_retention_ms: u64,
+    /// A store sets this to `storage.purge_period_seconds`.
+    #[serde(skip)]
+    pub purge_period: Duration,
 }
 
 impl Default for Limits {
@@ -47,6 +52,7 @@ impl Default for Limits {
             max_inline_write_set_bytes: 1 << 20,
             // The margin covers a retry that is sent at the end of the session timeout, and then waits for a leader.
             outcome_retention_ms: (SESSION_TIMEOUT_MINUTES + 5) * 60_000,
+            purge_period: Duration::from_secs(StorageSettings::default().purge_period_seconds),
         }
     }
 }

@@ -117,10 +117,20 @@ pub struct StatementOutput {
     pub reads_clock: bool,
     /// The caller should pass this to `run_maintenance`, in a transaction of its own.
     pub maintenance: Option<Maintenance>,
-    /// Set by `run_maintenance`. It is valid once the step's writes are committed.
-    pub expiry_forecast: Option<Box<ExpiryForecast>>,
+    /// Set by `run_maintenance`.
+    pub maintenance_report: Option<Box<MaintenanceReport>>,
     /// The caller must erase the database's deleted and overwritten rows, and its own copies of them.
     pub requests_erasure: bool,
+}
+
+/// Describes the database after the writes of a maintenance step.
+#[derive(Clone, Debug)]
+pub struct MaintenanceReport {
+    /// The time as of which the step deleted expired documents.
+    pub time_ms: i64,
+    pub expiry_forecast: ExpiryForecast,
+    /// The result of `read_stored_size`, after `Maintenance::StartStatistics` only.
+    pub size_bytes: Option<u64>,
 }
 
 /// A request for work that no client waits for. Of several requests, only the greatest needs to run.

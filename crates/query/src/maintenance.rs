@@ -10,7 +10,7 @@ use hearthdb_document::{Result, Writer};
 use crate::keyspace::StepBudget;
 use crate::metadata::{END_POSITION, IndexBuild, Progress};
 use crate::statement::Statement;
-use crate::{ExpiryForecast, Maintenance, StatementOutput};
+use crate::{ExpiryForecast, Maintenance, MaintenanceReport, StatementOutput};
 
 /// A build whose command has not run for this long has lost its client.
 const BUILD_TIMEOUT_MS: u64 = 60_000;
@@ -38,11 +38,14 @@ impl Statement<'_> {
             Maintenance::StartStatistics => self.start_statistics()?,
         }
         self.advance_statistics()?;
-        let forecast = self.delete_obsolete_rows()?;
-        if forecast.is_due(self.context.now_ms) {
+        let (time_ms, expiry_forecast) = (self.context.now_ms, self.delete_obsolete_rows()?);
+        if expiry_forecast.is_due(time_ms) {
             self.maintenance.set(Some(Maintenance::Continue));
         }
-        Ok(StatementOutput { expiry_forecast: Some(forecast.into()), ..StatementOutput::from_reply(Writer::default()) })
+        // Reading the size conflicts with every concurrent write, so other steps do without it.
+        let size_bytes = if maintenance == Maintenance::StartStatistics { self.read_stored_size()? } else { None };
+        let maintenance_report = Some(Box::new(MaintenanceReport { time_ms, expiry_forecast, size_bytes }));
+        Ok(StatementOutput { maintenance_report, ..StatementOutput::from_reply(Writer::default()) })
     }
 
     /// Runs one step of `compact`, which deletes all obsolete rows and then requests their erasure.

@@ -88,7 +88,7 @@ impl Statement<'_> {
 
     pub fn read_stored_size(&self) -> Result<Option<u64>> {
         let statistics = self.has_complete_statistics().then(|| self.sum_stored_changes(|_| Ok(()))).transpose()?;
-        Ok(statistics.map(|statistics| statistics.sum_bytes() as u64))
+        Ok(statistics.map(|statistics| (statistics.sum_bytes() + self.statistics_changes.borrow().sum_bytes()) as u64))
     }
 
     fn has_complete_statistics(&self) -> bool {

@@ -115,7 +115,8 @@ fn stop_expensive_statements() {
         build_evaluation("{$map: {input: {$range: [0, 50000]}, in: {$sum: {$range: [0, 50000]}}}}"),
         format!("{{aggregate: 'items', pipeline: [{unwind} {{$count: 'n'}}]}}"),
         r"{find: 'items', filter: {text: {$regex: '^(a|aa)+\\1(?!a|$)'}}}".to_owned(),
-        "{delete: 'items', deletes: [{q: {text: {$regex: '[ab]*a[ab]{900}[cd]'}}, limit: 0}], ordered: false}".to_owned(),
+        "{delete: 'items', deletes: [{q: {text: {$regex: '[ab]*a[ab]{900}[cd]'}}, limit: 0}], ordered: false}"
+            .to_owned(),
     ] {
         assert!(database.execute_command(&parse_document(&command)).is_err(), "{command}");
     }

@@ -120,6 +120,7 @@ impl Layout {
             worker_count: self.get_worker_count(node.role),
             limits: self.limits.clone(),
             storage: self.storage.clone(),
+            memory: hearthdb_store::StoreMemory::new(self.storage.memory_budget_bytes),
             placement: self.placement.clone(),
             log: self.log.clone(),
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),

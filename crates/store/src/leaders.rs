@@ -2,6 +2,7 @@
 
 use crate::host::{CallOwner, Host, ServiceId};
 use crate::leader::{LeaderState, PendingWork, ServiceContext, advance_timer};
+use crate::settings::StoreSettings;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_catalog::{CatalogService, DirectoryService};
 use hearthdb_placement::PlacementService;
@@ -11,6 +12,7 @@ use hearthdb_protocol::service::{Caller, LeaderContext, ShardService};
 use hearthdb_protocol::worker::Context;
 use hearthdb_transaction::{DataService, OverriddenDataService, WorkerResources};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Further requests for a service that is about to start are answered with `NotLeader`.
 const MAX_HELD_REQUEST_COUNT: usize = 4096;
@@ -30,12 +32,14 @@ pub(crate) struct Leaders {
 }
 
 impl Leaders {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(settings: &StoreSettings) -> Self {
+        let purge_period = Duration::from_secs(settings.storage.purge_period_seconds);
+        let limits = Limits { purge_period, ..settings.limits.clone() };
         Self {
             leaders: BTreeMap::new(),
             pending_work: PendingWork::default(),
             held_requests: Vec::new(),
-            transaction_resources: WorkerResources::new(limits),
+            transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone()),
         }
     }
 

@@ -6,6 +6,7 @@ use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_replication::ReplicationConfig;
 use hearthdb_storage::StorageSettings;
+use hearthdb_transaction::StoreMemory;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ pub struct StoreSettings {
     pub worker_count: u8,
     pub limits: Limits,
     pub storage: StorageSettings,
+    /// Shared by the node's workers.
+    pub memory: StoreMemory,
     pub placement: PlacementSettings,
     pub log: LogSettings,
     /// Required on a catalog node.

@@ -67,7 +67,7 @@ impl StoreWorker {
         let view_cache = ViewCache::load(context, &mut host, directory)?;
         let now = context.get_time();
         Ok(Self {
-            leaders: Leaders::new(host.settings.limits.clone()),
+            leaders: Leaders::new(&host.settings),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
             placement_client: PlacementClient::new(disk, now),

@@ -157,6 +157,7 @@ impl Database {
             self.record_cpu_usage(shard.state, shard.database, shard.now);
             if let Some(copy) = &mut self.copy {
                 copy.remove_expired(shard);
+                copy.request_due_expiry(shard);
             }
             self.check_stalled_tasks(shard);
         } else if let Some(copy) = &mut self.copy {
@@ -260,10 +261,14 @@ impl Database {
             TaskKind::Data(caller, request) => self.handle_data(shard, *caller, request, &mut task.progress),
             TaskKind::Lifecycle(caller, operation) => self.handle_lifecycle(shard, *caller, operation),
             TaskKind::Transfer(caller, request) => self.handle_transfer(shard, *caller, request),
-            TaskKind::Maintain(maintenance) => match &mut self.copy {
-                Some(copy) => copy.run_maintenance(shard, *maintenance, &mut task.progress),
+            TaskKind::Maintain(step) => match &mut self.copy {
+                Some(copy) => copy.run_maintenance(shard, *step, &mut task.progress),
                 None => Ok(()),
             },
+            TaskKind::Sweep => {
+                self.copy.iter_mut().for_each(|copy| copy.request_sweep(shard));
+                Ok(())
+            }
             TaskKind::AdoptSchema { version, collections } => match &mut self.copy {
                 Some(copy) => copy.adopt_schema(shard, *version, collections, &mut task.progress),
                 None => Ok(()),

@@ -7,6 +7,7 @@ pub(crate) use access::Access;
 use crate::empty_ranges::EmptyRanges;
 use crate::memory::MemoryGrant;
 use crate::read_set::ReadSet;
+use crate::task::MaintenanceStep;
 use crate::view::View;
 use crate::work_meter::WorkMeter;
 use crate::write_set::{UndoLog, WriteSet};
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, Maintenance, QueryCache, StatementOutput};
+use hearthdb_query::{Cursor, QueryCache, StatementOutput};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -36,7 +37,7 @@ pub(crate) enum ProgramKind {
     GetMore(Box<Cursor>),
     /// `Program::command` is a schema's `collections` document.
     ApplySchema,
-    Maintain(Maintenance),
+    Maintain(MaintenanceStep),
     /// Runs all statements of a transaction again. The output has `failed` if a reply differs.
     Repair(Vec<ExecutedStatement>),
     /// Only encodes the large writes of a transaction that commits.
@@ -73,6 +74,8 @@ pub(crate) struct Footprint {
     /// Reverts the latest statement.
     pub undo_log: UndoLog,
     pub empty_ranges: EmptyRanges,
+    /// At least the part of `WriteSet::get_data_bytes` that is not documents.
+    pub index_entry_bytes: usize,
 }
 
 impl Footprint {
@@ -178,10 +181,4 @@ impl Execution {
 
 pub(crate) fn build_error_output(error: &CommandError) -> StatementOutput {
     StatementOutput::from_error(error)
-}
-
-pub(crate) fn build_too_large_error(limits: &Limits) -> CommandError {
-    let limit = limits.max_transaction_write_bytes;
-    let message = format!("the writes of one transaction or command exceed max_transaction_write_bytes={limit}");
-    CommandError::new(ErrorCode::TransactionTooLarge, message)
 }

@@ -9,6 +9,8 @@
 //!   into buckets whose prefixes are one byte longer.
 //! - `00 02 SESSION`: a reply that is too large for its bucket.
 //!
+//! A reply can hold copies of documents, so an erasure removes it. The record stays, and still prevents a second run.
+//!
 //! # Invariants
 //! - Age is measured in log positions, never by a wall clock.
 //! - A transaction without a record has not committed, unless a bucket on its path has dropped a record that was
@@ -18,7 +20,9 @@ use crate::record::{decode_value, encode_value};
 use crate::view::{View, WriteSet};
 use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_protocol::data::{SessionKey, TransactionId};
+use hearthdb_document::Document;
+use hearthdb_protocol::data::SessionKey;
+use hearthdb_query::{Interrupt, KeyValueAccess};
 use hearthdb_storage::{ReadError, ReadMode};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -27,6 +31,7 @@ const BUCKET_PREFIX: [u8; 2] = [0, 1];
 const REPLY_PREFIX: [u8; 2] = [0, 2];
 const MAX_BUCKET_RECORD_COUNT: usize = 8;
 const MAX_INLINE_REPLY_BYTES: usize = 96;
+const SCAN_BATCH_BUCKET_COUNT: usize = 64;
 
 /// Orders the states of one database across its moves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,17 +41,23 @@ pub(crate) struct LogPosition {
     pub index: u64,
 }
 
+impl LogPosition {
+    pub const MAX: Self = Self { epoch: u64::MAX, index: u64::MAX };
+}
+
 #[derive(Serialize, Deserialize)]
 enum StoredReply {
     /// The record is a transaction's.
     None,
     Inline(Bytes),
     Separate,
+    Erased,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Record {
-    id: TransactionId,
+    session: [u8; 16],
+    number: u64,
     written_at: LogPosition,
     reply: StoredReply,
 }
@@ -59,9 +70,47 @@ struct Bucket {
     records: Vec<Record>,
 }
 
+fn has_only_counts(reply: &[u8]) -> bool {
+    Document::new(reply).iter().all(|(name, _)| matches!(name, b"n" | b"nModified" | b"ok"))
+}
+
+impl Bucket {
+    /// Erases the replies that were written before `cutoff` and hold more than counts. Returns whether there was one,
+    /// and adds the keys of the separate ones to `reply_keys`.
+    fn erase_replies(&mut self, cutoff: LogPosition, reply_keys: &mut Vec<Bytes>) -> bool {
+        let mut is_changed = false;
+        for record in self.records.iter_mut().filter(|record| record.written_at < cutoff) {
+            match &record.reply {
+                StoredReply::Separate => reply_keys.push(build_reply_key(record.session)),
+                StoredReply::Inline(reply) if !has_only_counts(reply) => {}
+                _ => continue,
+            }
+            (record.reply, is_changed) = (StoredReply::Erased, true);
+        }
+        is_changed
+    }
+}
+
+/// Erases the database's stored replies that were written before `cutoff` and may hold values of documents.
+pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: LogPosition) -> Result<(), Interrupt> {
+    let (mut start, mut rows, mut reply_keys) = (BUCKET_PREFIX.to_vec(), Vec::new(), Vec::new());
+    loop {
+        access.scan(&start, &REPLY_PREFIX, false, SCAN_BATCH_BUCKET_COUNT, &mut rows)?;
+        let Some((last_key, _)) = rows.last() else { return Ok(()) };
+        start = [last_key, &[0][..]].concat();
+        for (key, value) in rows.drain(..) {
+            let mut bucket: Bucket = decode_value(Some(value));
+            if bucket.erase_replies(cutoff, &mut reply_keys) {
+                access.put(key, encode_value(&bucket))?;
+            }
+            reply_keys.drain(..).try_for_each(|key| access.delete(key))?;
+        }
+    }
+}
+
 /// The buckets on the path of one session, from the shortest prefix to the one with its record.
 pub(crate) struct SessionOutcome {
-    session: SessionKey,
+    session: [u8; 16],
     buckets: SmallVec<[Bucket; 2]>,
 }
 
@@ -71,15 +120,15 @@ fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
     key
 }
 
-fn build_reply_key(session: SessionKey) -> Bytes {
-    Bytes::copy_from_slice(&build_key(REPLY_PREFIX, &session.0))
+fn build_reply_key(session: [u8; 16]) -> Bytes {
+    Bytes::copy_from_slice(&build_key(REPLY_PREFIX, &session))
 }
 
 impl SessionOutcome {
-    pub fn load(view: &View, session: SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
+    pub fn load(view: &View, SessionKey(session): SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
         let mut outcome = Self { session, buckets: SmallVec::new() };
-        for prefix_length in 1..=session.0.len() {
-            let bucket: Bucket = decode_value(view.get(&build_key(BUCKET_PREFIX, &session.0[..prefix_length]), mode)?);
+        for prefix_length in 1..=session.len() {
+            let bucket: Bucket = decode_value(view.get(&build_key(BUCKET_PREFIX, &session[..prefix_length]), mode)?);
             let has_overflow = bucket.has_overflow;
             outcome.buckets.push(bucket);
             if !has_overflow || outcome.find_record().is_some() {
@@ -91,15 +140,22 @@ impl SessionOutcome {
 
     /// Returns the `txnNumber` of the session's latest commit or write.
     pub fn get_number(&self) -> Option<u64> {
-        self.find_record().map(|record| record.id.number)
+        self.find_record().map(|record| record.number)
     }
 
-    /// Returns the reply of the latest write, or `None` if the latest outcome is a transaction's.
+    /// Returns the reply of the latest write, or `None` if it is erased or the latest outcome is a transaction's.
     pub fn load_reply(&self, view: &View, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         match self.find_record().map(|record| &record.reply) {
-            None | Some(StoredReply::None) => Ok(None),
+            None | Some(StoredReply::None | StoredReply::Erased) => Ok(None),
             Some(StoredReply::Inline(reply)) => Ok(Some(reply.clone())),
             Some(StoredReply::Separate) => view.get(&build_reply_key(self.session), mode),
+        }
+    }
+
+    /// Repeats `erase_replies` on these copies of the buckets, so that `write_record` does not restore a reply.
+    pub fn erase_replies(&mut self) {
+        for bucket in &mut self.buckets {
+            bucket.erase_replies(LogPosition::MAX, &mut Vec::new());
         }
     }
 
@@ -127,13 +183,12 @@ impl SessionOutcome {
         let session = self.session;
         let bucket_index = self.select_bucket(expiry, writes);
         let bucket = &mut self.buckets[bucket_index];
-        for record in bucket.records.extract_if(.., |record| record.id.session == session || record.written_at < expiry)
-        {
-            if record.id.session != session {
+        for record in bucket.records.extract_if(.., |record| record.session == session || record.written_at < expiry) {
+            if record.session != session && !is_planted(PlantedBug::OutcomeExpiryWithoutTrace) {
                 bucket.horizon = bucket.horizon.max(record.written_at);
             }
             if matches!(record.reply, StoredReply::Separate) {
-                writes.insert(build_reply_key(record.id.session), None);
+                writes.insert(build_reply_key(record.session), None);
             }
         }
         let reply = match reply {
@@ -144,12 +199,12 @@ impl SessionOutcome {
                 StoredReply::Separate
             }
         };
-        bucket.records.push(Record { id: TransactionId { session, number }, written_at, reply });
+        bucket.records.push(Record { session, number, written_at, reply });
         self.write_bucket(bucket_index, writes);
     }
 
     fn find_record(&self) -> Option<&Record> {
-        self.buckets.last()?.records.iter().find(|record| record.id.session == self.session)
+        self.buckets.last()?.records.iter().find(|record| record.session == self.session)
     }
 
     /// Returns the index of the bucket that has the session's record, or else of the first one with room for it.
@@ -170,7 +225,26 @@ impl SessionOutcome {
     }
 
     fn write_bucket(&self, bucket_index: usize, writes: &mut WriteSet) {
-        let key = Bytes::copy_from_slice(&build_key(BUCKET_PREFIX, &self.session.0[..=bucket_index]));
+        let key = Bytes::copy_from_slice(&build_key(BUCKET_PREFIX, &self.session[..=bucket_index]));
         writes.insert(key, Some(encode_value(&self.buckets[bucket_index])));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_the_stored_encoding() {
+        let replies =
+            [StoredReply::None, StoredReply::Inline(vec![9].into()), StoredReply::Separate, StoredReply::Erased];
+        let written_at = LogPosition { epoch: 3, index: 4 };
+        let records = replies.map(|reply| Record { session: [7; 16], number: 300, written_at, reply }).into();
+        let bucket = Bucket { horizon: LogPosition { epoch: 1, index: 2 }, has_overflow: true, records };
+        let mut expected = vec![1, 1, 2, 1, 4];
+        for reply in [&[0][..], &[1, 1, 9], &[2], &[3]] {
+            expected.extend([&[7; 16][..], &[0xAC, 2, 3, 4], reply].concat());
+        }
+        assert_eq!(encode_value(&bucket), expected);
     }
 }

@@ -6,6 +6,7 @@ use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
 use crate::serving::{SchemaReporter, ServingCopy};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
+use crate::sweep::Sweep;
 use crate::task::{Task, TaskKind};
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, Resource};
@@ -35,6 +36,7 @@ pub struct DataService {
     intake: TransferIntake,
     disk_usage_scan: DiskUsageScan,
     schema_reporter: SchemaReporter,
+    sweep: Sweep,
     next_maintenance_at: Instant,
     has_recent_transactions: bool,
 }
@@ -49,6 +51,7 @@ impl DataService {
             intake: TransferIntake::default(),
             disk_usage_scan: DiskUsageScan::default(),
             schema_reporter: SchemaReporter::default(),
+            sweep: Sweep::default(),
             next_maintenance_at: Instant::default(),
             has_recent_transactions: false,
         }
@@ -98,13 +101,24 @@ impl DataService {
         {
             self.timers.pop();
             match self.databases.get_mut(&id).filter(|database| database.scheduled_at == Some(deadline)) {
-                Some(database) if database.is_idle(now) => drop(self.databases.remove(&id)),
+                Some(database) if database.is_idle(now) => {
+                    if let Some(time_ms) = database.get_copy().and_then(ServingCopy::get_next_expiry_ms) {
+                        self.sweep.schedule_visit(context, id, time_ms, self.resources.0.limits.purge_period);
+                    }
+                    self.databases.remove(&id);
+                }
                 Some(database) => {
                     database.scheduled_at = None;
                     self.dispatch_event(context, id, Database::handle_timer);
                 }
                 None => {}
             }
+        }
+    }
+
+    fn visit_databases(&mut self, context: &mut dyn LeaderContext, ids: impl IntoIterator<Item = DatabaseId>) {
+        for id in ids {
+            self.dispatch_event(context, id, |database, shard| database.handle_task(shard, Task::new(TaskKind::Sweep)));
         }
     }
 
@@ -234,6 +248,9 @@ impl ShardService for DataService {
             self.disk_usage_scan.handle_job(context, output);
         } else if self.schema_reporter.owns_job(job) {
             self.schema_reporter.handle_job(context, output);
+        } else if self.sweep.owns_job(job) {
+            let ids = self.sweep.finish_job(context, output);
+            self.visit_databases(context, ids);
         }
     }
 
@@ -243,6 +260,9 @@ impl ShardService for DataService {
         if now >= self.next_maintenance_at || self.databases.is_empty() {
             self.run_maintenance(context, now);
         }
+        self.sweep.handle_timer(context, self.resources.0.limits.purge_period);
+        let due_visit = self.sweep.take_due_visit(context);
+        self.visit_databases(context, due_visit);
         if self.state.is_draining {
             self.check_drain(context);
         }

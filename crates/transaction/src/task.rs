@@ -5,6 +5,7 @@
 
 use crate::activity::RequestTimer;
 use crate::execution::Execution;
+use crate::outcome::LogPosition;
 use crate::versions::{Pin, ValidationPosition};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
@@ -23,8 +24,20 @@ pub(crate) enum TaskKind {
     Data(Caller, DataRequest),
     Lifecycle(Caller, LifecycleOperation),
     Transfer(Caller, TransferRequest),
-    AdoptSchema { version: u64, collections: Bytes },
-    Maintain(Maintenance),
+    AdoptSchema {
+        version: u64,
+        collections: Bytes,
+    },
+    Maintain(MaintenanceStep),
+    /// A visit of the shard's `Sweep`.
+    Sweep,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct MaintenanceStep {
+    pub maintenance: Maintenance,
+    /// If set, the step erases the replies that were stored before this position, and purges what it deletes.
+    pub reply_cutoff: Option<LogPosition>,
 }
 
 pub(crate) struct Task {
@@ -40,7 +53,7 @@ impl Task {
     pub fn get_caller(&self) -> Option<Caller> {
         match self.kind {
             TaskKind::Data(caller, _) | TaskKind::Lifecycle(caller, _) | TaskKind::Transfer(caller, _) => Some(caller),
-            TaskKind::AdoptSchema { .. } | TaskKind::Maintain(_) => None,
+            TaskKind::AdoptSchema { .. } | TaskKind::Maintain(_) | TaskKind::Sweep => None,
         }
     }
 
@@ -77,6 +90,10 @@ pub(crate) struct Progress {
     pub validation: ValidationPosition,
     pub prefetch_output: Option<JobOutput>,
     pub prefetch_count: u8,
+    /// The wall clock at the task's first check for expired documents, and the time of the latest step before it.
+    pub expiry_times_ms: Option<(i64, Option<i64>)>,
+    /// An estimate of the database's size could not decide whether the task's writes fit.
+    pub needs_exact_size: bool,
 }
 
 impl Progress {

@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use hearthdb_base::drop_in_background;
 use hearthdb_protocol::limits::Limits;
+use hearthdb_query::is_data_key;
 use hearthdb_storage::{KeyspaceId, WriteBatch};
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound;
@@ -49,7 +50,10 @@ pub(crate) struct EncodedWrites {
 pub(crate) struct WriteSet {
     entries: BTreeMap<Bytes, Option<Bytes>>,
     size_bytes: usize,
+    data_bytes: usize,
     encoded: Option<Box<EncodedWrites>>,
+    /// The commit makes every replica remove the database's deleted and overwritten rows from its files.
+    pub should_purge: bool,
 }
 
 impl WriteSet {
@@ -58,11 +62,17 @@ impl WriteSet {
         if let Some(encoded) = &mut self.encoded {
             encoded.later_writes.push((key.clone(), value.clone()));
         }
-        let deletion_bytes = compute_write_bytes(&key, None);
-        self.size_bytes += compute_write_bytes(&key, value.as_ref());
-        let replaced = self.entries.insert(key, value)?;
-        self.size_bytes -= deletion_bytes + replaced.as_ref().map_or(0, Bytes::len);
-        Some(replaced)
+        let (deletion_bytes, is_data) = (compute_write_bytes(&key, None), is_data_key(&key));
+        let measure_write = |value: &Option<Bytes>| {
+            let size_bytes = deletion_bytes + value.as_ref().map_or(0, Bytes::len);
+            (size_bytes, if is_data && value.is_some() { size_bytes } else { 0 })
+        };
+        let added = measure_write(&value);
+        let replaced = self.entries.insert(key, value);
+        let removed = replaced.as_ref().map_or((0, 0), measure_write);
+        self.size_bytes = self.size_bytes + added.0 - removed.0;
+        self.data_bytes = self.data_bytes + added.1 - removed.1;
+        replaced
     }
 
     pub fn insert_all(&mut self, writes: &WriteSet) {
@@ -74,7 +84,9 @@ impl WriteSet {
     pub fn remove(&mut self, key: &[u8]) {
         self.encoded = None;
         if let Some(value) = self.entries.remove(key) {
-            self.size_bytes -= compute_write_bytes(key, value.as_ref());
+            let size_bytes = compute_write_bytes(key, value.as_ref());
+            self.size_bytes -= size_bytes;
+            self.data_bytes -= if is_data_key(key) && value.is_some() { size_bytes } else { 0 };
         }
     }
 
@@ -101,6 +113,11 @@ impl WriteSet {
     /// Returns an upper bound on the size of the writes in a log entry.
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    /// Returns the part of `get_size_bytes` that stores documents and index entries, as opposed to deleting them.
+    pub fn get_data_bytes(&self) -> usize {
+        self.data_bytes
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -2,12 +2,13 @@
 
 use super::{
     DatabaseSettings, ExecutedStatement, Footprint, Interruption, Program, ProgramKind, StatementControl,
-    build_error_output, build_too_large_error,
+    build_error_output,
 };
 use crate::memory::MemoryGrant;
+use crate::outcome::{LogPosition, erase_replies};
 use crate::view::{LOOKUP_NS, Rows, ScanError, View};
 use crate::work_meter::WorkMeter;
-use crate::write_set::UndoLog;
+use crate::write_set::{UndoLog, compute_write_bytes};
 use bytes::Bytes;
 use hearthdb_base::JobClass;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -76,16 +77,23 @@ impl<'a> Access<'a> {
                 max_document_bytes: limits.max_document_bytes,
                 max_document_depth: limits.max_document_depth,
                 max_step_bytes: QueryLimits::default().max_step_bytes.min(limits.max_transaction_write_bytes / 2),
+                min_measured_bytes: limits.max_database_bytes / 4,
                 ..QueryLimits::default()
             },
         };
         (self.footprint.undo_log, self.reserved_bytes) = (UndoLog::new(&self.footprint.writes), 0);
-        let command = &program.command;
+        let (command, initial_index_entry_bytes) = (&program.command, self.footprint.index_entry_bytes);
         let result = catch_panic(|| match &program.kind {
-            ProgramKind::Command => hearthdb_query::execute_statement(self, cache, &context, command),
+            ProgramKind::Command => {
+                let output = hearthdb_query::execute_statement(self, cache, &context, command)?;
+                self.request_erasure(output.requests_erasure.then_some(LogPosition::MAX)).map(|()| output)
+            }
             ProgramKind::GetMore(cursor) => hearthdb_query::continue_cursor(self, cache, &context, cursor, command),
             ProgramKind::ApplySchema => hearthdb_query::apply_schema(self, cache, &context, command),
-            ProgramKind::Maintain(maintenance) => hearthdb_query::run_maintenance(self, cache, &context, *maintenance),
+            ProgramKind::Maintain(step) => {
+                let output = hearthdb_query::run_maintenance(self, cache, &context, step.maintenance)?;
+                self.request_erasure(step.reply_cutoff).map(|()| output)
+            }
             ProgramKind::Repair(statements) => self.repair_transaction(statements, program.now_ms, cache),
             ProgramKind::Encode => Ok(StatementOutput { keeps_writes: true, ..StatementOutput::default() }),
         });
@@ -95,6 +103,7 @@ impl<'a> Access<'a> {
         });
         if !result.as_ref().is_ok_and(|output| output.keeps_writes) {
             self.footprint.roll_back_statement();
+            self.footprint.index_entry_bytes = initial_index_entry_bytes;
         }
         result.or_else(|Interrupt| match self.stop.take().expect("every interrupt records its cause") {
             Stop::Interrupted(interruption) => Err(interruption),
@@ -132,6 +141,14 @@ impl<'a> Access<'a> {
         self.footprint.undo_log = UndoLog::default();
         let failed = result.map_err(|interruption| self.interrupt(interruption))?.is_some();
         Ok(StatementOutput { keeps_writes: !failed, failed, ..StatementOutput::default() })
+    }
+
+    /// With a `reply_cutoff`, erases the earlier stored replies, and makes the commit purge the database.
+    fn request_erasure(&mut self, reply_cutoff: Option<LogPosition>) -> Result<(), Interrupt> {
+        let Some(reply_cutoff) = reply_cutoff else { return Ok(()) };
+        erase_replies(self, reply_cutoff)?;
+        self.footprint.writes.should_purge = true;
+        Ok(())
     }
 
     fn get_read_mode(&self) -> ReadMode {
@@ -177,11 +194,25 @@ impl<'a> Access<'a> {
             empty_ranges.remove_key(&key);
         }
         undo_log.insert_write(writes, key, value);
-        let limits = &self.settings.limits;
-        if writes.get_size_bytes() > limits.max_transaction_write_bytes {
-            return Err(self.fail_statement(build_too_large_error(limits)));
-        }
+        self.check_write_limits()?;
         self.check_memory()
+    }
+
+    /// Only memory bounds deletions and index entries. Otherwise a document could grow until it cannot be deleted, and
+    /// a batch within the limits that `hello` advertises could fail because of the collection's indexes.
+    fn check_write_limits(&mut self) -> Result<(), Interrupt> {
+        let (Footprint { writes, index_entry_bytes, .. }, limits) = (&*self.footprint, &self.settings.limits);
+        let (max_write_bytes, max_worker_bytes) =
+            (limits.max_transaction_write_bytes, limits.max_worker_transaction_bytes);
+        let excess = if writes.get_data_bytes().saturating_sub(*index_entry_bytes) > max_write_bytes {
+            format!("exceed max_transaction_write_bytes={max_write_bytes}")
+        } else if writes.get_memory_bytes() > max_worker_bytes.max(2 * max_write_bytes) {
+            format!("need more memory than max_worker_transaction_bytes={max_worker_bytes}")
+        } else {
+            return Ok(());
+        };
+        let message = format!("the writes of one transaction or command {excess}");
+        Err(self.fail_statement(CommandError::new(ErrorCode::TransactionTooLarge, message)))
     }
 }
 
@@ -222,6 +253,11 @@ impl KeyValueAccess for Access<'_> {
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
         self.buffer_write(key, Some(value))
+    }
+
+    fn put_index_entry(&mut self, key: Bytes, document_key: Bytes) -> Result<(), Interrupt> {
+        self.footprint.index_entry_bytes += compute_write_bytes(&key, Some(&document_key));
+        self.buffer_write(key, Some(document_key))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt> {

@@ -10,13 +10,11 @@ use super::{Answer, ServingCopy, build_refusal};
 use crate::execution::{Interruption, ProgramKind};
 use crate::outcome::{LogPosition, SessionOutcome};
 use crate::shard::{Shard, Validity};
-use crate::task::{Blocked, Progress, read_or_prefetch};
-use crate::view::{View, WriteSet, append_write};
+use crate::task::{Blocked, Progress};
+use crate::view::{WriteSet, append_write};
 use bytes::Bytes;
-use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, TransactionHandle, TransactionId};
-use hearthdb_protocol::service::{ProposalId, WritePressure};
-use hearthdb_query::is_data_key;
+use hearthdb_protocol::service::ProposalId;
 use std::sync::Arc;
 
 impl ServingCopy {
@@ -49,7 +47,7 @@ impl ServingCopy {
         // Without concurrent commits, the transaction's snapshot is still the newest state.
         let is_current = !open.is_repaired && !self.versions.has_commits_after(&open.pin);
         let view = if is_current { open.view.clone() } else { self.get_newest_view(shard) };
-        self.refresh_size_headroom(shard, &view)?;
+        self.refresh_size(shard, &view, progress)?;
         let (newest_outcome, repair) = match is_current {
             true => (None, Repair::NotNeeded),
             false => {
@@ -60,10 +58,13 @@ impl ServingCopy {
             return self.recover_outcome(shard, id, handle);
         }
         let writes = &self.transactions[&id.session].footprint.writes;
-        if matches!(repair, Repair::NotNeeded)
-            && writes.is_large(&shard.resources.limits)
-            && !self.is_rejected_for_full_disk(shard, writes)
-        {
+        let admission = match &repair {
+            Repair::NotNeeded => self.check_capacity(shard, writes),
+            Repair::Succeeded(writes) => self.check_capacity(shard, writes),
+            Repair::Failed(_) => Some(Ok(())),
+        };
+        let Some(admission) = admission else { return Err(self.request_exact_size(shard, progress)) };
+        if matches!(repair, Repair::NotNeeded) && writes.is_large(&shard.resources.limits) && admission.is_ok() {
             if writes.get_encoded().is_none() {
                 let interruption = Interruption::NeedsQueryThread;
                 return Err(self.start_commit_job(shard, id.session, progress.id, ProgramKind::Encode, interruption));
@@ -80,7 +81,7 @@ impl ServingCopy {
                 return Ok(Answer::Now(response, Validity::Permanent));
             }
         };
-        if let Err(error) = self.check_capacity(shard, &writes) {
+        if let Err(error) = admission {
             self.retry_queues.remove_session(id.session);
             return Ok(Answer::Now(build_refusal(error), Validity::Permanent));
         }
@@ -110,57 +111,32 @@ impl ServingCopy {
         Ok(Answer::WhenApplied(response, Validity::CurrentTerm))
     }
 
-    /// Asks storage for the database's size, unless the largest possible transaction is known to fit.
-    pub(super) fn refresh_size_headroom(&mut self, shard: &Shard<'_>, view: &View) -> Result<(), Blocked> {
-        let limits = &shard.resources.limits;
-        if self.size_headroom_bytes < limits.max_transaction_write_bytes as u64 {
-            let applied_bytes = read_or_prefetch(&view.snapshot, |snapshot, mode| snapshot.estimate_size_bytes(mode))?;
-            let pending_bytes = view.pending_writes.as_ref().map_or(0, |writes| writes.get_size_bytes() as u64);
-            self.size_headroom_bytes = limits.max_database_bytes.saturating_sub(applied_bytes + pending_bytes);
-        }
-        Ok(())
-    }
-
-    /// Refuses writes that add data to a full database or disk. Deletions always pass, so that space can be freed.
-    pub(super) fn check_capacity(&self, shard: &Shard<'_>, writes: &WriteSet) -> Result<(), CommandError> {
-        let is_disk_full = shard.context.get_write_pressure() == WritePressure::DiskFull;
-        let adds_data = || writes.iter().any(|(key, value)| value.is_some() && is_data_key(key));
-        if (!is_disk_full && writes.get_size_bytes() as u64 <= self.size_headroom_bytes) || !adds_data() {
-            return Ok(());
-        }
-        if is_disk_full {
-            return Err(self.build_disk_full_error());
-        }
-        let (name, limit) = (self.get_name(), shard.resources.limits.max_database_bytes);
-        let message = format!("write to database {name:?} refused: it would exceed max_database_bytes={limit}");
-        Err(CommandError::new(ErrorCode::OutOfDiskSpace, message))
-    }
-
-    pub(super) fn build_disk_full_error(&self) -> CommandError {
-        let message = format!("write to database {:?} refused: the disk of its store is full", self.get_name());
-        CommandError::new(ErrorCode::OutOfDiskSpace, message)
-    }
-
     /// Proposes validated `writes` together with the record of their outcome.
     pub(super) fn propose_outcome(
         &mut self,
         shard: &mut Shard<'_>,
         id: TransactionId,
-        outcome: SessionOutcome,
+        mut outcome: SessionOutcome,
         reply: Option<&Bytes>,
         mut writes: WriteSet,
     ) {
-        let epoch = self.identity.epoch;
-        let written_at = LogPosition { epoch, index: shard.context.get_applied_index() };
-        // Records from earlier homes count as written when this copy began to serve.
-        let expiry = match shard.state.expired_index {
-            index if index > self.identity.start_index => LogPosition { epoch, index },
-            _ => LogPosition::default(),
-        };
-        outcome.write_record(id.number, reply, written_at, expiry, &mut writes);
+        let written_at = LogPosition { epoch: self.identity.epoch, index: shard.context.get_applied_index() };
+        if writes.should_purge {
+            outcome.erase_replies();
+        }
+        outcome.write_record(id.number, reply, written_at, self.get_outcome_expiry(shard), &mut writes);
         shard.resources.commits.increment(1);
         self.retry_queues.remove_session(id.session);
         self.propose_writes(shard, writes);
+    }
+
+    /// Returns the position before which outcome records have expired.
+    pub(super) fn get_outcome_expiry(&self, shard: &Shard<'_>) -> LogPosition {
+        // Records from earlier homes count as written when this copy began to serve.
+        match shard.state.expired_index {
+            index if index > self.identity.start_index => LogPosition { epoch: self.identity.epoch, index },
+            _ => LogPosition::default(),
+        }
     }
 
     pub(super) fn propose_writes(&mut self, shard: &mut Shard<'_>, mut writes: WriteSet) -> ProposalId {
@@ -168,19 +144,28 @@ impl ServingCopy {
         let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= staged_part_count.is_some();
         let staged_part_count = staged_part_count.unwrap_or(0);
-        let proposal = shard.propose(|batch| match writes.get_encoded() {
-            Some(encoded) if encoded.parts.len() == staged_part_count => {
-                batch.commit_staged(keyspace, staged_part_count);
-                encoded.later_writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
-            }
-            _ => {
-                if staged_part_count > 0 {
-                    batch.discard_staged(keyspace);
+        let proposal = shard.propose(|batch| {
+            match writes.get_encoded() {
+                Some(encoded) if encoded.parts.len() == staged_part_count => {
+                    batch.commit_staged(keyspace, staged_part_count);
+                    encoded
+                        .later_writes
+                        .iter()
+                        .for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
                 }
-                writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
+                _ => {
+                    if staged_part_count > 0 {
+                        batch.discard_staged(keyspace);
+                    }
+                    writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
+                }
+            }
+            if writes.should_purge {
+                batch.purge_keyspace(keyspace);
             }
         });
-        self.size_headroom_bytes = self.size_headroom_bytes.saturating_sub(writes.get_size_bytes() as u64);
+        self.size.record_commit(&writes);
+        self.expiry.record_commit(&writes);
         self.retry_queues.record_commit(&writes, proposal);
         if let Some(encoded) = writes.take_encoded() {
             hearthdb_base::drop_in_background(encoded);

@@ -1,34 +1,54 @@
-//! Runs the maintenance that statements request, one commit at a time.
+//! Runs the work that no client asked for, one commit at a time.
 //!
-//! A request may be lost, at a move or a leader transfer: the database's next statement repeats it.
+//! A request may be lost, at a move or a leader transfer: the database's next statement, or the next sweep, repeats it.
 
 use super::ServingCopy;
+use super::capacity::DatabaseSize;
 use super::statement::build_program;
 use crate::execution::ProgramKind;
+use crate::outcome::LogPosition;
 use crate::shard::Shard;
-use crate::task::{Blocked, Progress, Task, TaskKind};
+use crate::task::{Blocked, MaintenanceStep, Progress, Task, TaskKind};
+use crate::write_set::append_write;
 use bytes::Bytes;
-use hearthdb_query::{Maintenance, StatementOutput};
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_query::{Maintenance, MaintenanceReport, StatementOutput};
 
 impl ServingCopy {
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
         self.executor.request_maintenance(output);
     }
 
+    /// Requests that all obsolete rows, and the stored replies that no retry can need, leave the files.
+    pub fn request_sweep(&mut self, shard: &Shard<'_>) {
+        self.request_erasure(self.get_outcome_expiry(shard));
+    }
+
+    pub(super) fn request_erasure(&mut self, reply_cutoff: LogPosition) {
+        self.requested_reply_cutoff = self.requested_reply_cutoff.max(Some(reply_cutoff));
+        self.executor.add_maintenance(Maintenance::Continue);
+    }
+
+    /// Returns when the next document expires, if that is known, in milliseconds since the Unix epoch.
+    pub fn get_next_expiry_ms(&self) -> Option<i64> {
+        self.expiry.get_next_time_ms()
+    }
+
     pub(super) fn take_maintenance_task(&mut self) -> Option<Task> {
         let is_ready = self.unapplied_step.is_none() && !self.has_maintenance_task;
         let maintenance = self.executor.requested_maintenance.take_if(|_| is_ready)?;
         self.has_maintenance_task = true;
-        Some(Task::new(TaskKind::Maintain(maintenance)))
+        let step = MaintenanceStep { maintenance, reply_cutoff: self.requested_reply_cutoff.take() };
+        Some(Task::new(TaskKind::Maintain(step)))
     }
 
     pub fn run_maintenance(
         &mut self,
         shard: &mut Shard<'_>,
-        maintenance: Maintenance,
+        step: MaintenanceStep,
         progress: &mut Progress,
     ) -> Result<(), Blocked> {
-        self.run_maintenance_step(shard, maintenance, progress)?;
+        self.run_maintenance_step(shard, step, progress)?;
         self.has_maintenance_task = false;
         Ok(())
     }
@@ -36,7 +56,7 @@ impl ServingCopy {
     fn run_maintenance_step(
         &mut self,
         shard: &mut Shard<'_>,
-        maintenance: Maintenance,
+        step: MaintenanceStep,
         progress: &mut Progress,
     ) -> Result<(), Blocked> {
         if shard.state.is_draining {
@@ -44,10 +64,29 @@ impl ServingCopy {
         }
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
-        let program = build_program(shard, ProgramKind::Maintain(maintenance), &Bytes::new(), 1);
-        let (_, writes) = self.run_on_newest_state(shard, view, &program, progress)?;
-        if !writes.is_empty() {
+        let program = build_program(shard, ProgramKind::Maintain(step), &Bytes::new(), 1);
+        let (output, writes) = self.run_on_newest_state(shard, view, &program, progress)?;
+        let Some(report) = output.maintenance_report else {
+            tracing::warn!(database = shard.database.0, "a maintenance step failed");
+            return Ok(());
+        };
+        if let (Some(reply_cutoff), Some(_)) = (step.reply_cutoff, output.maintenance) {
+            self.request_erasure(reply_cutoff);
+        }
+        let (MaintenanceReport { time_ms, expiry_forecast, size_bytes }, has_writes) = (*report, !writes.is_empty());
+        if has_writes && is_planted(PlantedBug::ExpiryOutsideSerialOrder) {
+            let keyspace = self.identity.keyspace;
+            self.unapplied_step = Some(shard.propose(|batch| {
+                writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
+            }));
+        } else if has_writes {
             self.unapplied_step = Some(self.propose_writes(shard, writes));
+        }
+        self.size = size_bytes.map_or(self.size, DatabaseSize::from_exact_bytes);
+        self.expiry.record_step(expiry_forecast, time_ms);
+        if self.unapplied_step.is_none() {
+            self.expiry.handle_step_applied();
+            self.should_resume = true;
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The state of a database while this shard serves it, and the dispatch of its data operations.
 
+mod capacity;
 mod commit;
 mod expiry;
 mod maintenance;
@@ -8,6 +9,7 @@ mod repair;
 mod schema;
 mod statement;
 mod transaction;
+mod ttl;
 mod write;
 mod write_priority;
 
@@ -17,6 +19,7 @@ pub(crate) use transaction::Transaction;
 use crate::captured_changes::CapturedChanges;
 use crate::execution::DatabaseSettings;
 use crate::memory::UnsentReplies;
+use crate::outcome::LogPosition;
 use crate::record::ActivatedCopy;
 use crate::retry_queue::RetryQueues;
 use crate::shard::{AppliedAction, Shard, Validity};
@@ -44,7 +47,10 @@ pub(crate) struct ServingCopy {
     cursors: FxHashMap<i64, read::OpenCursor>,
     pub retry_queues: RetryQueues,
     schema: schema::SchemaAdoption,
+    expiry: ttl::DocumentExpiry,
     has_maintenance_task: bool,
+    /// The `reply_cutoff` of the next maintenance step.
+    requested_reply_cutoff: Option<LogPosition>,
     /// The latest step of an index build or of maintenance. The next one waits until it is applied.
     unapplied_step: Option<ProposalId>,
     /// The writes that a running move has not sent yet.
@@ -52,8 +58,7 @@ pub(crate) struct ServingCopy {
     is_frozen: bool,
     write_priority: write_priority::WritePriority,
     pub unsent_replies: UnsentReplies,
-    /// A lower bound on the bytes that can be written before the database reaches its size limit.
-    size_headroom_bytes: u64,
+    size: capacity::DatabaseSize,
     should_resume: bool,
     conflict_count: u64,
     repair_count: u64,
@@ -102,13 +107,15 @@ impl ServingCopy {
             cursors: FxHashMap::default(),
             retry_queues: RetryQueues::default(),
             schema: schema::SchemaAdoption::default(),
+            expiry: Default::default(),
             has_maintenance_task: false,
+            requested_reply_cutoff: None,
             unapplied_step: None,
             captured_changes: None,
             is_frozen: false,
             write_priority: Default::default(),
             unsent_replies: UnsentReplies::default(),
-            size_headroom_bytes: 0,
+            size: Default::default(),
             should_resume: false,
             conflict_count: 0,
             repair_count: 0,
@@ -190,6 +197,7 @@ impl ServingCopy {
             if self.is_schema_required(shard, hint)? {
                 return Ok(Answer::Now(DataResponse::SchemaRequired, Validity::Permanent));
             }
+            self.wait_for_expiry(shard, progress)?;
         }
         match *operation {
             DataOperation::Read { ref statement, .. } => self.run_read(shard, statement, progress),
@@ -227,7 +235,10 @@ impl ServingCopy {
         self.versions.handle_applied(shard.state.applied_proposal);
         self.should_resume |= was_backlogged || self.write_priority.get_staged_part_count() > 0;
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
-        self.should_resume |= self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some();
+        if self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some() {
+            self.expiry.handle_step_applied();
+            self.should_resume = true;
+        }
         self.enforce_version_limit(shard);
     }
 

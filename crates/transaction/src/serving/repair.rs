@@ -15,7 +15,6 @@ use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Reservation, TaskId};
 use crate::versions::Conflict;
 use crate::view::{View, WriteSet};
-use crate::work_meter::WorkMeter;
 use bytes::Bytes;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::data::{DataResponse, SessionKey};
@@ -143,11 +142,9 @@ impl ServingCopy {
     ) -> DataResponse {
         self.conflict_count += 1;
         shard.resources.conflicts.increment(1);
-        let meter = WorkMeter::for_worker_thread(shard.clock, shard.context.get_time(), MAX_INLINE_DURATION);
-        let mut footprint = Footprint::default();
-        let mut access = Access::new(&self.executor.settings, view, &mut footprint, &meter);
-        let subject =
-            hearthdb_query::describe_key(&mut access, &mut shard.resources.query_cache.borrow_mut(), &conflict.key);
+        let subject = self
+            .executor
+            .read_inline(shard, view, |access, cache| hearthdb_query::describe_key(access, cache, &conflict.key));
         let message = format!(
             "write conflict: a concurrent commit changed what this transaction read: database={:?} {}",
             self.get_name(),

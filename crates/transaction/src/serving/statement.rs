@@ -1,11 +1,13 @@
 //! Runs a statement on the worker's thread if it is cheap and its data is cached, and otherwise hands it to a job.
 
 use crate::execution::{Access, DatabaseSettings, Execution, Footprint, Interruption, Program, ProgramKind};
+use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Reservation};
 use crate::view::View;
+use crate::work_meter::WorkMeter;
 use bytes::Bytes;
-use hearthdb_query::{Maintenance, StatementOutput};
+use hearthdb_query::{Interrupt, KeyValueAccess, Maintenance, QueryCache, StatementOutput};
 use std::sync::Arc;
 
 /// Parsing is charged before it starts, so a large command is not even started on the worker's thread.
@@ -53,6 +55,23 @@ impl Executor {
 
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
         self.requested_maintenance = self.requested_maintenance.max(output.maintenance);
+    }
+
+    pub fn add_maintenance(&mut self, maintenance: Maintenance) {
+        self.requested_maintenance = self.requested_maintenance.max(Some(maintenance));
+    }
+
+    /// Runs a short `read` on the worker's thread. Returns `None` if it needs the disk or more time.
+    pub fn read_inline<T>(
+        &self,
+        shard: &Shard<'_>,
+        view: &View,
+        read: impl FnOnce(&mut dyn KeyValueAccess, &mut QueryCache) -> Result<T, Interrupt>,
+    ) -> Option<T> {
+        let meter = WorkMeter::for_worker_thread(shard.clock, shard.context.get_time(), MAX_INLINE_DURATION);
+        let mut footprint = Footprint::default();
+        let mut access = Access::new(&self.settings, view, &mut footprint, &meter);
+        read(&mut access, &mut shard.resources.query_cache.borrow_mut()).ok()
     }
 
     /// If a job must run the statement, it takes `footprint` along.

@@ -2,7 +2,7 @@
 
 use super::statement::{build_program, take_finished_statement};
 use super::{Answer, ServingCopy, build_refusal, refuse_old_number};
-use crate::execution::{Footprint, Program, ProgramKind, build_error_output, build_too_large_error};
+use crate::execution::{Footprint, Program, ProgramKind, build_error_output};
 use crate::outcome::SessionOutcome;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
@@ -43,13 +43,17 @@ impl ServingCopy {
         if let Some(reply) = recorded_reply {
             return Ok(Answer::WhenApplied(build_response(reply), Validity::Permanent));
         }
+        // The write has run, and its reply has been erased.
+        if outcome.get_number() == Some(id.number) && !outcome.is_transaction() {
+            return Ok(Answer::WhenApplied(DataResponse::OutcomeUnknown, Validity::Permanent));
+        }
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(refuse_old_number(id.number, latest_number));
         }
         if shard.resources.refused_writes.borrow().contains_write(id) {
             return Ok(Answer::WhenApplied(build_refusal(self.build_disk_full_error()), Validity::CurrentTerm));
         }
-        self.refresh_size_headroom(shard, &view)?;
+        self.refresh_size(shard, &view, progress)?;
 
         let program = Program {
             is_retryable_write: has_driver_id,
@@ -61,10 +65,12 @@ impl ServingCopy {
         if writes.is_empty() && properties.is_idempotent {
             return Ok(Answer::WhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
         }
-        let limits = &shard.resources.limits;
-        let admission = match writes.get_size_bytes() + output.reply.len() > limits.max_transaction_write_bytes {
-            true => Err(build_too_large_error(limits)),
-            false => self.check_capacity(shard, &writes),
+        // The target of a running move would keep the rows that its copy already has.
+        if output.requests_erasure && self.captured_changes.is_some() {
+            return Err(Blocked::Wait);
+        }
+        let Some(admission) = self.check_capacity(shard, &writes) else {
+            return Err(self.request_exact_size(shard, progress));
         };
         if let Err(error) = admission {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
@@ -83,7 +89,7 @@ impl ServingCopy {
     }
 
     /// Returns a result that is valid on the newest state, which `view` must be. Large writes are staged, so the
-    /// caller must not block before it proposes them.
+    /// caller must propose them or give up the write priority.
     ///
     /// While a job runs the program, other commits continue. If one of them conflicts, the program runs again, this
     /// time ahead of other commits, so that it finishes however busy the database is.

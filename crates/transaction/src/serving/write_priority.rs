@@ -115,11 +115,6 @@ impl ServingCopy {
         Ok(())
     }
 
-    /// Returns whether `writes` will be rejected for a full disk, which their parts must then not fill further.
-    pub(super) fn is_rejected_for_full_disk(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
-        shard.context.get_write_pressure() == WritePressure::DiskFull && self.check_capacity(shard, writes).is_err()
-    }
-
     /// Does nothing unless `task` has the priority.
     pub fn release_write_priority(&mut self, shard: &mut Shard<'_>, task: TaskId) {
         let Some(holder) = self.write_priority.0.take_if(|holder| holder.task == task) else { return };

@@ -311,6 +311,14 @@ impl TestShard {
         self.get_response(caller).expect("the operation is answered")
     }
 
+    /// Returns whether a live row of the first database that term 1 created contains `marker`.
+    pub fn has_stored_bytes(&mut self, marker: &[u8]) -> bool {
+        let (range, mut rows) =
+            (ScanRange { start: &[], end: &[0xFF], is_reverse: false, limit: usize::MAX }, Vec::new());
+        self.context.get_snapshot(KeyspaceId(1 << 36 | 1)).scan(range, ReadMode::Blocking, &mut rows).unwrap();
+        rows.iter().any(|(key, value)| [&key[..], value].concat().windows(marker.len()).any(|window| window == marker))
+    }
+
     pub fn apply_proposals(&mut self) {
         let context = &mut self.context;
         for batch in std::mem::take(&mut context.unapplied) {
@@ -374,5 +382,6 @@ impl TestShard {
         self.context.engine.discard_staged_parts(self.context.shard, self.context.term);
         self.context.unapplied.clear();
         self.context.jobs.clear();
+        self.context.timer = Some(self.context.now);
     }
 }

@@ -2,6 +2,7 @@
 
 mod activity;
 mod cancellation;
+mod capacity;
 mod cursors;
 mod harness;
 mod isolation;
@@ -14,3 +15,4 @@ mod own_deletions;
 mod scheduling;
 mod schemas;
 mod session;
+mod ttl;

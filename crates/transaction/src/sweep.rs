@@ -1,0 +1,145 @@
+//! Visits every database of a shard four times per purge period, so that idle databases also lose their expired
+//! documents, the rows of dropped collections and their old stored replies.
+//!
+//! An index of due times would visit fewer databases, but every commit and every move would have to maintain it. A
+//! visit costs about two disk reads, and writes nothing unless there is something to delete. A database that becomes
+//! idle with a known expiry also gets a visit at that time, for as long as this leader remembers it.
+
+use crate::record::{DatabaseRecord, RECORD_KEYSPACE, decode_value, encode_value};
+use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_protocol::service::LeaderContext;
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// No database has this keyspace, because their ids start with a term above 0. Keyspace 1 has the schema reports.
+const PROGRESS_KEYSPACE: KeyspaceId = KeyspaceId(2);
+const PROGRESS_KEY: &[u8] = b"sweep";
+/// The margin lets a database miss a visit, at a move or a leader change, and still be visited within the period.
+const PASSES_PER_PERIOD: u32 = 4;
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_STEP_RECORD_COUNT: u64 = 16;
+/// No row of `RECORD_KEYSPACE` is smaller, so dividing the keyspace's size by this bounds the number of records.
+const MIN_RECORD_BYTES: u64 = 14;
+
+/// Bounds the memory of one shard's scheduled visits to a few megabytes.
+const MAX_SCHEDULED_VISIT_COUNT: usize = 100_000;
+/// Scheduled times are multiples of this, so that a database that is often idle has one entry.
+const VISIT_GRANULARITY_MICROS: u64 = 5_000_000;
+const VISIT_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Stored, so that the next leader continues the pass.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    pass_start_unix_ms: i64,
+    /// The key of the next record. `None` between passes.
+    next_key: Option<Vec<u8>>,
+}
+
+struct Step {
+    databases: Vec<DatabaseId>,
+    /// `None` if it is unchanged.
+    progress: Option<Progress>,
+    /// The time until the next step.
+    delay: Duration,
+}
+
+impl Step {
+    fn from_delay(delay: Duration) -> Self {
+        Self { databases: Vec::new(), progress: None, delay }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Sweep {
+    next_step_at: Instant,
+    job: Option<JobId>,
+    scheduled_visits: BTreeSet<(Instant, DatabaseId)>,
+}
+
+impl Sweep {
+    /// The next pass makes up for a visit that is not scheduled.
+    pub fn schedule_visit(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        database: DatabaseId,
+        unix_time_ms: i64,
+        period: Duration,
+    ) {
+        let delay = Duration::from_millis(unix_time_ms.saturating_sub(context.get_unix_time_ms()).max(0) as u64);
+        if delay < period && self.scheduled_visits.len() < MAX_SCHEDULED_VISIT_COUNT {
+            let time = (context.get_time() + delay).as_micros().next_multiple_of(VISIT_GRANULARITY_MICROS);
+            self.scheduled_visits.insert((Instant::from_micros(time), database));
+        }
+    }
+
+    /// Returns at most one database, so that visits that are due together do not delay requests.
+    pub fn take_due_visit(&mut self, context: &mut dyn LeaderContext) -> Option<DatabaseId> {
+        let now = context.get_time();
+        let due = self.scheduled_visits.first().copied().filter(|(time, _)| *time <= now);
+        due.inspect(|visit| _ = self.scheduled_visits.remove(visit));
+        if let Some((time, _)) = self.scheduled_visits.first() {
+            context.set_timer((*time).max(now + VISIT_INTERVAL));
+        }
+        due.map(|(_, database)| database)
+    }
+
+    pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, period: Duration) {
+        if self.job.is_some() {
+            return;
+        }
+        if context.get_time() < self.next_step_at {
+            return context.set_timer(self.next_step_at);
+        }
+        let [records, progress] = [RECORD_KEYSPACE, PROGRESS_KEYSPACE].map(|keyspace| context.get_snapshot(keyspace));
+        let (now_ms, pass_interval) = (context.get_unix_time_ms(), period / PASSES_PER_PERIOD);
+        let plan = move || plan_step(&*records, &*progress, now_ms, pass_interval).unwrap_or(Step::from_delay(STEP_INTERVAL));
+        self.job = Some(context.spawn_job(Job::new(JobClass::Read, plan)));
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        self.job == Some(job)
+    }
+
+    /// Returns the databases to visit now.
+    pub fn finish_job(&mut self, context: &mut dyn LeaderContext, output: JobOutput) -> Vec<DatabaseId> {
+        let Step { databases, progress, delay } = *output.downcast().expect("the job of a sweep returns a step");
+        if let Some(progress) = progress {
+            context.extend_proposal().1.put(PROGRESS_KEYSPACE, PROGRESS_KEY, &encode_value(&progress));
+        }
+        (self.next_step_at, self.job) = (context.get_time() + delay, None);
+        context.set_timer(self.next_step_at);
+        databases
+    }
+}
+
+fn plan_step(
+    records: &dyn Snapshot,
+    progress: &dyn Snapshot,
+    now_ms: i64,
+    pass_interval: Duration,
+) -> Result<Step, ReadError> {
+    let progress: Progress = decode_value(progress.get(PROGRESS_KEY, ReadMode::Blocking)?);
+    // A clock that has gone back must not postpone the next pass.
+    let elapsed = Duration::from_millis(now_ms.abs_diff(progress.pass_start_unix_ms));
+    let (pass_start_unix_ms, start) = match progress.next_key {
+        Some(key) => (progress.pass_start_unix_ms, key),
+        None if elapsed < pass_interval => return Ok(Step::from_delay(pass_interval - elapsed)),
+        None => (now_ms, Vec::new()),
+    };
+    let max_record_count = records.estimate_size_bytes(ReadMode::Blocking)? / MIN_RECORD_BYTES;
+    let step_count = pass_interval.div_duration_f64(STEP_INTERVAL).max(1.0) as u64;
+    let record_count = max_record_count.div_ceil(step_count).max(MIN_STEP_RECORD_COUNT) as usize;
+    let mut rows = Vec::new();
+    let range = ScanRange { start: &start, end: &[u8::MAX; 9], is_reverse: false, limit: record_count + 1 };
+    records.scan(range, ReadMode::Blocking, &mut rows)?;
+    let next_key = rows.drain(record_count.min(rows.len())..).next().map(|(key, _)| key.to_vec());
+    let databases = rows.into_iter().filter_map(|(key, value)| {
+        DatabaseRecord::decode_record(Some(&value)).get_serving_copy()?;
+        Some(DatabaseId(u64::from_be_bytes(*key.first_chunk()?)))
+    });
+    let remaining = pass_interval.saturating_sub(Duration::from_millis(now_ms.abs_diff(pass_start_unix_ms)));
+    let delay = if next_key.is_some() { STEP_INTERVAL } else { remaining.max(STEP_INTERVAL) };
+    Ok(Step { databases: databases.collect(), progress: Some(Progress { pass_start_unix_ms, next_key }), delay })
+}

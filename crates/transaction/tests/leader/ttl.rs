@@ -1,0 +1,114 @@
+//! Expiry is a commit like any other, and erasure reaches idle databases and stored replies.
+
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::{DateTime, Document, doc};
+use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::worker::Environment;
+use std::time::Duration;
+
+fn create_shard(limits: Limits) -> TestShard {
+    let mut shard = create_habits(limits, 1);
+    let create_index = doc! {"createIndexes": "habits", "indexes": [{"key": {"until": 1}, "expireAfterSeconds": 0}]};
+    assert_eq!(get_error_code(&Session::new(100).run_write(&mut shard, &create_index)), None);
+    shard
+}
+
+fn build_expiring_habit(shard: &TestShard, id: i32, lifetime_ms: i64) -> Document {
+    doc! {"_id": id, "until": DateTime::from_millis(shard.context.get_unix_time_ms() + lifetime_ms), "text": "secret"}
+}
+
+fn count_habits(shard: &mut TestShard) -> i32 {
+    decode_reply(&shard.run_operation(build_read(&doc! {"count": "habits"}))).get_i32("n").unwrap()
+}
+
+#[test]
+fn abort_a_transaction_that_read_an_expired_document() {
+    let shard = &mut create_shard(Limits::default());
+    let (mut renewal, mut refund) = (Session::new(1), Session::new(2));
+    let insert = build_insert([build_expiring_habit(shard, 1, 100)]);
+    renewal.run_write(shard, &insert);
+    let find = build_find(doc! {"_id": 1});
+    assert_eq!(decode_documents(&renewal.begin_transaction(shard, &find)).len(), 1);
+    shard.advance_time(Duration::from_millis(100));
+    assert_eq!(decode_documents(&refund.begin_transaction(shard, &find)), []);
+    refund.run_statement(shard, &build_increment(0));
+    assert_eq!(refund.commit_transaction(shard), None);
+    assert_eq!(decode_documents(&renewal.run_statement(shard, &find)).len(), 1);
+    renewal.run_statement(shard, &build_update(1, doc! {"$unset": {"until": ""}}));
+    assert_eq!(renewal.commit_transaction(shard), Some(112));
+}
+
+#[test]
+fn hide_a_document_only_once_its_deletion_is_applied() {
+    let shard = &mut create_shard(Limits::default());
+    let insert = build_insert([build_expiring_habit(shard, 1, 0)]);
+    Session::new(1).run_write(shard, &insert);
+    let callers = [(); 2].map(|()| shard.send_operation(build_read(&build_find(doc! {"_id": 1}))));
+    assert!(callers.iter().all(|caller| shard.get_response(*caller).is_none()));
+    shard.run_until_idle();
+    assert!(callers.iter().all(|caller| decode_documents(&shard.get_response(*caller).unwrap()).is_empty()));
+}
+
+#[test]
+fn delete_a_backlog_in_bounded_steps() {
+    let shard = &mut create_shard(Limits { max_transaction_write_bytes: 20_000, ..Limits::default() });
+    let mut session = Session::new(1);
+    for first_id in (1..3000).step_by(100) {
+        let insert = build_insert((first_id..first_id + 100).map(|id| build_expiring_habit(shard, id, 500)));
+        assert_eq!(get_error_code(&session.run_write(shard, &insert)), None);
+    }
+    shard.context.now = shard.context.now + Duration::from_millis(600);
+    let caller = shard.send_operation(build_read(&doc! {"count": "habits"}));
+    assert!(shard.context.unapplied.iter().all(|batch| batch.get_size_bytes() < 20_000));
+    shard.run_until_idle();
+    assert_eq!(decode_reply(&shard.get_response(caller).unwrap()).get_i32("n").unwrap(), 1);
+}
+
+#[test]
+fn delete_the_expired_documents_of_an_idle_database() {
+    // The first leader remembers when the document expires. Its successor finds it in the next pass.
+    for (has_failover, timeout_s) in [(false, 70), (true, 1000)] {
+        let shard = &mut create_shard(Limits { purge_period: Duration::from_secs(2000), ..Limits::default() });
+        let insert = build_insert([build_expiring_habit(shard, 1, 60_000)]);
+        Session::new(1).run_write(shard, &insert);
+        if has_failover {
+            shard.replace_leader();
+        }
+        shard.advance_time(Duration::from_secs(59));
+        assert!(shard.has_stored_bytes(b"secret"));
+        shard.advance_time(Duration::from_secs(timeout_s - 59));
+        assert!(!shard.has_stored_bytes(b"secret"));
+        assert_eq!(count_habits(shard), 1);
+    }
+}
+
+#[test]
+fn erase_stored_replies_without_running_their_writes_again() {
+    for uses_compact in [true, false] {
+        let shard = &mut create_habits(Limits::default(), 1);
+        let mut sessions = [1, 2, 3, 4].map(Session::new);
+        // `compact` rewrites the bucket of its own session.
+        sessions[3].id.session.0[0] = sessions[0].id.session.0[0];
+        let documents = [doc! {"_id": "secret"}, doc! {"_id": 2, "text": "secret".repeat(100)}];
+        sessions[3].run_write(shard, &build_insert(documents));
+        let commands = [
+            doc! {"update": "habits", "updates": [{"q": {"_id": "secret2"}, "u": {}, "upsert": true}]},
+            doc! {"findAndModify": "habits", "query": {"_id": 2}, "remove": true},
+            doc! {"delete": "habits", "deletes": [{"q": {"_id": {"$type": "string"}}, "limit": 0}]},
+        ];
+        let writes = [0, 1, 2].map(|index| sessions[index].build_write(&commands[index], Default::default()));
+        writes.iter().for_each(|write| drop(shard.run_operation(write.clone())));
+        sessions[3].run_write(shard, &build_increment(0));
+        assert!(shard.has_stored_bytes(b"secret"));
+        match uses_compact {
+            true => assert_eq!(get_error_code(&sessions[3].run_write(shard, &doc! {"compact": "habits"})), None),
+            false => shard.advance_time(Limits::default().purge_period / 2),
+        }
+        assert!(!shard.has_stored_bytes(b"secret"));
+        let [upsert, removal, deletion] = writes.map(|write| shard.run_operation(write));
+        assert!(matches!((upsert, removal), (DataResponse::OutcomeUnknown, DataResponse::OutcomeUnknown)));
+        assert_eq!((decode_reply(&deletion).get_i32("n").unwrap(), count_habits(shard)), (2, 1));
+    }
+}
