@@ -94,7 +94,8 @@ impl Sweep {
         }
         let [records, progress] = [RECORD_KEYSPACE, PROGRESS_KEYSPACE].map(|keyspace| context.get_snapshot(keyspace));
         let (now_ms, pass_interval) = (context.get_unix_time_ms(), period / PASSES_PER_PERIOD);
-        let plan = move || plan_step(&*records, &*progress, now_ms, pass_interval).unwrap_or(Step::from_delay(STEP_INTERVAL));
+        let plan =
+            move || plan_step(&*records, &*progress, now_ms, pass_interval).unwrap_or(Step::from_delay(STEP_INTERVAL));
         self.job = Some(context.spawn_job(Job::new(JobClass::Read, plan)));
     }
 
