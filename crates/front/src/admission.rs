@@ -27,7 +27,8 @@ pub const CONTROL_INTERVAL: Duration = Duration::from_millis(25);
 const UPDATE_INTERVAL: Duration = Duration::from_micros(250);
 /// The longest time between updates while requests wait.
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
-/// A worker with fewer requests in flight does not cause the queue, however slow they are.
+/// A worker with fewer requests in flight does not cause the queue, however slow they are. Sequential
+/// databases are limited only if this many databases have a request in flight, so never because of one other tenant.
 const MIN_IN_FLIGHT_COUNT: usize = 16;
 /// A database becomes concurrent when a new transaction finds this many of its requests waiting or in flight.
 const CONCURRENT_REQUEST_COUNT: usize = 3;
@@ -111,6 +112,8 @@ pub struct AdmissionControl<T> {
     /// The sessions whose next transaction is a retry, with the times of their conflicts.
     conflicts: FxHashMap<SessionKey, Instant>,
     in_flight_count: usize,
+    /// The databases with a request in flight.
+    active_database_count: usize,
     worker_delay: Duration,
     update_time: Instant,
     rate_window_start: Instant,
@@ -133,6 +136,7 @@ impl<T> AdmissionControl<T> {
             databases: FxHashMap::default(),
             conflicts: FxHashMap::default(),
             in_flight_count: 0,
+            active_database_count: 0,
             worker_delay: Duration::ZERO,
             update_time: Instant::default(),
             rate_window_start: Instant::default(),
@@ -196,7 +200,9 @@ impl<T> AdmissionControl<T> {
     /// Called for every request to a store, also of transactions in progress.
     pub fn record_request(&mut self, database: DatabaseId) {
         self.in_flight_count += 1;
-        self.databases.entry(database).or_default().in_flight_count += 1;
+        let activity = self.databases.entry(database).or_default();
+        self.active_database_count += usize::from(activity.in_flight_count == 0);
+        activity.in_flight_count += 1;
     }
 
     /// Called once for each `record_request`.
@@ -204,6 +210,7 @@ impl<T> AdmissionControl<T> {
         self.in_flight_count -= 1;
         if let Entry::Occupied(mut entry) = self.databases.entry(database) {
             entry.get_mut().in_flight_count -= 1;
+            self.active_database_count -= usize::from(entry.get().in_flight_count == 0);
             if entry.get().in_flight_count == 0 && entry.get().concurrent_until <= now {
                 entry.remove();
             }
@@ -250,7 +257,9 @@ impl<T> AdmissionControl<T> {
             };
             let demand =
                 Demand { has_waiters: sequential.has_waiters(), weight: SEQUENTIAL_WEIGHT, guaranteed_rate: 0.0 };
-            sequential.limiter.update_rate(now, delay, self.overload_target, demand);
+            let sequential_delay =
+                if self.active_database_count < MIN_IN_FLIGHT_COUNT { Duration::ZERO } else { delay };
+            sequential.limiter.update_rate(now, sequential_delay, self.overload_target, demand);
             sequential.admit_waiters(&mut admitted_requests);
 
             let weight = concurrent.queue.get_database_count();

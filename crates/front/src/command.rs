@@ -1,11 +1,18 @@
 //! Splits a command, in one pass, into its generic fields and the body that is specific to the command.
 
 use crate::arguments::build_type_error;
-use crate::wire::{DocumentSequence, Sections, convert_bson_error, finish_document, split_length_prefixed};
+use crate::wire::{DocumentSequence, convert_bson_error, decode_sections, finish_document, split_length_prefixed};
 use bson::raw::{RawDocument, RawDocumentBuf};
+use bson::spec::BinarySubtype;
+use bson::{Binary, rawdoc};
 use hearthdb_document::{CommandError, Document, Element, ErrorCode, MAX_COMMAND_DEPTH, Value, to_text, validate_bson};
+use hearthdb_query::format_command_comment;
+use std::sync::Arc;
 
 pub const MAX_WRITE_BATCH_SIZE: usize = 100_000;
+/// These bound what the worker's thread reads of a command of any size.
+const MAX_FIELD_COUNT: usize = 1000;
+const MAX_GENERIC_FIELD_BYTES: usize = 64 << 10;
 
 /// The UUID in a driver's `lsid`.
 pub type SessionId = u128;
@@ -43,6 +50,19 @@ pub struct Command<'a> {
     pub body: RawDocumentBuf,
     pub role: TransactionRole,
     pub generic: GenericFields<'a>,
+    /// The document that `generic` refers to.
+    source: &'a [u8],
+}
+
+/// A parsed command that does not borrow from its message, so that it can wait or leave a job.
+pub struct DetachedCommand {
+    name: String,
+    database: String,
+    body: RawDocumentBuf,
+    role: TransactionRole,
+    /// A document of the generic fields other than `comment`.
+    generic_fields: Vec<u8>,
+    comment: Option<Arc<str>>,
 }
 
 #[derive(Default)]
@@ -53,6 +73,8 @@ pub struct GenericFields<'a> {
     pub read_concern: Option<&'a RawDocument>,
     pub write_concern: Option<&'a RawDocument>,
     pub recovery_token: Option<&'a RawDocument>,
+    /// Escaped, and of bounded length.
+    pub comment: Option<Arc<str>>,
     database: Option<&'a str>,
     transaction_number: Option<u64>,
     autocommit: Option<bool>,
@@ -60,17 +82,33 @@ pub struct GenericFields<'a> {
 }
 
 impl<'a> Command<'a> {
-    pub fn parse(sections: &Sections<'a>) -> Result<Self, CommandError> {
+    /// Validates and copies the whole of `message`, so a large one must be parsed in a job.
+    pub fn parse(message: &'a [u8]) -> Result<Self, CommandError> {
+        let sections = decode_sections(message)?;
         let source = sections.body.as_bytes();
         let sequence_bytes: usize = sections.sequences.iter().map(|sequence| sequence.documents.len()).sum();
         let mut body = Vec::with_capacity(source.len() + sequence_bytes);
         body.extend_from_slice(&[0; 4]);
         let mut generic = GenericFields { database: sections.is_op_query.then_some("admin"), ..Default::default() };
-        let mut name = None;
-        for element in Document::new(source).iter_elements() {
-            if name.is_none() || !generic.consume_field(element)? {
-                name.get_or_insert_with(|| to_text(element.name));
+        let (mut name, mut generic_bytes) = (None, 0);
+        for (index, element) in Document::new(source).iter_elements().enumerate() {
+            if index == 0 {
+                name = Some(to_text(element.name));
+                generic_bytes += element.name.len();
                 body.extend_from_slice(element.bytes);
+            } else if element.name == b"comment" {
+                generic.comment = generic.comment.or_else(|| format_command_comment(source).map(Arc::from));
+            } else if generic.consume_field(element)? {
+                generic_bytes += element.bytes.len();
+            } else {
+                body.extend_from_slice(element.bytes);
+            }
+            if index == MAX_FIELD_COUNT || generic_bytes > MAX_GENERIC_FIELD_BYTES {
+                let message = format!(
+                    "the command exceeds the limit of {MAX_FIELD_COUNT} fields, or of {MAX_GENERIC_FIELD_BYTES} bytes for \
+                     its name and generic fields"
+                );
+                return Err(CommandError::new(ErrorCode::InvalidLength, message));
             }
         }
         for sequence in &sections.sequences {
@@ -80,9 +118,47 @@ impl<'a> Command<'a> {
         let (Some(name), Some(database)) = (name, generic.database) else {
             return Err(CommandError::new(ErrorCode::from_number(40571), "a command needs a name and a $db field"));
         };
+        if sections.is_op_query && !is_hello(name) {
+            let message = format!("OP_QUERY supports only the handshake; send '{name:.100}' as OP_MSG");
+            return Err(CommandError::new(ErrorCode::UnsupportedOpQueryCommand, message));
+        }
         let body = RawDocumentBuf::from_bytes(body).map_err(convert_bson_error)?;
-        Ok(Self { name, database, body, role: generic.get_role()?, generic })
+        Ok(Self { name, database, body, role: generic.get_role()?, generic, source })
     }
+
+    pub fn detach(self) -> DetachedCommand {
+        let Self { name, database, body, role, generic, source } = self;
+        let mut generic_fields = vec![0; 4];
+        let elements = Document::new(source).iter_elements().filter(|element| element.name != name.as_bytes());
+        for element in elements.filter(|element| GenericFields::default().consume_field(*element).unwrap_or(false)) {
+            generic_fields.extend_from_slice(element.bytes);
+        }
+        finish_document(&mut generic_fields, 0);
+        DetachedCommand {
+            name: name.into(),
+            database: database.into(),
+            body,
+            role,
+            generic_fields,
+            comment: generic.comment,
+        }
+    }
+}
+
+impl DetachedCommand {
+    /// Passes the command to `handle`.
+    pub fn attach<R>(self, handle: impl FnOnce(Command<'_>) -> R) -> R {
+        let Self { name, database, body, role, generic_fields, comment } = self;
+        let mut generic = GenericFields { comment, ..GenericFields::default() };
+        for element in Document::new(&generic_fields).iter_elements() {
+            generic.consume_field(element).expect("detach keeps only valid generic fields");
+        }
+        handle(Command { name: &name, database: &database, body, role, generic, source: &generic_fields })
+    }
+}
+
+pub fn is_hello(command_name: &str) -> bool {
+    matches!(command_name, "hello" | "isMaster" | "ismaster")
 }
 
 impl<'a> GenericFields<'a> {
@@ -115,12 +191,7 @@ impl<'a> GenericFields<'a> {
             b"apiVersion" if get_string()? != "1" => {
                 return Err(CommandError::new(ErrorCode::APIVersionError, "apiVersion must be \"1\""));
             }
-            b"$clusterTime"
-            | b"$readPreference"
-            | b"comment"
-            | b"apiVersion"
-            | b"apiStrict"
-            | b"apiDeprecationErrors" => {}
+            b"$clusterTime" | b"$readPreference" | b"apiVersion" | b"apiStrict" | b"apiDeprecationErrors" => {}
             _ => return Ok(false),
         }
         Ok(true)
@@ -143,6 +214,10 @@ impl<'a> GenericFields<'a> {
             _ => build_error("a transaction requires autocommit: false, and startTransaction: true or absent"),
         }
     }
+}
+
+pub fn build_lsid(session: SessionId) -> RawDocumentBuf {
+    rawdoc! { "id": Binary { subtype: BinarySubtype::Uuid, bytes: session.to_le_bytes().into() } }
 }
 
 pub fn parse_session_id(lsid: &RawDocument) -> Result<SessionId, CommandError> {

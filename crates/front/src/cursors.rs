@@ -3,6 +3,7 @@
 //! A cursor is keyed by its user, so for every other user its id does not exist.
 
 use crate::command::{Command, SessionId, SessionNumber};
+use crate::fair_pool::Charge;
 use crate::sharded_map::ShardedMap;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
@@ -21,6 +22,8 @@ pub struct Cursor {
     pub position: CursorPosition,
     pub last_use_time: Instant,
     pub is_in_use: bool,
+    /// Counts the cursor toward `max_cursors`.
+    pub _charge: Arc<Charge>,
 }
 
 #[derive(Default)]

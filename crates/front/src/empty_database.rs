@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::worker::catch_panic;
 use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
 
-/// These bound a pipeline that generates its own input, because it runs on the worker's thread.
-const MAX_WORK_UNITS: u64 = 2000;
+/// These bound a pipeline that generates its own input, because no database is charged for it.
+const MAX_WORK_NS: u64 = 2_000_000;
 const MAX_MEMORY_BYTES: usize = 1 << 20;
 
 struct EmptyKeyspace {
-    remaining_work_units: u64,
+    remaining_work_ns: u64,
 }
 
 impl KeyValueAccess for EmptyKeyspace {
@@ -29,21 +30,23 @@ impl KeyValueAccess for EmptyKeyspace {
         Ok(())
     }
 
-    fn charge_work(&mut self, units: u64) -> Result<(), Interrupt> {
-        self.remaining_work_units = self.remaining_work_units.checked_sub(units).ok_or(Interrupt)?;
+    fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
+        self.remaining_work_ns = self.remaining_work_ns.checked_sub(duration_ns).ok_or(Interrupt)?;
         Ok(())
     }
 }
 
+/// Runs on a job thread, because parsing and library calls take a time that depends on `command`.
 pub fn execute_on_empty_database(
-    cache: &mut QueryCache,
     context: StatementContext<'_>,
     command: &[u8],
 ) -> Result<StatementOutput, CommandError> {
     let limits = QueryLimits { max_memory_bytes: MAX_MEMORY_BYTES, ..context.limits };
     let context = StatementContext { cursor_id: 1, limits, ..context };
-    let mut keyspace = EmptyKeyspace { remaining_work_units: MAX_WORK_UNITS };
-    let output = hearthdb_query::execute_statement(&mut keyspace, cache, &context, command);
+    let mut keyspace = EmptyKeyspace { remaining_work_ns: MAX_WORK_NS };
+    let output =
+        catch_panic(|| hearthdb_query::execute_statement(&mut keyspace, &mut QueryCache::default(), &context, command))
+            .map_err(|panic| CommandError::new(ErrorCode::InternalError, panic.to_string()))?;
     output.ok().filter(|output| output.cursor.is_none()).ok_or_else(|| {
         let message = format!("the command needs a stored database, and '{}' does not exist", context.database_name);
         CommandError::new(ErrorCode::NamespaceNotFound, message)

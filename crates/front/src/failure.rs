@@ -104,6 +104,17 @@ impl Failure {
         })
     }
 
+    /// The request may have stalled or killed a leader, so no driver may retry it. If `was_sent` is false, the front
+    /// did not run it.
+    pub fn for_quarantine(kind: RequestKind, was_sent: bool, cause: &str) -> Self {
+        match (kind.has_durable_effect(), was_sent) {
+            // Drivers retry a write by its label, not by its code.
+            (true, true) => Self::for_lost_reply(RequestKind::Write, cause),
+            (true, false) => Self::new(ErrorCode::Interrupted, cause).with_labels(&[NO_WRITES_PERFORMED]),
+            (false, _) => Self::new(ErrorCode::Interrupted, cause),
+        }
+    }
+
     /// The front is stopping, and did not run the request.
     pub fn for_shutdown(kind: RequestKind) -> Self {
         Self::new(ErrorCode::ShutdownInProgress, "the front is shutting down").with_labels(match kind {

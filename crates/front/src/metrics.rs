@@ -17,6 +17,8 @@ pub struct FrontMetrics {
     pub sessions: Gauge,
     pub cursors: Gauge,
     pub request_memory_bytes: Gauge,
+    pub reply_memory_bytes: Gauge,
+    pub slow_requests: Counter,
     pub has_revocation_proof: Gauge,
     admission_waiters: Gauge,
     /// This worker's part of `admission_waiters`.
@@ -37,6 +39,8 @@ impl FrontMetrics {
             sessions: gauge!("hearthdb_front_sessions"),
             cursors: gauge!("hearthdb_front_cursors"),
             request_memory_bytes: gauge!("hearthdb_front_request_memory_bytes"),
+            reply_memory_bytes: gauge!("hearthdb_front_reply_memory_bytes"),
+            slow_requests: counter!("hearthdb_front_slow_requests_total"),
             has_revocation_proof: gauge!("hearthdb_front_has_revocation_proof"),
             admission_waiters: gauge!("hearthdb_front_admission_waiters"),
             admission_waiting_count: 0,

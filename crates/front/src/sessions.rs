@@ -3,7 +3,12 @@
 //! # Invariants
 //! - Only the front that ran every statement sends `Commit`. Until it has, it may abort the transaction by itself.
 //! - After `Commit` was sent, only the store's answer decides the outcome.
+//! - A transaction has one statement in flight. Further ones, and the commit, wait in the order of their arrival.
 //! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
+
+mod statement_queue;
+
+pub use statement_queue::{Ticket, Wait};
 
 use crate::command::{SessionId, SessionNumber};
 use crate::failure::Failure;
@@ -15,8 +20,15 @@ use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use sha2::{Digest, Sha256};
+use statement_queue::StatementQueue;
+use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
+/// A statement that overtakes its transaction's first one, on another connection, waits this long for it.
+const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// Sessions of the smaller consumers may exceed `max_sessions` by one part in this many.
+const SESSION_OVERDRAFT_DIVISOR: usize = 8;
 
 pub type SessionMap = ShardedMap<(UserId, SessionId), Session>;
 
@@ -46,7 +58,6 @@ pub struct Transaction {
     pub database_name: Arc<str>,
     /// `None` until the first statement has run, and while the transaction reads a missing database as empty.
     pub store: Option<StoreTransaction>,
-    pub start_time: Instant,
     /// The start of the latest statement before any write. `max_transaction_duration_ms` counts from here.
     timeout_start_time: Instant,
     revocation_count: u64,
@@ -75,14 +86,37 @@ pub struct Session {
     last_use_time: Instant,
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
+    queue: StatementQueue,
 }
 
 impl Session {
+    /// Returns `None` if the request may use the transaction now, or must fail because it is not open.
+    fn poll_queue(&mut self, now: Instant, ticket: Option<Ticket>) -> Option<Wait> {
+        let Some(transaction) = self.transaction.as_ref().filter(|transaction| transaction.is_open()) else {
+            self.queue.clear_tickets();
+            return None;
+        };
+        self.queue.poll_request(ticket, (transaction.phase == Phase::Executing).then(|| now - self.last_use_time))
+    }
+
+    /// A driver may mark every statement as the first until one has returned.
+    fn is_starting_transaction(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|transaction| {
+            transaction.is_open()
+                && (!self.queue.is_empty() || (transaction.phase == Phase::Executing && transaction.store.is_none()))
+        })
+    }
+
     fn abort_transaction(&mut self, releases: &mut Vec<StoreTransaction>) {
         if let Some(transaction) = &mut self.transaction {
             transaction.close(Phase::Aborted, releases);
         }
     }
+}
+
+pub enum StatementStart {
+    Ready(Transaction),
+    Wait(Wait),
 }
 
 /// How to answer `commitTransaction` or `abortTransaction`.
@@ -95,6 +129,7 @@ pub enum EndAction {
     },
     /// Only the store knows the outcome.
     Recover,
+    Wait(Wait),
 }
 
 /// One worker's access to the shared sessions.
@@ -112,20 +147,26 @@ impl SessionTable {
         Self { entries, max_sessions: settings.options.max_sessions, max_transaction_duration, releases: Vec::new() }
     }
 
-    /// Starts a transaction on `database_name`, or a retryable write if that is `None`.
+    /// Starts a transaction on `database_name`, or a retryable write if that is `None`. Returns `None` if another
+    /// first statement has just started the transaction, so that this one must run as a later statement.
     pub fn advance_session(
         &mut self,
         now: Instant,
         user: &User,
         request: SessionNumber,
         database_name: Option<Arc<str>>,
-    ) -> Result<TransactionId, Failure> {
+    ) -> Result<Option<TransactionId>, Failure> {
         let key = (user.id, request.session);
         self.entries.update_partition(&key, |entries| {
-            if self.entries.get_entry_count() >= self.max_sessions && !entries.contains_key(&key) {
+            if let Some(excess_count) = self.entries.get_entry_count().checked_sub(self.max_sessions)
+                && !entries.contains_key(&key)
+            {
+                let is_overdrawn = excess_count > self.max_sessions / SESSION_OVERDRAFT_DIVISOR;
                 let previous_count = entries.len();
                 entries.retain(|_, session| session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
-                if previous_count > 0 && entries.len() == previous_count {
+                if entries.len() == previous_count
+                    && is_over_share(entries, (user.id, database_name.as_deref()), is_overdrawn)
+                {
                     let message = format!("the front has reached max_sessions of {}", self.max_sessions);
                     return Err(Failure::new(ErrorCode::TooManyLogicalSessions, message));
                 }
@@ -134,46 +175,67 @@ impl SessionTable {
                 id: derive_transaction_id(user.id, request),
                 last_use_time: now,
                 transaction: None,
+                queue: StatementQueue::default(),
             });
             check_number(session, request)?;
             if request.number == session.id.number && session.transaction.is_some() {
+                if database_name.is_some() && session.is_starting_transaction() {
+                    return Ok(None);
+                }
                 let message = format!("txnNumber {} already belongs to a transaction of this session", request.number);
                 return Err(Failure::new(ErrorCode::ConflictingOperationInProgress, message));
             }
             session.abort_transaction(&mut self.releases);
+            session.queue.clear_tickets();
             session.id.number = request.number;
             session.last_use_time = now;
             session.transaction = database_name.map(|database_name| Transaction {
                 phase: Phase::Executing,
                 database_name,
                 store: None,
-                start_time: now,
                 timeout_start_time: now,
                 revocation_count: user.revocation_count,
             });
-            Ok(session.id)
+            Ok(Some(session.id))
         })
     }
 
-    /// Admits a statement after the first.
+    /// Admits a statement after the first. `ticket` is from its previous `Wait`.
     pub fn start_statement(
         &mut self,
         now: Instant,
         user: &User,
         request: SessionNumber,
-    ) -> Result<Transaction, Failure> {
+        arrival_time: Instant,
+        ticket: Option<Ticket>,
+    ) -> Result<StatementStart, Failure> {
         let max_duration = self.max_transaction_duration;
         let result = self.update_session(user.id, request, |session, releases| {
+            if let Some(wait) = session.poll_queue(now, ticket) {
+                return Some(Ok(StatementStart::Wait(wait)));
+            }
             let transaction = session.transaction.as_mut()?;
             Some(check_usable(transaction, now, user, max_duration, releases).map(|()| {
                 transaction.phase = Phase::Executing;
+                session.last_use_time = now;
                 if transaction.store.as_ref().is_none_or(|store| !store.has_writes) {
-                    (transaction.timeout_start_time, session.last_use_time) = (now, now);
+                    transaction.timeout_start_time = now;
                 }
-                transaction.clone()
+                StatementStart::Ready(transaction.clone())
             }))
         });
-        result?.unwrap_or_else(|| Err(build_unknown_transaction_failure(request)))
+        result?.unwrap_or_else(|| match now - arrival_time {
+            elapsed if elapsed < FIRST_STATEMENT_TIMEOUT => {
+                Ok(StatementStart::Wait(Wait::for_first_statement(elapsed)))
+            }
+            _ => Err(build_unknown_transaction_failure(request)),
+        })
+    }
+
+    /// Removes a request that has ended while it waited.
+    pub fn leave_queue(&mut self, user: UserId, request: SessionNumber, ticket: Option<Ticket>) {
+        let _ =
+            self.update_session(user, request, |session, _| ticket.map(|ticket| session.queue.remove_ticket(ticket)));
     }
 
     /// Records the success of a statement. Fails if the transaction was aborted in the meantime.
@@ -201,9 +263,13 @@ impl SessionTable {
         request: SessionNumber,
         token_handle: Option<TransactionHandle>,
         is_commit: bool,
+        ticket: Option<Ticket>,
     ) -> Result<EndAction, Failure> {
         let max_duration = self.max_transaction_duration;
         let result = self.update_session(user.id, request, |session, releases| {
+            if is_commit && let Some(wait) = session.poll_queue(now, ticket) {
+                return Some(Ok(EndAction::Wait(wait)));
+            }
             let transaction = session.transaction.as_mut()?;
             // A token with another handle comes from a run of this `txnNumber` on another front.
             if token_handle.is_some() && token_handle != transaction.store.as_ref().map(|store| store.handle) {
@@ -260,21 +326,22 @@ impl SessionTable {
 
     /// Aborts the open transactions of `user`, or of all users.
     pub fn abort_all_sessions(&mut self, user: Option<UserId>) {
-        self.entries.retain_entries(|(owner, _), session| {
-            if user.is_none_or(|user| user == *owner) {
-                session.abort_transaction(&mut self.releases);
-            }
+        let range = user.map_or((Bound::Unbounded, Bound::Unbounded), |user| {
+            (Bound::Included((user, SessionId::MIN)), Bound::Included((user, SessionId::MAX)))
+        });
+        self.entries.retain_entries(range, |_, session| {
+            session.abort_transaction(&mut self.releases);
             true
         });
     }
 
-    pub fn visit_transactions_in_progress(&self, mut visit: impl FnMut(SessionNumber, &Transaction)) {
-        self.entries.retain_entries(|&(_, session_id), session| {
-            if let Some(transaction) = session.transaction.as_ref().filter(|transaction| transaction.is_in_progress()) {
-                visit(SessionNumber { session: session_id, number: session.id.number }, transaction);
-            }
+    pub fn count_transactions_in_progress(&self) -> usize {
+        let mut transaction_count = 0;
+        self.entries.retain_entries(.., |_, session| {
+            transaction_count += usize::from(session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
             true
         });
+        transaction_count
     }
 
     /// Expires the abandoned transactions and idle sessions in a part of the table.
@@ -323,6 +390,27 @@ pub fn build_committed_failure() -> Failure {
     Failure::new(ErrorCode::TransactionCommitted, "the transaction has been committed")
 }
 
+/// Decides whom to reject at `max_sessions`. `partition` holds only transactions, and is a sample of all of them.
+/// `owner` is a user and a database. If `is_overdrawn`, a user's databases also count together.
+fn is_over_share(
+    partition: &BTreeMap<(UserId, SessionId), Session>,
+    owner: (UserId, Option<&str>),
+    is_overdrawn: bool,
+) -> bool {
+    let owners = partition.iter().map(|((user, _), session)| {
+        (*user, session.transaction.as_ref().map(|transaction| &*transaction.database_name))
+    });
+    has_average_count(owners.clone(), &owner)
+        || (is_overdrawn && has_average_count(owners.map(|(user, _)| user), &owner.0))
+}
+
+/// Returns whether `owner` occurs in `owners` at least as often as the average owner.
+fn has_average_count<T: Ord>(owners: impl Iterator<Item = T>, owner: &T) -> bool {
+    let mut counts = BTreeMap::new();
+    owners.for_each(|owner| *counts.entry(owner).or_insert(0) += 1);
+    counts.get(owner).is_some_and(|count| count * counts.len() >= counts.values().sum())
+}
+
 fn check_number(session: &Session, request: SessionNumber) -> Result<(), Failure> {
     if request.number >= session.id.number {
         return Ok(());
@@ -346,7 +434,7 @@ fn check_usable(
             return Err(Failure::new(ErrorCode::ConflictingOperationInProgress, "the transaction is being committed"));
         }
         Phase::Aborted => String::new(),
-        Phase::Executing => ": its previous statement had not finished".into(),
+        Phase::Executing => unreachable!("a request waits in the queue while a statement is in flight"),
         Phase::Idle if transaction.revocation_count != user.revocation_count => ": its credential was revoked".into(),
         Phase::Idle if now - transaction.timeout_start_time > max_duration => {
             format!(": it exceeded max_transaction_duration_ms of {}", max_duration.as_millis())

@@ -22,12 +22,16 @@ pub struct FrontOptions {
     /// Transactions that are open, or that ended recently and whose commit may be resent.
     pub max_sessions: usize,
     pub max_cursors: usize,
-    /// Bounds the large requests that are being received or executed, over all connections.
+    /// Bounds the requests that are being received, and the large ones in progress, over all connections.
     pub max_request_memory_bytes: usize,
+    /// Bounds the large replies that clients have not read.
+    pub max_reply_memory_bytes: usize,
     /// A connection is closed if one message takes longer than this to arrive.
     pub message_timeout_ms: u64,
     /// How long a request is resent across elections and moves before the client gets an error.
     pub request_timeout_ms: u64,
+    /// A request that takes at least this long is logged. 0 disables the log.
+    pub slow_request_threshold_ms: u64,
     /// New transactions are limited while an event loop's queue delay exceeds this. 0 disables admission control.
     pub overload_target_delay_ms: u64,
     /// The lower target for databases with concurrent requests, which applies beside other databases. 0 disables it.
@@ -46,8 +50,10 @@ impl Default for FrontOptions {
             max_sessions: 1_000_000,
             max_cursors: 1_000_000,
             max_request_memory_bytes: 512 << 20,
+            max_reply_memory_bytes: 512 << 20,
             message_timeout_ms: 60_000,
             request_timeout_ms: 30_000,
+            slow_request_threshold_ms: 100,
             overload_target_delay_ms: 3,
             fairness_target_delay_us: 500,
             scram_iteration_count: 15_000,

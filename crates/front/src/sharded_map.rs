@@ -4,6 +4,7 @@
 
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 const PARTITION_COUNT: usize = 256;
@@ -40,9 +41,12 @@ impl<K: Ord + std::hash::Hash, V> ShardedMap<K, V> {
         self.update_at_index(self.next_sweep_index.fetch_add(1, Ordering::Relaxed), |entries| entries.retain(keep));
     }
 
-    pub fn retain_entries(&self, mut keep: impl FnMut(&K, &mut V) -> bool) {
+    /// Applies `retain` to the keys in `range`, in all partitions.
+    pub fn retain_entries(&self, range: impl RangeBounds<K> + Clone, mut keep: impl FnMut(&K, &mut V) -> bool) {
         for index in 0..PARTITION_COUNT {
-            self.update_at_index(index, |entries| entries.retain(&mut keep));
+            self.update_at_index(index, |entries| {
+                entries.extract_if(range.clone(), |key, value| !keep(key, value)).for_each(drop);
+            });
         }
     }
 

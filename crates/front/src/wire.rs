@@ -3,6 +3,7 @@
 //! Every message starts with four little-endian 32-bit integers: length, request id, id of the answered request, opcode.
 
 use bson::raw::RawDocument;
+use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode, MAX_COMMAND_DEPTH, validate_bson};
 use smallvec::SmallVec;
 use std::ffi::CStr;
@@ -54,6 +55,30 @@ impl ReplyHeader {
     /// Replaces `output` with a message that holds `document`, extended by the elements that `append_elements` writes.
     pub fn encode_reply(self, output: &mut Vec<u8>, document: &[u8], append_elements: impl FnOnce(&mut Vec<u8>)) {
         output.clear();
+        self.encode_header(output);
+        let document_offset = output.len();
+        output.extend_from_slice(&document[..document.len() - 1]);
+        append_elements(output);
+        finish_document(output, document_offset);
+        write_length(output, 0);
+    }
+
+    /// Like `encode_reply`, but returns the message in three parts, of which the second is a slice of `document`.
+    pub fn encode_reply_parts(self, document: &Bytes, append_elements: impl FnOnce(&mut Vec<u8>)) -> [Bytes; 3] {
+        let (mut prefix, mut suffix) = (Vec::new(), Vec::new());
+        let elements = document.slice_ref(get_elements(document));
+        append_elements(&mut suffix);
+        suffix.push(0);
+        self.encode_header(&mut prefix);
+        let document_length = 4 + elements.len() + suffix.len();
+        let message_length = prefix.len() + document_length;
+        prefix[..4].copy_from_slice(&(message_length as u32).to_le_bytes());
+        prefix.extend_from_slice(&(document_length as u32).to_le_bytes());
+        [prefix.into(), elements, suffix.into()]
+    }
+
+    /// Appends everything that precedes the document, with a length of 0.
+    fn encode_header(self, output: &mut Vec<u8>) {
         output.extend_from_slice(&[0; 8]);
         output.extend_from_slice(&self.request_id.to_le_bytes());
         if self.format == ReplyFormat::OpReply {
@@ -66,11 +91,6 @@ impl ReplyHeader {
             // No flags, a section of kind 0.
             output.extend_from_slice(&[0; 5]);
         }
-        let document_offset = output.len();
-        output.extend_from_slice(&document[..document.len() - 1]);
-        append_elements(output);
-        finish_document(output, document_offset);
-        write_length(output, 0);
     }
 }
 

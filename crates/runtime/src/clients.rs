@@ -185,7 +185,7 @@ impl Clients {
     pub fn abort_client(&mut self, id: ConnectionId) {
         if let Some(index) = self.find_open_client(id) {
             self.clients[index].is_closing = true;
-            self.remove_client(index);
+            self.evict_client(index);
         }
     }
 
@@ -227,8 +227,7 @@ impl Clients {
             let buffering_clients = self.clients.iter().filter(|(_, client)| client.get_buffered_length() > 0);
             let stalled_clients = buffering_clients.filter_map(|(index, client)| Some((client.stalled_since?, index)));
             let (_, index) = stalled_clients.min().expect("unsent output belongs to a stalled client");
-            metrics::counter!("hearthdb_client_evictions_total").increment(1);
-            self.remove_client(index);
+            self.evict_client(index);
         }
     }
 
@@ -243,6 +242,11 @@ impl Clients {
         if !mem::replace(&mut client.is_pending, true) {
             self.pending_indexes.push(index);
         }
+    }
+
+    fn evict_client(&mut self, index: usize) {
+        metrics::counter!("hearthdb_client_evictions_total").increment(1);
+        self.remove_client(index);
     }
 
     fn remove_client(&mut self, index: usize) {

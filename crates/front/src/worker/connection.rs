@@ -2,29 +2,30 @@
 //!
 //! # Invariants
 //! - A connection has at most one request in progress. Pipelined input waits, and pauses the socket.
-//! - A message larger than `MAX_UNRESERVED_MESSAGE_BYTES` is buffered only under a reservation for its whole length.
-//! - A closed connection keeps its entry and reservations until its request ends, so disconnecting frees no capacity
+//! - Buffered input is charged to the connection's user until its request ends. Only a small message that arrives in
+//!   one piece is not. A connection whose incomplete message exceeds the user's share is paused.
+//! - A closed connection keeps its entry and charges until its request ends, so disconnecting frees no capacity
 //!   for more work.
 
 use super::FrontWorker;
 use super::continuation::TimerId;
 use super::handshake::Conversation;
+use super::reply_memory::UnsentReply;
+use crate::fair_pool::{Charge, FairPool};
+use crate::input_buffer::InputBuffer;
 use crate::quota::Reservation;
 use crate::wire::{HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyHeader, read_u32};
 use bson::raw::RawDocumentBuf;
-use bytes::BytesMut;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
-const MAX_UNRESERVED_MESSAGE_BYTES: usize = MAX_UNAUTHENTICATED_MESSAGE_BYTES;
+const MAX_UNCHARGED_MESSAGE_BYTES: usize = MAX_UNAUTHENTICATED_MESSAGE_BYTES;
 /// Bounds the replies that pipelined requests can queue for a client that does not read.
 const MAX_PIPELINED_REPLY_BYTES: usize = 4 << 20;
-/// Applies while connections are scarce. Drivers' monitoring connections never authenticate, and poll every 10 s.
-const UNAUTHENTICATED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub enum Login {
     None,
@@ -37,6 +38,7 @@ pub struct ActiveRequest {
     /// Added to the reply if the command succeeds.
     pub extra_fields: Option<RawDocumentBuf>,
     pub max_time_timer: Option<TimerId>,
+    pub _memory_charge: Option<Charge>,
 }
 
 pub struct Connection {
@@ -48,10 +50,18 @@ pub struct Connection {
     pub recent_reply_bytes: usize,
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
-    input: BytesMut,
+    /// The `connectionId` in the reply to `hello`.
+    pub number: i32,
+    pub input: InputBuffer,
+    /// Whether the connection is in `FrontWorker::memory_waiters`.
+    pub is_waiting_for_memory: bool,
+    pub unsent_reply: Option<UnsentReply>,
+    pub login_charge: Option<Charge>,
+    pub open_time: Instant,
     /// When the last request ended, or the first bytes of the next one arrived.
-    last_progress_time: Instant,
-    memory_reservation: Option<Reservation>,
+    pub last_progress_time: Instant,
+    /// When the last wait for memory ended.
+    pub last_resume_time: Instant,
     _connection_reservation: Reservation,
 }
 
@@ -68,6 +78,11 @@ impl Connection {
         let users =
             active_user.into_iter().chain(self.conversation.as_mut().map(|conversation| &mut conversation.user));
         users.filter(|user| user.id == updated_user.id).for_each(|user| *user = updated_user.clone());
+    }
+
+    /// Returns false if the connection must be closed, because its user is a large consumer of an exhausted `pool`.
+    fn charge_input(&mut self, pool: &Arc<FairPool>) -> bool {
+        self.input.update_charge(pool, if let Login::Active(user) = &self.login { Some(user.id) } else { None })
     }
 
     fn check_message_length(&self, length: usize) -> Result<(), CommandError> {
@@ -98,9 +113,14 @@ impl FrontWorker {
             recent_reply_bytes: 0,
             conversation: None,
             application_name: None,
-            input: BytesMut::new(),
+            number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
+            input: InputBuffer::default(),
+            is_waiting_for_memory: false,
+            unsent_reply: None,
+            login_charge: None,
+            open_time: self.now,
             last_progress_time: self.now,
-            memory_reservation: None,
+            last_resume_time: self.now,
             _connection_reservation: reservation,
         };
         self.connections.insert(id, Box::new(connection));
@@ -109,7 +129,12 @@ impl FrontWorker {
     /// `reason` is the value of a metric label.
     pub(super) fn close_connection(&mut self, context: &mut dyn Context, id: ConnectionId, reason: &'static str) {
         metrics::counter!("hearthdb_front_closed_connections_total", "reason" => reason).increment(1);
-        context.close_client(id);
+        let unsent_reply = self.connections.get(&id).and_then(|connection| connection.unsent_reply.as_ref());
+        // A client that does not read would keep the reply's memory, out of the reach of eviction.
+        match unsent_reply.and_then(UnsentReply::get_account) {
+            Some(_) => context.abort_client(id),
+            None => context.close_client(id),
+        }
         self.release_connection(id);
     }
 
@@ -117,7 +142,7 @@ impl FrontWorker {
         match self.connections.get_mut(&id) {
             Some(connection) if connection.request.is_some() => {
                 connection.is_closed = true;
-                connection.input = BytesMut::new();
+                connection.input = InputBuffer::default();
             }
             _ => drop(self.connections.remove(&id)),
         }
@@ -127,53 +152,88 @@ impl FrontWorker {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.recent_reply_bytes = 0;
         if connection.input.is_empty() {
-            let is_one_small_message = (HEADER_BYTES..=MAX_UNRESERVED_MESSAGE_BYTES).contains(&data.len())
+            let is_one_small_message = (HEADER_BYTES..=MAX_UNCHARGED_MESSAGE_BYTES).contains(&data.len())
                 && read_u32(data) == Some(data.len() as u32);
             if is_one_small_message && connection.request.is_none() {
                 return self.start_request(context, id, data);
             }
             connection.last_progress_time = self.now;
         }
-        connection.input.extend_from_slice(data);
+        connection.input.append_data(data);
         self.process_buffered_input(context, id);
     }
 
     /// Starts at most one request, so that a pipelining client gets one turn per flush.
     pub(super) fn process_buffered_input(&mut self, context: &mut dyn Context, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_closed) else { return };
-        if connection.request.is_some() {
-            return context.set_client_paused(id, !connection.input.is_empty());
+        let length = connection.input.get_message_length().filter(|_| connection.request.is_none());
+        if let Some(Err(error)) = length.map(|length| connection.check_message_length(length)) {
+            return self.reject_input(context, id, &error, "message_length");
         }
-        let Some(length) = read_u32(&connection.input).map(|length| length as usize) else {
-            return context.set_client_paused(id, false);
+        if !connection.charge_input(&self.shared.request_memory) {
+            let message =
+                format!("the front has reached max_request_memory_bytes of {}", self.shared.request_memory.get_limit());
+            return self.reject_input(
+                context,
+                id,
+                &CommandError::new(ErrorCode::ExceededMemoryLimit, message),
+                "request_memory",
+            );
+        }
+        let Some(length) = length else {
+            return context.set_client_paused(id, connection.request.is_some() && !connection.input.is_empty());
         };
-        if let Err(error) = connection.check_message_length(length) {
-            if let Some(header) = connection.input.get(..HEADER_BYTES).and_then(ReplyHeader::from_request) {
-                self.reply_encoder.send_document(context, id, header, &error.build_reply(&[]), |_| {});
-            }
-            return self.close_connection(context, id, "message_length");
-        }
         if connection.recent_reply_bytes > MAX_PIPELINED_REPLY_BYTES {
             return self.close_connection(context, id, "pipelined_replies");
         }
-        if length > MAX_UNRESERVED_MESSAGE_BYTES && connection.memory_reservation.is_none() {
-            connection.memory_reservation = self.shared.request_memory_quota.try_reserve(length);
-            if connection.memory_reservation.is_none() {
-                self.memory_waiters.push(id);
-                return context.set_client_paused(id, true);
+        if connection.input.get_length() < length {
+            let is_paused = !connection.input.can_grow_to(self.now, length);
+            match (std::mem::replace(&mut connection.is_waiting_for_memory, is_paused), is_paused) {
+                (false, true) => self.memory_waiters.push(id),
+                (true, false) => connection.last_resume_time = self.now,
+                _ => {}
             }
-            connection.input.reserve(length.saturating_sub(connection.input.len()));
+            return context.set_client_paused(id, is_paused);
         }
-        if connection.input.len() < length {
-            return context.set_client_paused(id, false);
-        }
-        let message = connection.input.split_to(length);
-        if connection.input.len() < length {
-            // A copy lets the buffer of a large message be freed.
-            connection.input = BytesMut::from(&connection.input[..]);
-        }
+        let message = connection.input.take_message(length);
+        connection.charge_input(&self.shared.request_memory);
+        connection.is_waiting_for_memory = false;
         context.set_client_paused(id, !connection.input.is_empty());
-        self.start_request(context, id, &message);
+        self.start_buffered_request(context, id, message);
+    }
+
+    /// Closes the connection, after answering its next message with `error` if that is possible.
+    fn reject_input(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        error: &CommandError,
+        reason: &'static str,
+    ) {
+        let connection = self.connections.get(&id).filter(|connection| connection.request.is_none());
+        let header = connection.and_then(|connection| connection.input.get_first_block().get(..HEADER_BYTES));
+        if let Some(header) = header.and_then(ReplyHeader::from_request) {
+            self.reply_encoder.send_document(context, id, header, &error.build_reply(&[]), |_| {});
+        }
+        self.close_connection(context, id, reason);
+    }
+
+    /// Resumes the connections whose messages now fit in their shares of the request memory.
+    pub(super) fn poll_memory_waiters(&mut self, context: &mut dyn Context) {
+        let is_waiting = |worker: &Self, id| {
+            worker
+                .connections
+                .get(&id)
+                .is_some_and(|connection| connection.is_waiting_for_memory && !connection.is_closed)
+        };
+        for id in std::mem::take(&mut self.memory_waiters) {
+            if is_waiting(self, id) {
+                self.process_buffered_input(context, id);
+                if is_waiting(self, id) {
+                    self.memory_waiters.push(id);
+                }
+            }
+        }
     }
 
     /// Frees the connection for its next request.
@@ -182,31 +242,11 @@ impl FrontWorker {
         if let Some(timer) = connection.request.take().and_then(|request| request.max_time_timer) {
             self.continuations.cancel_timer(timer);
         }
-        connection.memory_reservation = None;
         connection.last_progress_time = self.now;
         if connection.is_closed {
             self.connections.remove(&id);
         } else if !connection.input.is_empty() {
             self.resumable_connections.push(id);
-        }
-    }
-
-    pub(super) fn close_stalled_connections(&mut self, context: &mut dyn Context) {
-        let options = &self.shared.settings.options;
-        let message_timeout = Duration::from_millis(options.message_timeout_ms);
-        let is_nearly_full = self.shared.connection_quota.get_used_amount() > options.max_connections / 4 * 3;
-        let find_reason = |connection: &Connection| match self.now - connection.last_progress_time {
-            _ if connection.request.is_some() => None,
-            age if age > message_timeout && !connection.input.is_empty() => Some("message_timeout"),
-            age if age > UNAUTHENTICATED_IDLE_TIMEOUT && is_nearly_full => {
-                (!matches!(connection.login, Login::Active(_))).then_some("unauthenticated_idle")
-            }
-            _ => None,
-        };
-        let stalled_connections: Vec<_> =
-            self.connections.iter().filter_map(|(id, connection)| Some((*id, find_reason(connection)?))).collect();
-        for (id, reason) in stalled_connections {
-            self.close_connection(context, id, reason);
         }
     }
 }

@@ -5,23 +5,21 @@ use super::connection::Login;
 use super::control::build_role_array;
 use super::dispatch::ReplyFields;
 use super::reply::{ClientRequest, build_revoked_failure};
-use super::session_commands::build_lsid;
 use crate::arguments::{Arguments, build_unsupported_error};
 use crate::authorization::ADMIN_DATABASE;
 use crate::command::Command;
 use crate::fail_point::FailPoint;
 use crate::scram::MECHANISM;
-use crate::sessions::Phase;
 use crate::wire::convert_bson_error;
 use bson::raw::{RawArrayBuf, RawDocumentBuf};
 use bson::{DateTime, rawdoc};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::User;
 use hearthdb_protocol::worker::Context;
+use std::sync::atomic::Ordering;
 
 /// The MongoDB release whose behaviour clients may expect.
 const COMPATIBLE_VERSION: &str = "7.0.0";
-const MAX_LISTED_TRANSACTIONS: i64 = 10_000;
 
 impl FrontWorker {
     pub(super) fn run_build_info(&mut self, _: &mut dyn Context, _: &ClientRequest, _: &Command<'_>) -> ReplyFields {
@@ -60,7 +58,7 @@ impl FrontWorker {
             "cursorTimeoutMillis": settings.limits.cursor_idle_timeout_ms as i64,
             "enableTestCommands": settings.options.enable_test_commands,
             "featureCompatibilityVersion": { "version": "7.0" },
-            "transactionLifetimeLimitSeconds": (settings.limits.max_transaction_duration_ms / 1000) as i64,
+            "transactionLifetimeLimitSeconds": (settings.limits.max_transaction_duration_ms / 1000) as i32,
         };
         let selects_all = command.body.get_str("getParameter").is_ok_and(|selector| selector == "*");
         let is_selected = |name: &str| selects_all || matches!(command.body.get(name), Ok(Some(_)));
@@ -92,47 +90,24 @@ impl FrontWorker {
         let settings = &self.shared.settings;
         let uptime = self.now - self.start_time;
         let connection_count = self.shared.connection_quota.get_used_amount();
-        let mut transaction_count = 0_i64;
-        self.sessions.visit_transactions_in_progress(|_, _| transaction_count += 1);
         Ok(rawdoc! {
             "host": settings.node_name.as_str(),
             "region": self.get_region_name(settings.region),
             "version": COMPATIBLE_VERSION,
             "process": "mongos",
-            "uptime": uptime.as_secs_f64(),
+            "uptime": uptime.as_secs() as f64,
             "uptimeMillis": uptime.as_millis() as i64,
+            "uptimeEstimate": uptime.as_secs() as i64,
             "localTime": DateTime::from_millis(context.get_unix_time_ms()),
             "connections": {
-                "current": connection_count as i64,
-                "available": (settings.options.max_connections - connection_count) as i64,
+                "current": connection_count as i32,
+                "available": self.logins.get_limit().saturating_sub(connection_count).min(i32::MAX as usize) as i32,
+                "totalCreated": self.shared.created_connection_count.load(Ordering::Relaxed),
             },
-            "logicalSessionRecordCache": { "activeSessionsCount": self.shared.sessions.get_entry_count() as i64 },
-            "transactions": { "currentOpen": transaction_count },
+            "logicalSessionRecordCache": { "activeSessionsCount": self.shared.sessions.get_entry_count() as i32 },
+            "transactions": { "currentOpen": self.sessions.count_transactions_in_progress() as i64 },
             "metrics": { "cursor": { "open": { "total": self.shared.cursors.entries.get_entry_count() as i64 } } },
         })
-    }
-
-    /// Lists the transactions in progress on this front.
-    pub(super) fn run_current_op(&mut self, _: &mut dyn Context, _: &User, command: &Command<'_>) -> ReplyFields {
-        Arguments::from_command(&command.body, &["$all"])?;
-        let mut operations = RawArrayBuf::new();
-        let mut transaction_count = 0;
-        self.sessions.visit_transactions_in_progress(|number, transaction| {
-            transaction_count += 1;
-            if transaction_count <= MAX_LISTED_TRANSACTIONS {
-                operations.push(rawdoc! {
-                    "type": if transaction.phase == Phase::Idle { "idleSession" } else { "op" },
-                    "active": transaction.phase != Phase::Idle,
-                    "ns": &*transaction.database_name,
-                    "lsid": build_lsid(number.session),
-                    "transaction": {
-                        "parameters": { "txnNumber": number.number as i64, "autocommit": false },
-                        "timeOpenMicros": (self.now - transaction.start_time).as_micros() as i64,
-                    },
-                });
-            }
-        });
-        Ok(rawdoc! { "inprog": operations, "totalCount": transaction_count })
     }
 
     pub(super) fn run_configure_fail_point(

@@ -1,15 +1,19 @@
 //! Decodes a request, checks its credential and generic fields, and passes it to its handler.
 
+use super::activity::{self, ActivityHandler};
 use super::connection::{ActiveRequest, Login};
 use super::control::{ControlHandler, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
 use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
-use crate::command::{Command, TransactionRole};
+use crate::command::{Command, DetachedCommand, TransactionRole, is_hello};
 use crate::concerns::{check_read_concern, check_write_concern};
 use crate::fail_point::InjectedFault;
 use crate::failure::{Failure, RequestKind};
-use crate::wire::{ReplyHeader, decode_sections};
+use crate::fair_pool::Charge;
+use crate::input_buffer::BufferedMessage;
+use crate::operation_listing::find_current_op_stage;
+use crate::wire::ReplyHeader;
 use bson::raw::RawDocumentBuf;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, User};
@@ -17,6 +21,11 @@ use hearthdb_protocol::worker::{ConnectionId, Context};
 use hearthdb_query::{CommandClass, classify_command};
 use std::sync::Arc;
 use std::time::Duration;
+
+/// A larger message is validated and copied by a job. This size takes up to about 200 microseconds.
+const MAX_INLINE_MESSAGE_BYTES: usize = 64 << 10;
+/// Bounds the work of a command that the worker's thread runs by itself. `endSessions` takes 10,000 ids of 40 bytes.
+const MAX_LOCAL_COMMAND_BYTES: usize = 512 << 10;
 
 /// The fields of a successful reply, other than `ok`.
 pub type ReplyFields = Result<RawDocumentBuf, CommandError>;
@@ -43,11 +52,15 @@ enum AuthenticatedHandler {
     LocalMonitor(LocalHandler),
     /// Is answered at once, for a `root` user.
     LocalRoot(LocalHandler),
+    Activity(ActivityHandler),
     Control(RequestKind, ControlHandler),
 }
 
 fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Handler> {
-    use AuthenticatedHandler::{Control, EndTransaction, Local, LocalMonitor, LocalRoot, Statement};
+    use AuthenticatedHandler::{Activity, Control, EndTransaction, Local, LocalMonitor, LocalRoot, Statement};
+    if find_current_op_stage(command).is_some() {
+        return Some(Handler::Authenticated(Activity(activity::list_operations)));
+    }
     if let Some(class) = classify_command(command.name, command.body.as_bytes()) {
         return Some(Handler::Authenticated(Statement(class)));
     }
@@ -72,7 +85,9 @@ fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Han
             "killAllSessions" => LocalRoot(FrontWorker::run_kill_all_sessions),
             "getCmdLineOpts" => LocalMonitor(FrontWorker::run_get_options),
             "serverStatus" => LocalMonitor(FrontWorker::run_server_status),
-            "currentOp" => LocalMonitor(FrontWorker::run_current_op),
+            "currentOp" => Activity(activity::list_operations),
+            "killOp" => Activity(activity::kill_operation),
+            "listTopDatabases" => Activity(activity::list_top_databases),
             "configureFailPoint" if enable_test_commands => LocalRoot(FrontWorker::run_configure_fail_point),
             _ => find_control_handler(name).map(|(kind, handler)| Control(kind, handler))?,
         }),
@@ -92,6 +107,18 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
         TransactionRole::RetryableWrite(_) => RequestKind::RetryableWrite,
         TransactionRole::None if is_write => RequestKind::Write,
         TransactionRole::None => RequestKind::Read,
+    }
+}
+
+fn check_command_size(command: &Command<'_>, handler: Handler) -> Result<(), Failure> {
+    let length = command.body.as_bytes().len();
+    match handler {
+        Handler::Authenticated(AuthenticatedHandler::Statement(_) | AuthenticatedHandler::Control(..)) => Ok(()),
+        _ if length <= MAX_LOCAL_COMMAND_BYTES => Ok(()),
+        _ => {
+            let message = format!("{} has {length} bytes, above its limit of {MAX_LOCAL_COMMAND_BYTES}", command.name);
+            Err(Failure::new(ErrorCode::InvalidLength, message))
+        }
     }
 }
 
@@ -116,60 +143,108 @@ fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) 
 
 impl FrontWorker {
     pub(super) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
-        let (Some(header), Some(connection)) = (ReplyHeader::from_request(message), self.connections.get_mut(&id))
-        else {
-            return self.close_connection(context, id, "unsupported_opcode");
+        if let Some(request) = self.register_request(context, id, message, None) {
+            self.dispatch_parsed_command(context, request, Command::parse(message));
+        }
+    }
+
+    pub(super) fn start_buffered_request(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        message: BufferedMessage,
+    ) {
+        let BufferedMessage { blocks, charge } = message;
+        let Some(request) = self.register_request(context, id, &blocks[0], charge) else { return };
+        if let [message] = &blocks[..]
+            && message.len() <= MAX_INLINE_MESSAGE_BYTES
+        {
+            return self.dispatch_parsed_command(context, request, Command::parse(message));
+        }
+        let parse_message = move || {
+            let mut message = Vec::with_capacity(blocks.iter().map(|block| block.len()).sum());
+            blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
+            Command::parse(&message).map(Command::detach)
         };
-        connection.request = Some(ActiveRequest { header, extra_fields: None, max_time_timer: None });
+        self.continuations.await_job(context, parse_message, move |worker, context, result| match result {
+            Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
+            Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
+        });
+    }
+
+    /// Makes the message that starts with `prefix` the connection's request in progress.
+    fn register_request(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        prefix: &[u8],
+        memory_charge: Option<Charge>,
+    ) -> Option<ClientRequest> {
+        let (Some(header), Some(connection)) = (ReplyHeader::from_request(prefix), self.connections.get_mut(&id))
+        else {
+            self.close_connection(context, id, "unsupported_opcode");
+            return None;
+        };
+        connection.request =
+            Some(ActiveRequest { header, extra_fields: None, max_time_timer: None, _memory_charge: memory_charge });
         connection.request_count += 1;
-        let request = ClientRequest {
+        self.metrics.requests.increment(1);
+        Some(ClientRequest {
             connection: id,
             serial: connection.request_count,
             arrival_time: self.now,
             kind: RequestKind::Read,
             transaction: None,
-        };
-        self.metrics.requests.increment(1);
-        self.dispatch_message(context, request, message, self.shared.settings.options.enable_test_commands);
+        })
     }
 
-    fn dispatch_message(
+    fn dispatch_parsed_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        result: Result<Command<'_>, CommandError>,
+    ) {
+        match result {
+            Ok(command) => {
+                self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
+            }
+            Err(error) => self.send_failure(context, &request, error.into()),
+        }
+    }
+
+    fn dispatch_command(
         &mut self,
         context: &mut dyn Context,
         mut request: ClientRequest,
-        message: &[u8],
+        command: Command<'_>,
         should_check_fail_point: bool,
     ) {
-        if let Err(failure) = self.try_dispatch_message(context, &mut request, message, should_check_fail_point) {
+        if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
             self.send_failure(context, &request, failure);
         }
     }
 
-    fn try_dispatch_message(
+    fn try_dispatch_command(
         &mut self,
         context: &mut dyn Context,
         request: &mut ClientRequest,
-        message: &[u8],
+        command: Command<'_>,
         should_check_fail_point: bool,
     ) -> Result<(), Failure> {
-        let sections = decode_sections(message)?;
-        let command = Command::parse(&sections)?;
         let name = command.name;
-        let is_hello = matches!(name, "hello" | "isMaster" | "ismaster");
-        if sections.is_op_query && !is_hello {
-            let message = format!("OP_QUERY supports only the handshake; send '{name:.100}' as OP_MSG");
-            return Err(Failure::new(ErrorCode::UnsupportedOpQueryCommand, message));
-        }
         let handler = find_handler(&command, self.shared.settings.options.enable_test_commands)
             .ok_or_else(|| Failure::new(ErrorCode::CommandNotFound, format!("no such command: '{name:.100}'")))?;
         request.kind = classify_request(handler, command.role);
-        if should_check_fail_point && self.trigger_fail_point(*request, name, message) {
+        check_command_size(&command, handler)?;
+        if should_check_fail_point && let Some((delay, fault)) = self.trigger_fail_point(request, name) {
+            self.inject_fault(*request, command.detach(), delay, fault);
             return Ok(());
         }
-        if !is_hello && self.should_await_proof() {
-            let (request, message) = (*request, message.to_vec());
-            self.continuations
-                .await_proof(move |worker, context| worker.dispatch_message(context, request, &message, false));
+        if !is_hello(name) && self.should_await_proof() {
+            let (request, command) = (*request, command.detach());
+            self.continuations.await_proof(move |worker, context| {
+                command.attach(|command| worker.dispatch_command(context, request, command, false));
+            });
             return Ok(());
         }
         match handler {
@@ -187,7 +262,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         request: &mut ClientRequest,
-        command: Command<'_>,
+        mut command: Command<'_>,
         handler: AuthenticatedHandler,
     ) -> Result<(), Failure> {
         let user = self.get_authenticated_user(request, command.name)?;
@@ -197,11 +272,9 @@ impl FrontWorker {
         // The session is advanced before any check, so that a refused first statement leaves an aborted transaction.
         let id = match command.role {
             TransactionRole::First(number) => {
-                Some(self.sessions.advance_session(self.now, &user, number, Some(command.database.into()))?)
+                self.sessions.advance_session(self.now, &user, number, Some(command.database.into()))?
             }
-            TransactionRole::RetryableWrite(number) => {
-                Some(self.sessions.advance_session(self.now, &user, number, None)?)
-            }
+            TransactionRole::RetryableWrite(number) => self.sessions.advance_session(self.now, &user, number, None)?,
             TransactionRole::None | TransactionRole::Later(_) => None,
         };
         if request.kind != RequestKind::TransactionEnd {
@@ -212,13 +285,20 @@ impl FrontWorker {
         }
         check_transaction_role(&command, handler)?;
         self.apply_generic_fields(*request, &command)?;
+        if let (TransactionRole::First(number), None) = (command.role, id) {
+            (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);
+        }
         let fields = match handler {
             AuthenticatedHandler::Statement(class) => {
-                return self.run_statement(context, *request, user, command, class, id);
+                return self.start_statement(context, *request, user, command, class, id);
             }
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return self.end_transaction(context, *request, user, &command, is_commit);
+                return self.end_transaction(context, *request, user, command, is_commit, None);
+            }
+            AuthenticatedHandler::Activity(start_command) => {
+                require_admin_database(command.database, command.name)?;
+                return start_command(self, context, *request, &user, &command);
             }
             AuthenticatedHandler::Control(_, start_command) => {
                 return Ok(self.run_control_command(context, *request, user, &command, start_command)?);
@@ -264,13 +344,19 @@ impl FrontWorker {
         Ok(())
     }
 
-    /// Returns whether the fail point has taken over the request.
-    fn trigger_fail_point(&mut self, request: ClientRequest, command_name: &str, message: &[u8]) -> bool {
+    fn trigger_fail_point(&self, request: &ClientRequest, command_name: &str) -> Option<(Duration, InjectedFault)> {
         let connection = self.connections.get(&request.connection);
         let application_name = connection.and_then(|connection| connection.application_name.as_deref());
-        let triggered = self.shared.fail_point.lock().trigger(command_name, application_name, request.kind);
-        let Some((delay, fault)) = triggered else { return false };
-        let message = message.to_vec();
+        self.shared.fail_point.lock().trigger(command_name, application_name, request.kind)
+    }
+
+    fn inject_fault(
+        &mut self,
+        request: ClientRequest,
+        command: DetachedCommand,
+        delay: Duration,
+        fault: InjectedFault,
+    ) {
         self.continuations.await_time(self.now + delay, move |worker, context| match fault {
             InjectedFault::CloseConnection => {
                 worker.finish_request(request.connection);
@@ -283,9 +369,8 @@ impl FrontWorker {
                 {
                     active.extra_fields = extra_fields;
                 }
-                worker.dispatch_message(context, request, &message, false);
+                command.attach(|command| worker.dispatch_command(context, request, command, false));
             }
         });
-        true
     }
 }

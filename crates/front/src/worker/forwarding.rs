@@ -2,17 +2,22 @@
 //!
 //! # Invariants
 //! - Every delivery of an operation has the same id, and a store applies it at most once.
+//! - A statement that `Quarantine` suspects is not sent to another leader.
 //! - Routes come only from the directory and from stores' redirects, never from a client.
 //! - An operation that continues a transaction or cursor reaches only the database on which that began.
 
 use super::continuation::Continuation;
 use super::reply::ClientRequest;
+use super::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
 use super::{CallOwner, FrontWorker};
 use crate::command::{GenericFields, SessionId};
 use crate::failure::Failure;
+use crate::fair_pool::Charge;
+use crate::quarantine::Verdict;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_catalog::{RefreshReason, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::activity::RequestTrace;
 use hearthdb_protocol::catalog::{self, Reply, Role, Route, Schema, User};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, Home, SchemaHint};
 use hearthdb_protocol::message::{Request, Response};
@@ -39,6 +44,12 @@ pub struct Operation {
     pub required_database: Option<DatabaseId>,
     /// Some delivery may have reached a store. Messages can be duplicated, so no later answer clears this.
     pub was_sent: bool,
+    pub comment: Option<Arc<str>>,
+    pub first_send_time: Option<Instant>,
+    /// From the last response that had one.
+    pub trace: Option<Box<RequestTrace>>,
+    /// Covers a large reply that has arrived or is expected.
+    pub reply_charge: Option<Charge>,
     max_time_ms: u64,
     needs_schema_definition: bool,
     /// The last route whose shard answered `Lost`.
@@ -66,6 +77,10 @@ impl Operation {
             is_abort: false,
             required_database: None,
             was_sent: false,
+            comment: generic.comment.clone(),
+            first_send_time: None,
+            trace: None,
+            reply_charge: None,
             max_time_ms: generic.max_time_ms,
             needs_schema_definition: false,
             lost_route: None,
@@ -86,6 +101,14 @@ impl Operation {
     fn get_client_deadline(&self) -> Option<Instant> {
         (self.max_time_ms > 0).then(|| self.request.arrival_time + Duration::from_millis(self.max_time_ms))
     }
+}
+
+/// What the router reports about the end of an operation's call.
+pub struct CallOutcome {
+    pub result: Result<Response, CallError>,
+    pub was_resent: bool,
+    pub has_lost_leader: bool,
+    pub was_withheld: bool,
 }
 
 fn build_request(route: &Route, operation: DataOperation) -> Request {
@@ -141,7 +164,7 @@ impl FrontWorker {
         let may_write =
             operation.request.transaction.is_some() && operation.user.get_role(&name) >= Some(Role::ReadWrite);
         if !operation.adds_data && !may_write {
-            return self.answer_as_empty_database(context, &operation);
+            return self.answer_as_empty_database(context, operation);
         }
         let (client, command) = (operation.request, catalog::Command::CreateDatabase { name, region, schema: None });
         let receive: Continuation<Result<Reply, CommandError>> = Box::new(|worker, context, result| match result {
@@ -192,6 +215,23 @@ impl FrontWorker {
         if timeout.is_zero() {
             return self.fail_unanswered_operation(context, &operation, route.home.shard);
         }
+        let statement = operation.action.get_statement();
+        let max_lost_leader_count = match statement
+            .map(|statement| self.shared.quarantine.judge_statement(self.now, route.database, &statement.command))
+        {
+            None => None,
+            Some(Verdict::Send { max_lost_leader_count }) => Some(max_lost_leader_count),
+            Some(Verdict::Reject { remaining_duration }) => {
+                let cause = format!(
+                    "an identical statement was running when a leader of the database failed, so this one is rejected for \
+                     another {} ms",
+                    remaining_duration.as_millis()
+                );
+                let failure = Failure::for_quarantine(operation.request.kind, operation.was_sent, &cause);
+                return self.fail_operation(context, &operation, failure);
+            }
+        };
+        operation.first_send_time.get_or_insert(self.now);
         if operation.get_schema_hint().is_none() {
             operation.required_database = Some(route.database);
         }
@@ -211,19 +251,22 @@ impl FrontWorker {
         let request = build_request(&route, operation.action.clone());
         operation.route = Some(route);
         let options = CallOptions { timeout, expects_claim };
-        self.router.start_call(context, shard, request, options, CallOwner::Operation(operation));
+        let call = self.router.start_call(context, shard, request, options, CallOwner::Operation(operation));
+        max_lost_leader_count.inspect(|max_count| self.router.limit_leader_losses(call, *max_count));
     }
 
     pub(super) fn handle_call_result(
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
-        result: Result<Response, CallError>,
-        was_resent: bool,
+        CallOutcome { result, was_resent, has_lost_leader, was_withheld }: CallOutcome,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let result = result.map(|response| match response {
-            Response::TracedData(response, _) => Response::Data(response),
+            Response::TracedData(response, trace) => {
+                operation.trace = Some(trace);
+                Response::Data(response)
+            }
             response => response,
         });
         let has_other_delivery = operation.was_sent || was_resent;
@@ -234,6 +277,22 @@ impl FrontWorker {
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
         self.record_completion(&operation, &route, result.as_ref().ok());
+        if let Some(statement) = operation.action.get_statement() {
+            if matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))) {
+                self.shared.quarantine.record_execution(route.database, &statement.command);
+            } else if has_lost_leader {
+                self.shared.quarantine.record_loss(self.now, route.database, &statement.command, was_withheld);
+            }
+        }
+        if was_withheld {
+            metrics::counter!("hearthdb_front_withheld_requests_total").increment(1);
+            let cause = "the database's leader failed while it ran the statement, which is not sent to another leader";
+            return self.fail_operation(
+                context,
+                &operation,
+                Failure::for_quarantine(operation.request.kind, true, cause),
+            );
+        }
         let Ok(Response::Data(response)) = result else {
             return self.handle_missing_response(context, operation, route);
         };
@@ -272,6 +331,13 @@ impl FrontWorker {
                     && code != ErrorCode::TransactionTooOld.get_number() =>
             {
                 self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));
+            }
+            DataResponse::Executed { ref reply, .. } if reply.len() >= MIN_CHARGED_REPLY_BYTES => {
+                if reserve_reply_memory(self, &mut operation, &route, reply.len()) {
+                    self.finish_operation(context, operation, route, response);
+                } else {
+                    await_reply_memory(self, operation, route, reply.len());
+                }
             }
             response => self.finish_operation(context, operation, route, response),
         }
@@ -312,7 +378,7 @@ impl FrontWorker {
         self.fail_operation(context, operation, failure);
     }
 
-    fn get_deadline(&self, operation: &Operation) -> Instant {
+    pub(super) fn get_deadline(&self, operation: &Operation) -> Instant {
         let deadline =
             operation.request.arrival_time + Duration::from_millis(self.shared.settings.options.request_timeout_ms);
         operation.get_client_deadline().map_or(deadline, |client_deadline| client_deadline.min(deadline))

@@ -7,6 +7,7 @@ use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::Arguments;
 use crate::command::{Command, MAX_WRITE_BATCH_SIZE};
 use crate::failure::Failure;
+use crate::fair_pool::Account;
 use crate::scram::{Challenge, ClientFirstMessage, MECHANISM};
 use crate::wire::MAX_MESSAGE_BYTES;
 use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
@@ -68,7 +69,7 @@ impl FrontWorker {
         request: &ClientRequest,
         command: &Command<'_>,
     ) -> ReplyFields {
-        let connection_id = request.connection.0 << 8 | u64::from(context.get_address().worker);
+        let connection_id = self.find_connection(request).map_or(0, |connection| connection.number);
         let mut reply = rawdoc! {
             "helloOk": true,
             "msg": "isdbgrid",
@@ -77,7 +78,7 @@ impl FrontWorker {
             "maxWriteBatchSize": MAX_WRITE_BATCH_SIZE as i32,
             "localTime": DateTime::from_millis(context.get_unix_time_ms()),
             "logicalSessionTimeoutMinutes": SESSION_TIMEOUT_MINUTES as i32,
-            "connectionId": connection_id as i64,
+            "connectionId": connection_id,
             "minWireVersion": 0,
             "maxWireVersion": MAX_WIRE_VERSION,
         };
@@ -154,6 +155,7 @@ impl FrontWorker {
         request: &ClientRequest,
         command: &Command<'_>,
     ) -> ReplyFields {
+        let (now, login_pool) = (self.now, self.logins.clone());
         let connection = self.find_connection(request).ok_or_else(build_authentication_error)?;
         let mut conversation = connection.conversation.take().ok_or_else(build_authentication_error)?;
         let mut payload = String::new();
@@ -167,13 +169,18 @@ impl FrontWorker {
                 return Ok(build_sasl_reply(&payload, false));
             }
         }
-        connection.login = Login::Active(conversation.user);
+        (connection.login, connection.login_charge) = (Login::None, None);
+        let charge = login_pool.try_reserve(now, Account::User(conversation.user.id), 1).ok_or_else(|| {
+            let message = format!("the user has reached its share of max_connections of {}", login_pool.get_limit());
+            CommandError::new(ErrorCode::ExceededMemoryLimit, message)
+        })?;
+        (connection.login, connection.login_charge) = (Login::Active(conversation.user), Some(charge));
         Ok(build_sasl_reply(&payload, true))
     }
 
     pub(super) fn run_logout(&mut self, _: &mut dyn Context, request: &ClientRequest, _: &Command<'_>) -> ReplyFields {
         if let Some(connection) = self.find_connection(request) {
-            connection.login = Login::None;
+            (connection.login, connection.login_charge) = (Login::None, None);
         }
         Ok(RawDocumentBuf::new())
     }

@@ -1,16 +1,19 @@
 //! The event loop of one front thread. The submodules implement the stages of a request:
 //! `connection` frames it, `dispatch` authenticates it and selects a handler, and `reply` answers it.
 
+mod activity;
 mod connection;
 mod continuation;
 mod control;
 mod diagnostics;
 mod dispatch;
+mod eviction;
 mod forwarding;
 mod handshake;
 mod outcome;
 mod overload;
 mod reply;
+mod reply_memory;
 mod session_commands;
 mod shard_calls;
 mod shutdown;
@@ -19,30 +22,40 @@ mod statement;
 use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
 use crate::cursors::CursorTable;
 use crate::fail_point::FailPoint;
+use crate::fair_pool::FairPool;
 use crate::metrics::FrontMetrics;
+use crate::quarantine::Quarantine;
 use crate::quota::Quota;
 use crate::sessions::{SessionMap, SessionTable};
 use crate::settings::FrontSettings;
+use crate::slow_log::SlowLogLimiter;
 use crate::wire::MAX_MESSAGE_BYTES;
+use activity::ListingSchedule;
 use connection::Connection;
 use continuation::{Continuation, Continuations};
-use forwarding::Operation;
+use forwarding::{CallOutcome, Operation};
 use hearthdb_base::Instant;
 use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::message::{Message, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
-use hearthdb_query::QueryCache;
 use hearthdb_routing::{CallOptions, Router};
 use parking_lot::Mutex;
 use reply::ReplyEncoder;
 use rustc_hash::FxHashMap;
 use shutdown::Shutdown;
-use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The `share_factor` of the memory pools: one account gets about half, which leaves room for others' large messages.
+const MEMORY_SHARE_FACTOR: usize = 1;
+/// The `share_factor` for connections and cursors: one account gets about four fifths.
+const COUNT_SHARE_FACTOR: usize = 15;
+/// A message of any size must fit in a memory pool beside its reserve.
+const MIN_MEMORY_POOL_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories of a majority of regions, so it cannot \
                                    verify credentials; its region may be cut off";
 
@@ -52,17 +65,33 @@ pub struct SharedState {
     sessions: Arc<SessionMap>,
     cursors: CursorTable,
     connection_quota: Quota,
-    request_memory_quota: Quota,
+    created_connection_count: AtomicI32,
+    /// The authenticated connections. Its limit depends on the driver, so the first worker creates it.
+    logins: OnceLock<Arc<FairPool>>,
+    cursor_pool: Arc<FairPool>,
+    request_memory: Arc<FairPool>,
+    reply_memory: Arc<FairPool>,
+    quarantine: Quarantine,
+    slow_log_limiter: SlowLogLimiter,
+    listing_schedule: ListingSchedule,
     fail_point: Mutex<FailPoint>,
 }
 
 impl SharedState {
     pub fn new(settings: FrontSettings) -> Arc<Self> {
+        let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
-            request_memory_quota: Quota::new(settings.options.max_request_memory_bytes.max(MAX_MESSAGE_BYTES)),
+            created_connection_count: AtomicI32::new(0),
+            logins: OnceLock::new(),
+            cursor_pool: FairPool::new(settings.options.max_cursors, COUNT_SHARE_FACTOR),
+            request_memory: create_memory_pool(settings.options.max_request_memory_bytes),
+            reply_memory: create_memory_pool(settings.options.max_reply_memory_bytes),
+            quarantine: Quarantine::default(),
+            slow_log_limiter: SlowLogLimiter::default(),
+            listing_schedule: ListingSchedule::default(),
             fail_point: Mutex::default(),
             settings,
         })
@@ -89,15 +118,16 @@ pub struct FrontWorker {
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     /// Connections that have buffered input and no request in progress.
     resumable_connections: Vec<ConnectionId>,
-    /// Connections whose next message waits for `request_memory_quota`.
+    /// Connections whose next message waits for `request_memory`.
     memory_waiters: Vec<ConnectionId>,
+    /// A copy of `SharedState::logins`, whose limit is the effective `max_connections`.
+    logins: Arc<FairPool>,
     continuations: Continuations,
     admission: AdmissionControl<Box<Operation>>,
     next_control_time: Instant,
     next_maintenance_time: Instant,
     shutdown: Option<Shutdown>,
     reply_encoder: ReplyEncoder,
-    query_cache: QueryCache,
     metrics: FrontMetrics,
 }
 
@@ -107,6 +137,7 @@ impl FrontWorker {
         let now = context.get_time();
         let mut router = Router::new(settings.topology.clone());
         router.set_own_region(settings.region);
+        let max_connection_count = settings.options.max_connections.min(context.get_max_client_count());
         Self {
             now,
             start_time: now,
@@ -117,13 +148,13 @@ impl FrontWorker {
             connections: FxHashMap::default(),
             resumable_connections: Vec::new(),
             memory_waiters: Vec::new(),
+            logins: shared.logins.get_or_init(|| FairPool::new(max_connection_count, COUNT_SHARE_FACTOR)).clone(),
             continuations: Continuations::default(),
             admission: AdmissionControl::new(&settings.options),
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
-            query_cache: QueryCache::default(),
             metrics: FrontMetrics::new(),
             shared,
         }
@@ -142,7 +173,13 @@ impl FrontWorker {
                         self.directory.handle_response(self.now, completion.call, completion.result)
                     }
                     CallOwner::Operation(operation) => {
-                        self.handle_call_result(context, operation, completion.result, completion.was_resent)
+                        let outcome = CallOutcome {
+                            result: completion.result,
+                            was_resent: completion.was_resent,
+                            has_lost_leader: completion.lost_leader_count > 0,
+                            was_withheld: completion.was_withheld,
+                        };
+                        self.handle_call_result(context, operation, outcome)
                     }
                     CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
                 }
@@ -180,7 +217,12 @@ impl FrontWorker {
 
     fn run_maintenance(&mut self, context: &mut dyn Context) {
         let now = self.now;
-        self.close_stalled_connections(context);
+        for (id, reason) in
+            eviction::select_evicted_connections(now, &self.shared, self.logins.get_limit(), &self.connections)
+        {
+            self.close_connection(context, id, reason);
+        }
+        self.shared.quarantine.sweep_suspects(now);
         self.cancel_abandoned_operations();
         self.sessions.sweep_sessions(now);
         self.reply_encoder.set_cluster_time(context.get_unix_time_ms());
@@ -190,7 +232,8 @@ impl FrontWorker {
         self.metrics.cursors.set(cursors.entries.get_entry_count() as f64);
         self.metrics.sessions.set(self.shared.sessions.get_entry_count() as f64);
         self.metrics.connections.set(self.shared.connection_quota.get_used_amount() as f64);
-        self.metrics.request_memory_bytes.set(self.shared.request_memory_quota.get_used_amount() as f64);
+        self.metrics.request_memory_bytes.set(self.shared.request_memory.get_usage() as f64);
+        self.metrics.reply_memory_bytes.set(self.shared.reply_memory.get_usage() as f64);
         self.metrics.has_revocation_proof.set(u8::from(self.directory.has_revocation_proof(now)));
     }
 }
@@ -223,7 +266,7 @@ impl Worker for FrontWorker {
         if now >= self.next_control_time {
             self.next_control_time = now + CONTROL_INTERVAL;
             self.finish_control_interval(context);
-            self.resumable_connections.append(&mut self.memory_waiters);
+            self.poll_memory_waiters(context);
             self.advance_shutdown(context);
         }
         self.resume_due_continuations(context);

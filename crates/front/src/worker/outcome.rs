@@ -6,16 +6,21 @@ use crate::command::SessionNumber;
 use crate::cursors::Cursor;
 use crate::empty_database::execute_on_empty_database;
 use crate::failure::Failure;
+use crate::fair_pool::Account;
 use crate::recovery_token::RecoveryToken;
 use crate::sessions::{Phase, StoreTransaction, build_committed_failure};
+use crate::slow_log::SlowRequest;
 use crate::wire::get_elements;
-use bson::raw::RawDocumentBuf;
+use bson::raw::{RawDocument, RawDocumentBuf};
 use bson::rawdoc;
+use bytes::Bytes;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::Route;
 use hearthdb_protocol::data::{CursorPosition, DataOperation, DataResponse, Statement, TransactionState};
 use hearthdb_protocol::worker::Context;
-use hearthdb_query::StatementContext;
+use hearthdb_query::{StatementContext, StatementOutput, format_command_shape};
+use std::sync::Arc;
+use std::time::Duration;
 
 impl Operation {
     /// Returns the transaction that this statement has left open on the store.
@@ -35,7 +40,7 @@ impl FrontWorker {
     pub(super) fn finish_operation(
         &mut self,
         context: &mut dyn Context,
-        operation: Box<Operation>,
+        mut operation: Box<Operation>,
         route: Route,
         response: DataResponse,
     ) {
@@ -47,7 +52,7 @@ impl FrontWorker {
         let kind = operation.request.kind;
         let result = match response {
             DataResponse::Executed { reply, cursor, transaction, .. } => {
-                self.finish_statement(context, &operation, &route, &reply, cursor, transaction)
+                self.finish_statement(context, &mut operation, &route, &reply, cursor, transaction)
             }
             DataResponse::Committed if operation.is_abort => Err(build_committed_failure()),
             DataResponse::Committed => {
@@ -84,35 +89,37 @@ impl FrontWorker {
             self.kill_cursor(context, operation.user.id, cursor_id, &operation.database_name);
         }
         self.return_internal_session(operation);
+        log_if_slow(self, operation, || Some(failure.error.code));
         self.send_failure(context, &operation.request, failure);
     }
 
-    pub(super) fn answer_as_empty_database(&mut self, context: &mut dyn Context, operation: &Operation) {
-        match self.execute_on_empty_database(context, operation) {
-            Ok(reply) => {
-                self.return_internal_session(operation);
-                self.send_reply(context, &operation.request, &reply, |_| {});
-            }
-            Err(failure) => self.fail_operation(context, operation, failure),
-        }
-    }
-
-    fn execute_on_empty_database(
-        &mut self,
-        context: &mut dyn Context,
-        operation: &Operation,
-    ) -> Result<Vec<u8>, Failure> {
-        self.recheck_credential(&operation.request)?;
+    pub(super) fn answer_as_empty_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
+        let command =
+            operation.action.get_statement().expect("only a statement reads a missing database").command.clone();
+        let database_name = operation.database_name.clone();
         let statement_context = StatementContext {
-            database_name: &operation.database_name,
             now_ms: context.get_unix_time_ms(),
             random_seed: context.generate_random(),
             in_transaction: operation.request.transaction.is_some(),
             is_retryable_write: matches!(operation.action, DataOperation::Write { has_driver_id: true, .. }),
             ..StatementContext::default()
         };
-        let statement = operation.action.get_statement().expect("only a statement reads a missing database");
-        let output = execute_on_empty_database(&mut self.query_cache, statement_context, &statement.command)?;
+        let execute = move || {
+            execute_on_empty_database(StatementContext { database_name: &database_name, ..statement_context }, &command)
+        };
+        self.continuations.await_job(context, execute, move |worker, context, result| {
+            match result.map_err(Failure::from).and_then(|output| worker.finish_on_empty_database(&operation, output)) {
+                Ok(reply) => {
+                    worker.return_internal_session(&operation);
+                    worker.send_reply(context, &operation.request, &reply, |_| {});
+                }
+                Err(failure) => worker.fail_operation(context, &operation, failure),
+            }
+        });
+    }
+
+    fn finish_on_empty_database(&mut self, operation: &Operation, output: StatementOutput) -> Result<Vec<u8>, Failure> {
+        self.recheck_credential(&operation.request)?;
         match operation.request.transaction {
             Some((user, number)) if output.failed => self.sessions.abort_transaction(user, number),
             Some((user, number)) => self.sessions.finish_statement(user, number, None)?,
@@ -124,18 +131,17 @@ impl FrontWorker {
     fn finish_statement(
         &mut self,
         context: &mut dyn Context,
-        operation: &Operation,
+        operation: &mut Operation,
         route: &Route,
-        reply: &[u8],
+        reply: &Bytes,
         cursor_position: Option<CursorPosition>,
         state: TransactionState,
     ) -> Result<(), Failure> {
-        let mut token = None;
+        let mut handle = None;
         if let Some((user, number)) = operation.request.transaction {
             match operation.find_store_transaction(route, state) {
                 Some(store) => {
-                    let database_name = &operation.database_name;
-                    token = Some(RecoveryToken { database_name, database: route.database, handle: store.handle });
+                    handle = Some(store.handle);
                     self.sessions.finish_statement(user, number, Some(store))?;
                 }
                 None => self.sessions.abort_transaction(user, number),
@@ -144,7 +150,18 @@ impl FrontWorker {
         self.recheck_credential(&operation.request)?;
         self.record_cursor(context, operation, route, cursor_position)?;
         let region_field = self.build_home_region_field(route);
-        self.send_reply(context, &operation.request, reply, |output| {
+        let owner = operation
+            .reply_charge
+            .take()
+            .filter(|charge| charge.get_amount() == reply.len())
+            .map(|charge| (reply.clone(), charge));
+        let token = handle.map(|handle| RecoveryToken {
+            database_name: &operation.database_name,
+            database: route.database,
+            handle,
+        });
+        log_if_slow(self, operation, || find_error_code(reply));
+        self.send_charged_reply(context, &operation.request, reply, owner, |output| {
             token.iter().for_each(|token| token.append_element(output));
             region_field.iter().for_each(|field| output.extend_from_slice(get_elements(field.as_bytes())));
         });
@@ -166,15 +183,16 @@ impl FrontWorker {
             return Ok(());
         };
         let is_new = operation.continued_cursor_id.is_none();
-        let max_cursors = self.shared.settings.options.max_cursors;
-        let is_table_full = is_new && self.shared.cursors.entries.get_entry_count() >= max_cursors;
+        let account = Account::Database(user, route.database);
+        let charge = is_new.then(|| self.shared.cursor_pool.try_reserve(self.now, account, 1)).flatten();
         // If `maxTimeMS` has expired the client never sees this batch, so the cursor must not continue after it.
-        if is_table_full || !self.is_client_waiting(&operation.request) {
+        if (is_new && charge.is_none()) || !self.is_client_waiting(&operation.request) {
             self.send_one_way(context, route, DataOperation::KillCursor { cursor_id });
-            let message = format!("the front has reached max_cursors of {max_cursors}");
+            let message =
+                format!("the database has reached its share of max_cursors of {}", self.shared.cursor_pool.get_limit());
             return Err(Failure::new(ErrorCode::ExceededMemoryLimit, message));
         }
-        if is_new {
+        if let Some(charge) = charge {
             let cursor = Cursor {
                 revocation_count: operation.user.revocation_count,
                 session: operation.session,
@@ -184,6 +202,7 @@ impl FrontWorker {
                 position,
                 last_use_time: self.now,
                 is_in_use: false,
+                _charge: Arc::new(charge),
             };
             self.shared.cursors.insert_cursor(user, cursor_id, cursor);
         } else {
@@ -205,6 +224,7 @@ impl FrontWorker {
         route: &Route,
     ) -> Result<(), Failure> {
         self.recheck_credential(&operation.request)?;
+        log_if_slow(self, operation, || None);
         self.send_success(context, &operation.request, self.build_home_region_field(route).unwrap_or_default());
         Ok(())
     }
@@ -219,4 +239,41 @@ impl FrontWorker {
             self.internal_sessions.push(id);
         }
     }
+}
+
+fn log_if_slow(worker: &FrontWorker, operation: &Operation, get_error_code: impl FnOnce() -> Option<ErrorCode>) {
+    let threshold = Duration::from_millis(worker.shared.settings.options.slow_request_threshold_ms);
+    let (now, arrival_time) = (worker.now, operation.request.arrival_time);
+    if now - arrival_time < threshold || threshold.is_zero() {
+        return;
+    }
+    worker.metrics.slow_requests.increment(1);
+    let Some(suppressed_count) = worker.shared.slow_log_limiter.admit_line(now, &operation.database_name) else {
+        return;
+    };
+    let shape = match operation.action.get_statement() {
+        Some(statement) => format_command_shape(&statement.command),
+        None if operation.is_abort => "{abortTransaction: ?}".into(),
+        None => "{commitTransaction: ?}".into(),
+    };
+    let connection = worker.connections.get(&operation.request.connection);
+    let request = SlowRequest {
+        database_name: &operation.database_name,
+        user_name: &operation.user.name,
+        application_name: connection.and_then(|connection| connection.application_name.as_deref()),
+        shape: &shape,
+        comment: operation.comment.as_deref(),
+        outcome: &get_error_code().map_or("ok".into(), |code| code.get_name()),
+        duration: now - arrival_time,
+        front_duration: operation.first_send_time.unwrap_or(now) - arrival_time,
+        trace: operation.trace.as_deref(),
+    };
+    request.write_line(suppressed_count);
+}
+
+/// Returns the code of a reply's error, or of its first write error.
+fn find_error_code(reply: &[u8]) -> Option<ErrorCode> {
+    let reply = RawDocument::from_bytes(reply).ok()?;
+    let error = reply.get_array("writeErrors").and_then(|errors| errors.get_document(0)).unwrap_or(reply);
+    error.get_i32("code").ok().map(ErrorCode::from_number)
 }

@@ -1,13 +1,16 @@
 //! Sends replies. Every request gets at most one: a result that arrives after `maxTimeMS` expired is dropped.
 
 use super::connection::{Connection, Login};
+use super::reply_memory::UnsentReply;
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
 use crate::command::SessionNumber;
 use crate::failure::{Failure, RequestKind};
+use crate::fair_pool::Charge;
 use crate::wire::{ReplyFormat, ReplyHeader, get_elements};
 use bson::raw::{RawDocumentBuf, cstr};
 use bson::spec::BinarySubtype;
 use bson::{Binary, Timestamp, rawdoc};
+use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::UserId;
@@ -69,6 +72,21 @@ impl ReplyEncoder {
             self.buffer = Vec::new();
         }
     }
+
+    fn send_large_document(
+        &self,
+        context: &mut dyn Context,
+        connection: ConnectionId,
+        header: ReplyHeader,
+        document: &Bytes,
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let parts = header.encode_reply_parts(document, |output| {
+            append_elements(output);
+            output.extend_from_slice(get_elements(self.time_fields.as_bytes()));
+        });
+        context.send_parts_to_client(connection, &parts);
+    }
 }
 
 pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
@@ -107,6 +125,18 @@ impl FrontWorker {
         document: &[u8],
         append_elements: impl FnOnce(&mut Vec<u8>),
     ) {
+        self.send_charged_reply(context, request, document, None, append_elements);
+    }
+
+    /// Like `send_reply`. `owner` holds `document`, which is then not copied, and its charge.
+    pub(super) fn send_charged_reply(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        document: &[u8],
+        owner: Option<(Bytes, Charge)>,
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
         let connection = self.connections.get_mut(&request.connection);
         let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return };
         if let Some(active) = &connection.request
@@ -114,12 +144,25 @@ impl FrontWorker {
             && !connection.is_closed
         {
             connection.recent_reply_bytes += document.len();
-            self.reply_encoder.send_document(context, request.connection, active.header, document, |output| {
+            let append_elements = |output: &mut Vec<u8>| {
                 append_elements(output);
                 if let Some(fields) = active.extra_fields.as_ref().filter(|_| is_success(document)) {
                     output.extend_from_slice(get_elements(fields.as_bytes()));
                 }
-            });
+            };
+            if let Some((document, charge)) = owner {
+                let (unsent_reply, document) = UnsentReply::new(self.now, document, charge);
+                connection.unsent_reply = Some(unsent_reply);
+                self.reply_encoder.send_large_document(
+                    context,
+                    request.connection,
+                    active.header,
+                    &document,
+                    append_elements,
+                );
+            } else {
+                self.reply_encoder.send_document(context, request.connection, active.header, document, append_elements);
+            }
         }
         self.metrics.record_latency(self.now - request.arrival_time);
         self.finish_request(request.connection);

@@ -3,21 +3,17 @@
 use super::dispatch::ReplyFields;
 use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::{Arguments, build_unsupported_error};
-use crate::command::{Command, SessionId, parse_session_id};
+use crate::command::{Command, SessionId, build_lsid, parse_session_id};
 use crate::cursors::Cursor;
 use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf};
-use bson::spec::BinarySubtype;
-use bson::{Binary, rawdoc};
+use bson::rawdoc;
 use hearthdb_document::CommandError;
 use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::data::DataOperation;
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use hearthdb_protocol::worker::Context;
 use std::collections::BTreeSet;
-
-pub fn build_lsid(session: SessionId) -> RawDocumentBuf {
-    rawdoc! { "id": Binary { subtype: BinarySubtype::Uuid, bytes: session.to_le_bytes().into() } }
-}
+use std::ops::RangeBounds;
 
 fn parse_session_ids(command: &Command<'_>) -> Result<BTreeSet<SessionId>, CommandError> {
     Arguments(&command.body)
@@ -54,8 +50,8 @@ impl FrontWorker {
         if sessions.is_empty() {
             self.sessions.abort_all_sessions(Some(user.id));
         }
-        self.kill_matching_cursors(context, |owner, cursor| {
-            owner == user.id && cursor.session.is_some_and(|session| sessions.is_empty() || sessions.contains(&session))
+        self.kill_matching_cursors(context, (user.id, i64::MIN)..=(user.id, i64::MAX), |cursor| {
+            cursor.session.is_some_and(|session| sessions.is_empty() || sessions.contains(&session))
         });
         self.run_end_sessions(context, user, command)
     }
@@ -70,7 +66,7 @@ impl FrontWorker {
             return Err(build_unsupported_error("killAllSessions with a list of users"));
         }
         self.sessions.abort_all_sessions(None);
-        self.kill_matching_cursors(context, |_, cursor| cursor.session.is_some());
+        self.kill_matching_cursors(context, .., |cursor| cursor.session.is_some());
         Ok(RawDocumentBuf::new())
     }
 
@@ -105,9 +101,14 @@ impl FrontWorker {
         true
     }
 
-    fn kill_matching_cursors(&mut self, context: &mut dyn Context, is_match: impl Fn(UserId, &Cursor) -> bool) {
-        self.shared.clone().cursors.entries.retain_entries(|&(owner, cursor_id), cursor| {
-            let is_killed = is_match(owner, cursor);
+    fn kill_matching_cursors(
+        &mut self,
+        context: &mut dyn Context,
+        keys: impl RangeBounds<(UserId, i64)> + Clone,
+        is_match: impl Fn(&Cursor) -> bool,
+    ) {
+        self.shared.clone().cursors.entries.retain_entries(keys, |&(_, cursor_id), cursor| {
+            let is_killed = is_match(cursor);
             if is_killed {
                 self.send_one_way(context, &cursor.route, DataOperation::KillCursor { cursor_id });
             }

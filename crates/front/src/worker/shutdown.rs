@@ -37,8 +37,8 @@ impl FrontWorker {
     pub(super) fn advance_shutdown(&mut self, context: &mut dyn Context) {
         let Some(shutdown) = &mut self.shutdown else { return };
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
-        let mut is_drained = request_count == shutdown.deferred_requests.len();
-        self.sessions.visit_transactions_in_progress(|_, _| is_drained = false);
+        let is_drained =
+            request_count == shutdown.deferred_requests.len() && self.sessions.count_transactions_in_progress() == 0;
         if is_drained || self.now >= shutdown.deadline {
             shutdown.is_complete = true;
             for request in std::mem::take(&mut shutdown.deferred_requests) {

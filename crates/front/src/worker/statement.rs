@@ -7,15 +7,24 @@ use crate::arguments::Arguments;
 use crate::authorization::{is_reserved_database, require_admin_database, require_role};
 use crate::command::{Command, SessionNumber, TransactionRole};
 use crate::failure::Failure;
+use crate::origin::Origin;
 use crate::recovery_token::RecoveryToken;
-use crate::sessions::{EndAction, Transaction, build_unknown_transaction_failure, derive_transaction_id};
+use crate::sessions::{
+    EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
+};
 use bson::raw::RawDocumentBuf;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Role, User};
+use hearthdb_protocol::catalog::{Role, User, UserId};
 use hearthdb_protocol::data::{DataOperation, SchemaHint, SessionKey, Statement, TransactionId};
 use hearthdb_protocol::worker::Context;
 use hearthdb_query::CommandClass;
 use std::sync::Arc;
+
+enum SessionUse {
+    /// Has the id from the driver for a retryable write and for the first statement of a transaction.
+    New(Option<TransactionId>),
+    Continued(Transaction),
+}
 
 /// Returns the name of the database on which `command` runs, if `user` may run it there.
 fn authorize_statement<'a>(
@@ -48,7 +57,7 @@ fn authorize_statement<'a>(
 
 impl FrontWorker {
     /// `driver_id` is set for a retryable write and for the first statement of a transaction.
-    pub(super) fn run_statement(
+    pub(super) fn start_statement(
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
@@ -57,9 +66,79 @@ impl FrontWorker {
         class: CommandClass,
         driver_id: Option<TransactionId>,
     ) -> Result<(), Failure> {
-        let transaction = match command.role {
-            TransactionRole::Later(number) => Some(self.sessions.start_statement(self.now, &user, number)?),
-            _ => None,
+        match command.role {
+            TransactionRole::Later(_) => self.continue_transaction(context, request, user, command, class, None),
+            _ => self.run_statement(context, request, user, command, class, SessionUse::New(driver_id)),
+        }
+    }
+
+    fn continue_transaction(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        class: CommandClass,
+        ticket: Option<Ticket>,
+    ) -> Result<(), Failure> {
+        let number = command.role.get_transaction().expect("a later statement has a txnNumber");
+        match self.sessions.start_statement(self.now, &user, number, request.arrival_time, ticket)? {
+            StatementStart::Ready(transaction) => {
+                self.run_statement(context, request, user, command, class, SessionUse::Continued(transaction))
+            }
+            StatementStart::Wait(wait) => {
+                self.await_transaction(
+                    request,
+                    user.id,
+                    number,
+                    command,
+                    wait,
+                    move |worker, context, command, ticket| {
+                        worker.continue_transaction(context, request, user, command, class, ticket)
+                    },
+                );
+                Ok(())
+            }
+        }
+    }
+
+    /// Calls `retry` after `wait`, unless the request has ended.
+    fn await_transaction(
+        &mut self,
+        request: ClientRequest,
+        user: UserId,
+        number: SessionNumber,
+        command: Command<'_>,
+        Wait { ticket, delay }: Wait,
+        retry: impl FnOnce(&mut Self, &mut dyn Context, Command<'_>, Option<Ticket>) -> Result<(), Failure> + 'static,
+    ) {
+        let command = command.detach();
+        self.continuations.await_time(self.now + delay, move |worker, context| {
+            if worker.find_connection(&request).is_none() {
+                return worker.sessions.leave_queue(user, number, ticket);
+            }
+            let result = worker.recheck_credential(&request);
+            if let Err(failure) =
+                result.and_then(|()| command.attach(|command| retry(worker, context, command, ticket)))
+            {
+                worker.sessions.leave_queue(user, number, ticket);
+                worker.send_failure(context, &request, failure);
+            }
+        });
+    }
+
+    fn run_statement(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        class: CommandClass,
+        session_use: SessionUse,
+    ) -> Result<(), Failure> {
+        let (driver_id, transaction) = match session_use {
+            SessionUse::New(driver_id) => (driver_id, None),
+            SessionUse::Continued(transaction) => (None, Some(transaction)),
         };
         let database_name = authorize_statement(&user, &command, class)?;
         let (database_name, store) = match transaction {
@@ -80,7 +159,17 @@ impl FrontWorker {
         };
 
         let Command { body, role, generic, .. } = command;
-        let statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, Default::default());
+        let origin = Origin {
+            user_name: &user.name,
+            front_name: &self.shared.settings.node_name,
+            application_name: self
+                .connections
+                .get(&request.connection)
+                .and_then(|connection| connection.application_name.as_deref()),
+            session: generic.session,
+            comment: generic.comment.as_deref(),
+        };
+        let statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin.encode());
         let schema = SchemaHint::default();
         let is_empty =
             is_reserved_database(&database_name) || (matches!(role, TransactionRole::Later(_)) && store.is_none());
@@ -105,7 +194,7 @@ impl FrontWorker {
         operation.adds_data = class == CommandClass::Write;
         match route {
             Some(route) => self.send_operation(context, operation, route),
-            None if is_empty => self.answer_as_empty_database(context, &operation),
+            None if is_empty => self.answer_as_empty_database(context, operation),
             None => self.route_operation(context, operation),
         }
         Ok(())
@@ -116,8 +205,9 @@ impl FrontWorker {
         context: &mut dyn Context,
         request: ClientRequest,
         user: Arc<User>,
-        command: &Command<'_>,
+        command: Command<'_>,
         is_commit: bool,
+        ticket: Option<Ticket>,
     ) -> Result<(), Failure> {
         let TransactionRole::Later(number) = command.role else {
             let message = format!("{} must be run within a transaction", command.name);
@@ -125,7 +215,19 @@ impl FrontWorker {
         };
         let token = command.generic.recovery_token.map(RecoveryToken::decode).transpose()?;
         let token_handle = token.as_ref().map(|token| token.handle);
-        match self.sessions.end_transaction(self.now, &user, number, token_handle, is_commit)? {
+        match self.sessions.end_transaction(self.now, &user, number, token_handle, is_commit, ticket)? {
+            EndAction::Wait(wait) => {
+                self.await_transaction(
+                    request,
+                    user.id,
+                    number,
+                    command,
+                    wait,
+                    move |worker, context, command, ticket| {
+                        worker.end_transaction(context, request, user, command, is_commit, ticket)
+                    },
+                );
+            }
             EndAction::ReplyOk => {
                 self.metrics.commits.increment(is_commit.into());
                 self.send_success(context, &request, RawDocumentBuf::new());

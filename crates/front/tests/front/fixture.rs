@@ -2,6 +2,7 @@
 
 use crate::scripted_catalog::{FakeCatalog, PASSWORD};
 use bson::{Document, RawDocumentBuf, Uuid, doc};
+use bytes::Bytes;
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
@@ -25,7 +26,10 @@ pub struct MockContext {
     now: Instant,
     random: SmallRng,
     messages: VecDeque<(Address, Message)>,
+    jobs: VecDeque<(JobId, Job)>,
     pub replies: BTreeMap<ConnectionId, VecDeque<Vec<u8>>>,
+    /// The parts of large replies, which a driver would hold until the client has read them.
+    pub unread_parts: BTreeMap<ConnectionId, Vec<Bytes>>,
     pub paused_connections: BTreeSet<ConnectionId>,
     pub closed_connections: BTreeSet<ConnectionId>,
 }
@@ -55,13 +59,25 @@ impl Context for MockContext {
         self.messages.push_back((to, message.clone()));
     }
 
-    fn spawn_job(&mut self, _job: Job) -> JobId {
-        JobId(self.generate_random())
+    fn spawn_job(&mut self, job: Job) -> JobId {
+        let id = JobId(self.generate_random());
+        self.jobs.push_back((id, job));
+        id
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]) {
         assert!(!self.closed_connections.contains(&connection));
         self.replies.entry(connection).or_default().push_back(data.into());
+    }
+
+    fn send_parts_to_client(&mut self, connection: ConnectionId, parts: &[Bytes]) {
+        self.send_to_client(connection, &parts.concat());
+        self.unread_parts.insert(connection, parts.into());
+    }
+
+    fn abort_client(&mut self, connection: ConnectionId) {
+        self.unread_parts.remove(&connection);
+        self.close_client(connection);
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
@@ -90,6 +106,7 @@ pub struct Fixture {
     /// Each region has one store, with the region's name.
     pub unreachable_nodes: Vec<&'static str>,
     pub catalog: FakeCatalog,
+    term: u64,
     connection_count: u64,
     key_cache: KeyCache,
 }
@@ -133,7 +150,9 @@ impl Fixture {
             now: Instant::from_micros(1_000_000),
             random: SmallRng::seed_from_u64(seed),
             messages: VecDeque::new(),
+            jobs: VecDeque::new(),
             replies: BTreeMap::new(),
+            unread_parts: BTreeMap::new(),
             paused_connections: BTreeSet::new(),
             closed_connections: BTreeSet::new(),
         };
@@ -144,6 +163,7 @@ impl Fixture {
             store_calls: VecDeque::new(),
             unreachable_nodes: Vec::new(),
             catalog: FakeCatalog::default(),
+            term: 1,
             connection_count: 0,
             key_cache: KeyCache::default(),
         };
@@ -175,6 +195,11 @@ impl Fixture {
     }
 
     pub fn connect_user(&mut self, user_name: &str) -> ConnectionId {
+        self.try_connect_user(user_name).unwrap()
+    }
+
+    /// Returns the last reply if the login fails.
+    pub fn try_connect_user(&mut self, user_name: &str) -> Result<ConnectionId, Document> {
         let connection = self.open_connection();
         let mut client =
             ScramClient::new(&Credentials { user: user_name.into(), password: PASSWORD.into() }, "nonce".into());
@@ -186,9 +211,8 @@ impl Fixture {
         };
         let challenge = exchange_message(client.build_start_command());
         let final_reply = exchange_message(client.handle_start_reply(&challenge, &mut key_cache).unwrap());
-        client.verify_final_reply(&final_reply).unwrap();
         self.key_cache = key_cache;
-        connection
+        client.verify_final_reply(&final_reply).map(|_| connection).map_err(|_| final_reply.try_into().unwrap())
     }
 
     /// Also waits long enough for the router to find a shard's leader.
@@ -226,15 +250,41 @@ impl Fixture {
     /// Answers the newest data request, and returns it.
     pub fn answer_call(&mut self, response: DataResponse) -> StoreCall {
         let call = self.store_calls.pop_back().expect("the front has sent a data request");
-        let message =
-            Message::Response { call: call.id, response: Response::Data(response), claim: None, queue_delay_us: 0 };
-        self.deliver_event(Event::Message { from: call.store, message });
+        self.deliver_response(call.store, call.id, Response::Data(response));
         self.advance_time(40);
         call
     }
 
+    /// Sends `response` for the newest data request, which stays in `store_calls`.
+    pub fn send_response(&mut self, response: Response) {
+        let &StoreCall { store, id, .. } = self.store_calls.back().expect("the front has sent a data request");
+        self.deliver_response(store, id, response);
+    }
+
+    /// Makes the local leader fail with the requests that it holds, and another term begin.
+    pub fn replace_leader(&mut self) {
+        self.advance_time(300);
+        self.store_calls.clear();
+        self.term += 1;
+        self.deliver_event(Event::PeerDisconnected(NodeId::from_name("local")));
+        self.advance_time(100);
+    }
+
+    fn deliver_response(&mut self, from: Address, call: CallId, response: Response) {
+        self.deliver_event(Event::Message {
+            from,
+            message: Message::Response { call, response, claim: None, queue_delay_us: 0 },
+        });
+    }
+
     fn run_until_idle(&mut self) {
-        while self.worker.flush(&mut self.context) <= self.context.now || !self.context.messages.is_empty() {
+        while self.worker.flush(&mut self.context) <= self.context.now
+            || !self.context.messages.is_empty()
+            || !self.context.jobs.is_empty()
+        {
+            while let Some((id, job)) = self.context.jobs.pop_front() {
+                self.worker.handle_event(&mut self.context, Event::JobCompleted { job: id, output: job.run() });
+            }
             while let Some((to, message)) = self.context.messages.pop_front() {
                 if self.unreachable_nodes.iter().all(|name| NodeId::from_name(name) != to.node)
                     && let Some(message) = self.answer_message(to, message)
@@ -249,8 +299,12 @@ impl Fixture {
         match message {
             Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
             Message::Probe(probe) => {
-                let answer =
-                    Some(ProbeAnswer { term: 1, is_recovered: true, leader: Some(store.node), ..Default::default() });
+                let answer = Some(ProbeAnswer {
+                    term: self.term,
+                    is_recovered: true,
+                    leader: Some(store.node),
+                    ..Default::default()
+                });
                 let reply = ProbeReply { id: probe.id, answers: probe.shards.iter().map(|_| answer).collect() };
                 Some(Message::ProbeReply { shards: probe.shards, reply })
             }

@@ -69,18 +69,30 @@ fn run_pipelined_requests_one_at_a_time() {
 }
 
 #[test]
-fn pause_large_message_until_a_stalled_one_times_out() {
-    let mut front =
-        Fixture::new(FrontOptions { max_request_memory_bytes: 0, message_timeout_ms: 1000, ..FrontOptions::default() });
+fn close_connection_whose_message_is_late() {
+    let mut front = Fixture::new(FrontOptions { message_timeout_ms: 1000, ..FrontOptions::default() });
     let (stalled_connection, connection) = (front.connect_user("alice"), front.connect_user("alice"));
     front.deliver_event(Event::ClientData { connection: stalled_connection, data: &48_000_000_u32.to_le_bytes() });
-    assert_success(&front.run_command(connection, build_ping()));
-    front.advance_time(500);
-    front.send_command(connection, add_fields(build_ping(), doc! { "comment": "x".repeat(100_000) }));
-    assert!(front.context.paused_connections.contains(&connection));
-    front.advance_time(800);
+    front.advance_time(1300);
     assert_eq!(Vec::from_iter(&front.context.closed_connections), [&stalled_connection]);
-    assert_success(&front.poll_reply(connection).unwrap());
+    assert_success(&front.run_command(connection, add_fields(build_ping(), doc! { "comment": "x".repeat(100_000) })));
+}
+
+#[test]
+fn split_pipelined_messages_of_any_size_at_any_offset() {
+    let (mut front, connection) = start_front();
+    let mut random = SmallRng::seed_from_u64(1);
+    let build_message = |length| encode_command(&add_fields(build_ping(), doc! { "comment": "x".repeat(length) }));
+    let data: Vec<u8> =
+        (0..200).flat_map(|_| build_message(random.random_range(0..300_000) >> random.random_range(0..12))).collect();
+    let mut rest = &data[..];
+    while !rest.is_empty() {
+        let chunk;
+        (chunk, rest) =
+            rest.split_at(rest.len().min(1 + (random.random_range(0..200_000) >> random.random_range(0..16))));
+        front.deliver_event(Event::ClientData { connection, data: chunk });
+    }
+    (0..200).for_each(|_| assert_success(&front.poll_reply(connection).unwrap()));
 }
 
 #[test]

@@ -4,5 +4,8 @@ mod access;
 mod fixture;
 mod fuzz;
 mod input;
+mod isolation;
 mod outcomes;
+mod quarantine;
 mod scripted_catalog;
+mod sessions;

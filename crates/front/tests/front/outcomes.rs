@@ -46,25 +46,14 @@ fn continue_transaction_on_another_worker() {
 }
 
 #[test]
-fn abort_transaction_whose_commit_overtakes_a_statement() {
-    let (mut front, connection) = start_front();
-    let second_connection = front.connect_user("alice");
-    front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false));
-    front.send_command(connection, continue_transaction(build_insert(), 1));
-    assert_failure(&front.run_command(second_connection, build_commit(1)), 251, TRANSIENT);
-    front.store_calls.retain(|call| matches!(call.operation, DataOperation::Continue { .. }));
-    front.answer_call(build_open(true));
-    assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
-    assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
-}
-
-#[test]
 fn enforce_increasing_transaction_numbers() {
     let (mut front, connection) = start_front();
     front.forward_command(connection, begin_transaction(build_insert(), 5), build_open(true));
     assert_failure(&front.run_command(connection, begin_transaction(build_insert(), 5)), 117, &[]);
     assert_failure(&front.run_command(connection, add_transaction_number(build_insert(), 4)), 225, &[]);
-    assert_failure(&front.run_command(connection, continue_transaction(build_insert(), 6)), 251, TRANSIENT);
+    front.send_command(connection, continue_transaction(build_insert(), 6));
+    front.advance_time(300);
+    assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
     assert_success(&front.forward_command(connection, build_commit(5), DataResponse::Committed));
 }
 
@@ -90,6 +79,17 @@ fn report_no_writes_only_for_a_write_that_was_never_sent() {
     let retry_reply = front.run_command(connection, add_transaction_number(build_insert(), 1));
     assert_failure(&retry_reply, 133, &["NoWritesPerformed"]);
     assert_failure(&front.run_command(connection, begin_transaction(build_find(), 2)), 133, &[]);
+}
+
+#[test]
+fn report_database_that_its_shard_has_lost() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_find());
+    for _ in 0..2 {
+        front.answer_call(DataResponse::Lost);
+        front.advance_time(500);
+    }
+    assert_failure(&front.poll_reply(connection).unwrap(), 96, &[]);
 }
 
 #[test]

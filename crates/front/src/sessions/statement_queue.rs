@@ -1,0 +1,74 @@
+//! Orders the requests of one transaction that arrive at once on several connections, first come, first served.
+//!
+//! The connections may belong to different workers, so a waiting request polls. It holds a ticket between polls.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// About the shortest time that a statement takes.
+const POLL_INTERVAL_PER_POSITION: Duration = Duration::from_micros(200);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Polling adds at most the running statement's duration divided by this.
+const BACKOFF_DIVISOR: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// The request must ask again after `delay`, with `ticket`, or else leave the queue.
+#[derive(Debug)]
+pub struct Wait {
+    pub ticket: Option<Ticket>,
+    pub delay: Duration,
+}
+
+impl Wait {
+    /// The wait for a first statement that has not arrived, after `elapsed` of it.
+    pub fn for_first_statement(elapsed: Duration) -> Self {
+        Self { ticket: None, delay: compute_poll_interval(0, elapsed) }
+    }
+}
+
+#[derive(Default)]
+pub struct StatementQueue {
+    /// Ascending.
+    tickets: VecDeque<Ticket>,
+    ticket_count: u64,
+}
+
+impl StatementQueue {
+    pub fn is_empty(&self) -> bool {
+        self.tickets.is_empty()
+    }
+
+    /// Returns `None` if the request may start now. `busy_duration` is set while another statement runs.
+    pub fn poll_request(&mut self, ticket: Option<Ticket>, busy_duration: Option<Duration>) -> Option<Wait> {
+        let known_index = ticket.and_then(|ticket| self.tickets.binary_search(&ticket).ok());
+        let index = known_index.unwrap_or(self.tickets.len());
+        if index == 0 && busy_duration.is_none() {
+            self.tickets.pop_front();
+            return None;
+        }
+        if known_index.is_none() {
+            self.ticket_count += 1;
+            self.tickets.push_back(Ticket(self.ticket_count));
+        }
+        Some(Wait {
+            ticket: Some(self.tickets[index]),
+            delay: compute_poll_interval(index, busy_duration.unwrap_or_default()),
+        })
+    }
+
+    pub fn remove_ticket(&mut self, ticket: Ticket) {
+        if let Ok(index) = self.tickets.binary_search(&ticket) {
+            self.tickets.remove(index);
+        }
+    }
+
+    pub fn clear_tickets(&mut self) {
+        self.tickets = VecDeque::new();
+    }
+}
+
+fn compute_poll_interval(index: usize, elapsed: Duration) -> Duration {
+    (POLL_INTERVAL_PER_POSITION * (index as u32 + 1) + elapsed / BACKOFF_DIVISOR).min(MAX_POLL_INTERVAL)
+}

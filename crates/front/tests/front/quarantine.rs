@@ -1,0 +1,70 @@
+//! Which statements reach the next leader after one is lost.
+
+use crate::fixture::*;
+use bson::doc;
+use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::message::Response;
+
+#[test]
+fn resend_ordinary_write_at_every_separate_failover() {
+    let (mut front, connection) = start_front();
+    for _ in 0..3 {
+        front.send_command(connection, build_insert());
+        let first_delivery = format!("{:?}", front.store_calls[0].operation);
+        front.replace_leader();
+        assert_eq!(format!("{:?}", front.answer_call(build_closed()).operation), first_delivery);
+        assert_success(&front.poll_reply(connection).unwrap());
+    }
+}
+
+#[test]
+fn withhold_long_running_statement_from_the_next_leader() {
+    // Without a label no driver retries a write, although its outcome is unknown.
+    for (command, expected_code) in [
+        (build_find(), 11601),
+        (begin_transaction(build_find(), 1), 11601),
+        (add_transaction_number(build_insert(), 1), 6),
+    ] {
+        let (mut front, connection) = start_front();
+        front.send_command(connection, command);
+        front.send_response(Response::LongRunning);
+        assert_eq!(front.poll_reply(connection), None);
+        front.replace_leader();
+        assert_failure(&front.poll_reply(connection).unwrap(), expected_code, &[]);
+        assert!(front.store_calls.is_empty());
+    }
+}
+
+#[test]
+fn reject_statement_that_was_in_flight_at_two_losses_for_a_growing_period() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_insert());
+    front.replace_leader();
+    for period_ms in [5000, 20_000] {
+        front.replace_leader();
+        assert_failure(&front.poll_reply(connection).unwrap(), 6, &[]);
+        assert_success(&front.forward_command(connection, build_find(), build_closed()));
+        front.advance_time(period_ms - 1000);
+        assert_failure(&front.run_command(connection, build_insert()), 11601, &["NoWritesPerformed"]);
+        front.advance_time(1000);
+        front.send_command(connection, build_insert());
+    }
+    front.answer_call(build_closed());
+    assert_success(&front.poll_reply(connection).unwrap());
+}
+
+#[test]
+fn end_the_retries_of_a_transaction_that_loses_two_leaders() {
+    let (mut front, connection) = start_front();
+    let expensive_statement = add_fields(build_insert(), doc! { "insert": "expensive" });
+    for number in [1, 2] {
+        front.forward_command(connection, begin_transaction(build_find(), number), build_open(false));
+        front.send_command(connection, continue_transaction(expensive_statement.clone(), number));
+        front.replace_leader();
+        if number == 1 {
+            front.answer_call(DataResponse::Aborted { code: 251, message: "the leader has changed".into() });
+            assert_failure(&front.poll_reply(connection).unwrap(), 251, &["TransientTransactionError"]);
+        }
+    }
+    assert_failure(&front.poll_reply(connection).unwrap(), 11601, &[]);
+}
