@@ -97,7 +97,7 @@ fn render_metrics() -> String {
     METRICS_RECORDER.render()
 }
 
-fn read_resident_bytes() -> Option<usize> {
+pub fn read_resident_bytes() -> Option<usize> {
     let page_count: usize = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size())
 }
