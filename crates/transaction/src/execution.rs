@@ -5,7 +5,7 @@ mod access;
 pub(crate) use access::Access;
 
 use crate::empty_ranges::EmptyRanges;
-use crate::memory::MemoryGrant;
+use crate::memory::{MemoryGrant, MemoryUsage};
 use crate::read_set::ReadSet;
 use crate::task::MaintenanceStep;
 use crate::view::View;
@@ -16,7 +16,7 @@ use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{Cursor, QueryCache, StatementOutput};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -107,7 +107,7 @@ pub(crate) enum Interruption {
 #[derive(Default)]
 pub(crate) struct StatementControl {
     is_cancelled: AtomicBool,
-    memory_bytes: AtomicUsize,
+    pub memory_usage: Arc<MemoryUsage>,
     /// The statement's first plan.
     plan_summary: OnceLock<String>,
 }
@@ -122,7 +122,7 @@ impl StatementControl {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes.load(Ordering::Relaxed)
+        self.memory_usage.get_used_bytes()
     }
 
     pub fn get_plan_summary(&self) -> Option<String> {
@@ -171,7 +171,6 @@ impl Execution {
             }
             output.reply.len() + writes.get_memory_bytes().saturating_sub(initial_write_bytes)
         });
-        self.control.memory_bytes.store(output_bytes, Ordering::Relaxed);
         match self.result {
             Ok(_) => self.get_memory_grant().finish_statement(output_bytes),
             Err(_) => self.get_memory_grant().release_memory(),

@@ -26,8 +26,8 @@ use std::sync::Arc;
 const MIN_PRUNE_THRESHOLD: usize = 64;
 /// The entries of `history` that one call of `prune_history` visits.
 const PRUNE_STEP_COUNT: usize = 2048;
-/// Further commits wait while this many rows are being replicated.
-const MAX_PENDING_ROW_COUNT: usize = 4096;
+/// Further commits wait while writes with this much memory, or about 14,000 small rows, are being replicated.
+const MAX_PENDING_BYTES: usize = 2 << 20;
 /// An estimate of the memory that a history entry and the replaced version occupy besides key and value.
 const VERSION_OVERHEAD_BYTES: usize = 96;
 const RANGE_LOOKUP_NS: u64 = 100;
@@ -103,7 +103,7 @@ struct LastWrite {
 pub(crate) struct Versions {
     applied_sequence: u64,
     pending: VecDeque<PendingCommit>,
-    pending_row_count: usize,
+    pending_bytes: usize,
     /// The length of the prefix of `pending` that is in `history` and `pending_writes`.
     indexed_count: usize,
     pending_writes: Arc<WriteSet>,
@@ -128,7 +128,7 @@ impl Versions {
         Self {
             applied_sequence: 0,
             pending: VecDeque::new(),
-            pending_row_count: 0,
+            pending_bytes: 0,
             indexed_count: 0,
             pending_writes: Arc::default(),
             history: BTreeMap::new(),
@@ -147,7 +147,7 @@ impl Versions {
 
     /// Returns whether the next commit must wait until earlier ones are applied.
     pub fn is_backlogged(&self) -> bool {
-        self.pending_row_count >= MAX_PENDING_ROW_COUNT || self.get_pending_large_writes().is_some()
+        self.pending_bytes >= MAX_PENDING_BYTES || self.get_pending_large_writes().is_some()
     }
 
     pub fn get_version_bytes(&self) -> usize {
@@ -230,7 +230,7 @@ impl Versions {
 
     pub fn add_commit(&mut self, proposal: ProposalId, writes: WriteSet) {
         assert!(self.get_pending_large_writes().is_none(), "a commit follows a large commit that is not applied");
-        self.pending_row_count += writes.get_row_count();
+        self.pending_bytes += writes.get_memory_bytes();
         self.pending.push_back(PendingCommit { proposal, writes });
     }
 
@@ -243,7 +243,7 @@ impl Versions {
         let has_pins = !self.pin_counts.borrow().is_empty();
         while let Some(commit) = self.pending.pop_front_if(|commit| commit.proposal <= applied_proposal) {
             self.applied_sequence += 1;
-            self.pending_row_count -= commit.writes.get_row_count();
+            self.pending_bytes -= commit.writes.get_memory_bytes();
             if let Some((_, writes)) = self.large_commits.back().filter(|(last, _)| *last == self.applied_sequence) {
                 self.memory.set_amount(self.memory.get_amount() + compute_large_version_bytes(writes));
             }

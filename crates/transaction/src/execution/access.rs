@@ -16,7 +16,6 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::worker::catch_panic;
 use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
 use hearthdb_storage::{ReadError, ReadMode, ScanRange};
-use std::sync::atomic::Ordering;
 
 /// The estimated cost of a scanned row without its bytes. A written byte costs 1 ns, and a read one a quarter of that.
 const ROW_NS: usize = 250;
@@ -183,7 +182,6 @@ impl<'a> Access<'a> {
         if !job.grant.try_grow(total_bytes) {
             return Err(self.interrupt(Interruption::NeedsMemory { total_bytes }));
         }
-        job.control.memory_bytes.store(total_bytes, Ordering::Relaxed);
         Ok(())
     }
 
@@ -266,8 +264,13 @@ impl KeyValueAccess for Access<'_> {
 
     #[inline]
     fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
-        if self.job.as_ref().is_some_and(|job| job.control.is_cancelled()) {
-            return Err(self.interrupt(Interruption::Cancelled));
+        if let Some(job) = &self.job {
+            if job.control.is_cancelled() {
+                return Err(self.interrupt(Interruption::Cancelled));
+            }
+            if let Some(total_bytes) = job.grant.check_preemption() {
+                return Err(self.interrupt(Interruption::NeedsMemory { total_bytes }));
+            }
         }
         self.meter.charge_work_ns(duration_ns).map_err(|_| self.interrupt(Interruption::NeedsQueryThread))
     }

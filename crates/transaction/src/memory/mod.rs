@@ -5,7 +5,7 @@ mod snapshots;
 mod statements;
 
 pub(crate) use replies::{FrontBacklog, UnsentReplies};
-pub(crate) use statements::{MemoryGrant, MemoryRequest};
+pub(crate) use statements::{MemoryGrant, MemoryRequest, MemoryUsage};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// A shared handle. Create one per store.

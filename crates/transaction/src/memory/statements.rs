@@ -2,28 +2,61 @@
 //!
 //! Statements are divided into size classes with separate pools, so a statement never waits for much larger ones. One
 //! that cannot grow is interrupted, frees its memory, and queues for a larger grant with which it starts again. No
-//! statement waits while it holds memory, so none can deadlock.
+//! statement waits while it holds memory, so none can deadlock. A waiting statement preempts a long one of a database
+//! that uses more of the pool, so it is the largest consumer that waits.
 //!
-//! # Invariants
-//! - A pool exceeds its capacity only for a statement that is alone in it, or that its database's writes wait for.
+//! A pool exceeds its capacity only for a statement that is alone in it, for one that its database's writes wait for,
+//! or by the output of a finished statement of a larger class.
 
 use super::{FrontBacklog, lock_mutex};
+use hearthdb_base::{DatabaseId, Instant};
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// A statement needs no grant for this much. The number of job threads bounds the sum.
 const UNPOOLED_BYTES: usize = 1 << 20;
 /// The largest statement of each class, and the divisor of the memory budget that gives its pool's capacity.
-const SIZE_CLASSES: [(usize, usize); 3] = [(4 << 20, 32), (32 << 20, 16), (usize::MAX, 8)];
+const SIZE_CLASSES: [(usize, usize); 3] = [(4 << 20, 16), (32 << 20, 16), (usize::MAX, 8)];
 /// The default `QueryLimits::max_memory_bytes` and a reply. Only writes make a statement larger.
 const MAX_READ_BYTES: usize = 120 << 20;
+
+/// A statement runs at least this long before it is preempted. That doubles each time, so that it finishes in the end.
+const INITIAL_PROTECTED_DURATION: Duration = Duration::from_millis(500);
+
+/// What other threads can see of a statement.
+#[derive(Default)]
+pub(crate) struct MemoryUsage {
+    used_bytes: AtomicUsize,
+    is_preempted: AtomicBool,
+}
+
+impl MemoryUsage {
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    fn is_preempted(&self) -> bool {
+        self.is_preempted.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Clone)]
+struct Consumer {
+    database: DatabaseId,
+    usage: Arc<MemoryUsage>,
+    /// `None` if the database's writes wait for the statement. It is then never preempted, and does not wait for
+    /// finished statements, which may be waiting for it.
+    protected_until: Option<Instant>,
+}
 
 #[derive(Default)]
 struct Pool {
     capacity_bytes: usize,
     used_bytes: usize,
     /// The grants whose jobs have not finished.
-    running_count: usize,
+    running: Vec<Consumer>,
     /// The serial numbers of the `MemoryRequest`s, oldest first.
     queue: VecDeque<u64>,
     last_serial: u64,
@@ -32,6 +65,26 @@ struct Pool {
 impl Pool {
     fn has_room(&self, size_bytes: usize) -> bool {
         self.used_bytes == 0 || self.used_bytes + size_bytes <= self.capacity_bytes
+    }
+
+    fn compute_database_bytes(&self, database: DatabaseId) -> usize {
+        self.running.iter().filter(|other| other.database == database).map(|other| other.usage.get_used_bytes()).sum()
+    }
+
+    /// Interrupts a statement of the database that uses the most, if that is more than `database` would with
+    /// `needed_bytes`. Returns whether it did.
+    fn preempt_statement(&self, database: DatabaseId, needed_bytes: usize, now: Instant) -> bool {
+        if self.running.iter().any(|other| other.usage.is_preempted()) {
+            return false;
+        }
+        let own_bytes = self.compute_database_bytes(database) + needed_bytes;
+        let unprotected = self.running.iter().filter(|other| other.protected_until.is_some_and(|time| time <= now));
+        let largest = unprotected
+            .map(|other| (self.compute_database_bytes(other.database), other))
+            .max_by_key(|(bytes, _)| *bytes);
+        let Some((_, other)) = largest.filter(|(other_bytes, _)| *other_bytes > own_bytes) else { return false };
+        other.usage.is_preempted.store(true, Ordering::Relaxed);
+        true
     }
 }
 
@@ -57,22 +110,42 @@ pub(crate) struct MemoryGrant {
     pools: Arc<StatementPools>,
     /// 0 while the statement is in no pool.
     size_bytes: usize,
-    is_running: bool,
-    /// The finished statements that hold memory may be waiting for this one, so it must not wait for them.
-    has_write_priority: bool,
+    consumer: Consumer,
+    protected_duration: Duration,
     front_backlog: Option<FrontBacklog>,
 }
 
 impl MemoryGrant {
     /// `front_backlog` is that of the front that receives the reply.
-    pub fn new(pools: &Arc<StatementPools>, front_backlog: Option<FrontBacklog>, has_write_priority: bool) -> Self {
-        Self { pools: pools.clone(), size_bytes: 0, is_running: true, has_write_priority, front_backlog }
+    pub fn new(
+        pools: &Arc<StatementPools>,
+        database: DatabaseId,
+        usage: Arc<MemoryUsage>,
+        front_backlog: Option<FrontBacklog>,
+        has_write_priority: bool,
+    ) -> Self {
+        let consumer = Consumer { database, usage, protected_until: (!has_write_priority).then(Instant::default) };
+        let protected_duration = INITIAL_PROTECTED_DURATION;
+        Self { pools: pools.clone(), size_bytes: 0, consumer, protected_duration, front_backlog }
+    }
+
+    /// Called before each job of the statement.
+    pub fn start_run(&mut self, now: Instant) {
+        self.consumer.protected_until = self.consumer.protected_until.map(|_| now + self.protected_duration);
     }
 
     /// Returns whether the statement may now use `total_bytes`.
     #[inline]
     pub fn try_grow(&mut self, total_bytes: usize) -> bool {
-        total_bytes <= self.size_bytes.max(UNPOOLED_BYTES) || self.try_reserve(total_bytes, None)
+        let is_granted = total_bytes <= self.size_bytes.max(UNPOOLED_BYTES) || self.try_reserve(total_bytes, None);
+        self.consumer.usage.used_bytes.store(total_bytes, Ordering::Relaxed);
+        is_granted
+    }
+
+    /// If the statement must stop for a smaller one, returns the bytes that it has used.
+    #[inline]
+    pub fn check_preemption(&self) -> Option<usize> {
+        self.consumer.usage.is_preempted().then(|| self.consumer.usage.get_used_bytes())
     }
 
     /// Keeps at most `output_bytes`, for the writes and the reply of a statement that has finished.
@@ -84,13 +157,15 @@ impl MemoryGrant {
             pools[find_class(size_bytes)].used_bytes += size_bytes;
             self.size_bytes = size_bytes;
         }
-        self.is_running = false;
+        self.consumer.usage.used_bytes.store(output_bytes, Ordering::Relaxed);
     }
 
     /// Frees the memory of a statement that will start again.
     pub fn release_memory(&mut self) {
         self.finish_statement(0);
-        self.is_running = true;
+        if self.consumer.usage.is_preempted.swap(false, Ordering::Relaxed) {
+            self.protected_duration *= 2;
+        }
     }
 
     /// Returns the request for the next run of a statement that could not grow to `needed_bytes`.
@@ -100,22 +175,37 @@ impl MemoryGrant {
             usize::MAX if needed_bytes <= MAX_READ_BYTES => MAX_READ_BYTES,
             max_bytes => max_bytes.min(2 * needed_bytes),
         };
-        MemoryRequest { pools: self.pools.clone(), size_bytes, serial: None }
+        MemoryRequest { pools: self.pools.clone(), needed_bytes, size_bytes, serial: None }
     }
 
     /// Returns whether `request` is granted. Otherwise it keeps its position in the queue.
-    pub fn try_acquire(&mut self, request: &mut MemoryRequest) -> bool {
+    pub fn try_acquire(&mut self, request: &mut MemoryRequest, now: Instant) -> bool {
         // The request would block the queue for as long as its front does not read.
         if self.is_front_backlogged(request.size_bytes) {
             request.leave_queue();
             return false;
         }
         let serial = request.join_queue();
-        self.try_reserve(request.size_bytes, Some(serial))
+        self.start_run(now);
+        if self.try_reserve(request.size_bytes, Some(serial)) {
+            return true;
+        }
+        let pool = &mut lock_mutex(&self.pools.0)[find_class(request.size_bytes)];
+        if !pool.has_room(request.size_bytes)
+            && pool.preempt_statement(self.consumer.database, request.needed_bytes, now)
+        {
+            pool.queue.retain(|other| *other != serial);
+            pool.queue.push_front(serial);
+        }
+        false
+    }
+
+    fn has_write_priority(&self) -> bool {
+        self.consumer.protected_until.is_none()
     }
 
     fn is_front_backlogged(&self, size_bytes: usize) -> bool {
-        !self.has_write_priority
+        !self.has_write_priority()
             && find_class(size_bytes) > 0
             && self.front_backlog.as_ref().is_some_and(FrontBacklog::is_full)
     }
@@ -131,8 +221,8 @@ impl MemoryGrant {
         let mut pools = lock_mutex(&self.pools.0);
         self.leave_pool(&mut pools[..]);
         let pool = &pools[class];
-        let is_granted = match self.has_write_priority {
-            true => pool.has_room(size_bytes) || pool.running_count == 0,
+        let is_granted = match self.has_write_priority() {
+            true => pool.has_room(size_bytes) || pool.running.is_empty(),
             false => pool.has_room(size_bytes) && (is_in_pool || pool.queue.front().copied() == serial),
         };
         if is_granted {
@@ -140,7 +230,8 @@ impl MemoryGrant {
         }
         if self.size_bytes > 0 {
             let pool = &mut pools[find_class(self.size_bytes)];
-            (pool.used_bytes, pool.running_count) = (pool.used_bytes + self.size_bytes, pool.running_count + 1);
+            pool.used_bytes += self.size_bytes;
+            pool.running.push(self.consumer.clone());
         }
         is_granted
     }
@@ -149,7 +240,7 @@ impl MemoryGrant {
         if self.size_bytes > 0 {
             let pool = &mut pools[find_class(self.size_bytes)];
             pool.used_bytes -= self.size_bytes;
-            pool.running_count -= usize::from(self.is_running);
+            pool.running.retain(|other| !Arc::ptr_eq(&other.usage, &self.consumer.usage));
         }
     }
 }
@@ -163,6 +254,7 @@ impl Drop for MemoryGrant {
 /// A position in a pool's queue, until this is dropped.
 pub(crate) struct MemoryRequest {
     pools: Arc<StatementPools>,
+    needed_bytes: usize,
     size_bytes: usize,
     serial: Option<u64>,
 }
@@ -197,7 +289,7 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     fn create_grants<const COUNT: usize>(pools: &Arc<StatementPools>) -> [MemoryGrant; COUNT] {
-        std::array::from_fn(|_| MemoryGrant::new(pools, None, false))
+        std::array::from_fn(|index| MemoryGrant::new(pools, DatabaseId(index as u64), Arc::default(), None, false))
     }
 
     #[test]
@@ -207,19 +299,37 @@ mod tests {
         assert_eq!([&mut first, &mut second, &mut third].map(|grant| grant.try_grow(99 * MIB)), [true, true, false]);
         assert!(small.try_grow(3 * MIB) && small.try_grow(20 * MIB));
         let mut request = third.create_request(99 * MIB);
-        assert!(!third.try_acquire(&mut request));
+        assert!(!third.try_acquire(&mut request, Instant::default()));
         drop(first);
         assert!(!fourth.try_grow(40 * MIB));
-        assert!(third.try_acquire(&mut request));
+        assert!(third.try_acquire(&mut request, Instant::default()));
         drop((second, third, small, request));
         assert_eq!(pools.get_used_bytes(), 0);
         assert!(fourth.try_grow(1000 * MIB), "a statement that is alone may exceed the capacity");
     }
 
     #[test]
+    fn preempt_a_long_statement_only_for_a_smaller_one() {
+        let (pools, start) = (Arc::new(StatementPools::new(2048 * MIB)), Instant::default());
+        let [mut long, mut larger, mut smaller] = create_grants(&pools);
+        long.start_run(start);
+        assert!(long.try_grow(200 * MIB));
+        let (mut larger_request, mut request) = (larger.create_request(210 * MIB), smaller.create_request(40 * MIB));
+        let later = start + INITIAL_PROTECTED_DURATION;
+        assert!(!larger.try_acquire(&mut larger_request, later) && !smaller.try_acquire(&mut request, start));
+        assert_eq!(long.check_preemption(), None);
+        assert!(!smaller.try_acquire(&mut request, later));
+        assert_eq!(long.check_preemption(), Some(200 * MIB));
+        long.release_memory();
+        assert!(!larger.try_acquire(&mut larger_request, later) && smaller.try_acquire(&mut request, later));
+        assert_eq!((long.check_preemption(), long.protected_duration), (None, 2 * INITIAL_PROTECTED_DURATION));
+    }
+
+    #[test]
     fn never_make_the_holder_of_the_write_priority_wait_for_a_finished_statement() {
         let pools = Arc::new(StatementPools::new(2048 * MIB));
-        let ([mut earlier, mut other], mut holder) = (create_grants(&pools), MemoryGrant::new(&pools, None, true));
+        let ([mut earlier, mut other], mut holder) =
+            (create_grants(&pools), MemoryGrant::new(&pools, DatabaseId(0), Arc::default(), None, true));
         assert!(earlier.try_grow(200 * MIB) && !holder.try_grow(200 * MIB));
         earlier.finish_statement(200 * MIB);
         assert!(!other.try_grow(200 * MIB) && holder.try_grow(200 * MIB));

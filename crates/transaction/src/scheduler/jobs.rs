@@ -131,7 +131,8 @@ impl TaskScheduler {
         shard.resources.background_statements.increment(1);
         let (id, memory) = (task.progress.id, &shard.resources.store_memory);
         let backlog = task.get_caller().map(|caller| memory.replies.get_backlog(caller.address.node));
-        execution.memory = Some(MemoryGrant::new(&memory.statements, backlog, reservation.has_write_priority));
+        let (usage, has_priority) = (execution.control.memory_usage.clone(), reservation.has_write_priority);
+        execution.memory = Some(MemoryGrant::new(&memory.statements, shard.database, usage, backlog, has_priority));
         (task.progress.has_executed, task.progress.validation) = (true, Default::default());
         self.insert_task(task, TaskState::Ready, shard.now);
         self.continue_statement(id, execution, reservation, shard.now);
@@ -149,7 +150,7 @@ impl TaskScheduler {
             else {
                 unreachable!("every task in memory_queue waits for memory");
             };
-            match execution.get_memory_grant().try_acquire(request) {
+            match execution.get_memory_grant().try_acquire(request, shard.now) {
                 true => self.start_job(shard, id, JobClass::Query),
                 false => self.jobs.memory_queue.push(id),
             }
@@ -256,6 +257,7 @@ impl TaskScheduler {
                 JobStage::QueuedStatement(mut execution, reservation)
                 | JobStage::WaitingForMemory(mut execution, reservation, _),
             ) => {
+                execution.get_memory_grant().start_run(shard.now);
                 let (stage, clock) =
                     (JobStage::RunningStatement(class, execution.control.clone(), reservation), shard.clock);
                 let job = Job::new(class, move || {

@@ -15,16 +15,20 @@ use crate::shard::Shard;
 use crate::task::{Blocked, Progress, TaskId};
 use crate::versions::{Conflict, Pin, ValidationPosition, Versions};
 use crate::write_set::WriteSet;
+use hearthdb_base::Instant;
 use hearthdb_protocol::service::{ProposalId, WritePressure};
 use hearthdb_storage::KeyspaceId;
+use std::time::Duration;
 
 /// The unapplied parts of all databases of a shard, each up to 128 KiB. Every later commit is replicated behind them.
 const MAX_UNAPPLIED_PART_COUNT: usize = 8;
+const PACED_PART_INTERVAL: Duration = Duration::from_millis(5);
 
 struct Holder {
     task: TaskId,
     staged_part_count: usize,
     last_part_proposal: ProposalId,
+    next_paced_part_at: Instant,
 }
 
 #[derive(Default)]
@@ -84,6 +88,11 @@ impl WritePriority {
             if is_window_full && holder.last_part_proposal > applied_proposal {
                 return Err(Blocked::StagedParts);
             }
+            // At `Overloaded` the commits of all databases would wait, so a large commit slows down before that.
+            if shard.context.get_write_pressure() == WritePressure::Elevated && shard.now < holder.next_paced_part_at {
+                return Err(Blocked::Poll);
+            }
+            holder.next_paced_part_at = shard.now + PACED_PART_INTERVAL;
             let part_index = holder.staged_part_count;
             holder.last_part_proposal = shard.propose(|batch| batch.stage_part(keyspace, term, part_index, part));
             holder.staged_part_count += 1;
@@ -93,7 +102,12 @@ impl WritePriority {
     }
 
     fn get_or_create_holder(&mut self, task: TaskId) -> &mut Holder {
-        let holder = self.0.get_or_insert(Holder { task, staged_part_count: 0, last_part_proposal: ProposalId(0) });
+        let holder = self.0.get_or_insert(Holder {
+            task,
+            staged_part_count: 0,
+            last_part_proposal: ProposalId(0),
+            next_paced_part_at: Instant::default(),
+        });
         assert_eq!(holder.task, task, "two tasks have the write priority");
         holder
     }
