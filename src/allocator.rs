@@ -13,6 +13,7 @@ use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
+use std::time::Duration;
 
 #[global_allocator]
 static ALLOCATOR: CachingAllocator = CachingAllocator;
@@ -125,6 +126,25 @@ const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
 pub fn configure_allocator() {
     // SAFETY: The function checks the option's range, and no other thread reads the options yet.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+}
+
+const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Starts a thread that returns freed memory to the kernel early whenever the process is about to exceed `budget_bytes`.
+///
+/// mimalloc reuses little freed memory across size classes, so within `PURGE_DELAY_MS` a store would grow to the sum of
+/// the peaks of all classes: more than twice its live bytes. See `journal/resident-memory.md`.
+pub fn limit_resident_memory(budget_bytes: usize) {
+    let check_periodically = move || {
+        while let Some(resident_bytes) = hearthdb_runtime::read_resident_bytes() {
+            if resident_bytes > budget_bytes / 16 * 15 {
+                // SAFETY: Any thread may call it. It releases the free pages of the whole process.
+                unsafe { libmimalloc_sys::mi_collect(true) }
+            }
+            std::thread::sleep(RESIDENT_CHECK_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("memory".to_owned()).spawn(check_periodically).expect("cannot start a thread");
 }
 
 #[cfg(test)]
