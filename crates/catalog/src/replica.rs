@@ -26,13 +26,13 @@ use std::sync::Arc;
 
 const MAX_EARLY_USER_CHANGES: usize = 256;
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct SnapshotLoad {
     pub position: SnapshotPosition,
     pub next_key: Bytes,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct FeedState {
     pub log: FeedLog,
     pub snapshot_load: Option<SnapshotLoad>,
@@ -41,7 +41,7 @@ pub struct FeedState {
     copy: u64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Replica {
     pub feeds: PerFeed<FeedState>,
     early_user_changes: VecDeque<Change>,

@@ -7,6 +7,8 @@
 
 mod commands;
 mod databases;
+#[cfg(test)]
+mod format_tests;
 mod loader;
 mod location;
 mod moves;

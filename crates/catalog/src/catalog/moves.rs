@@ -24,7 +24,7 @@ const MAX_MOVES_PER_DATABASE: usize = 32;
 /// Bounds the time that skipping cancelled moves takes from other requests.
 const MAX_QUEUE_ROWS_PER_CALL: usize = 1024;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Move {
     pub id: MoveId,
     pub to_region: RegionId,
@@ -39,6 +39,7 @@ pub struct Database {
     moves: Vec<Move>,
 }
 
+#[derive(Debug)]
 pub struct MoveOutcome {
     description: Box<DatabaseDescription>,
     failure: Option<Refusal>,

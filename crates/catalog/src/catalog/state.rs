@@ -36,7 +36,7 @@ pub enum Blocked {
 }
 
 /// The counters of the catalog. Every commit rewrites them.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Metadata {
     pub feeds: PerFeed<FeedState>,
     pub last_user_change_sequence: u64,

@@ -8,5 +8,6 @@ mod random_tests;
 mod recovery_tests;
 mod replication_tests;
 mod requests;
+mod schema_tests;
 mod shard;
 mod staging_tests;
