@@ -219,9 +219,7 @@ pub struct DatabaseLocation {
     pub running_move: Option<(MoveId, ShardId)>,
     /// Every move of the database up to this one has ended.
     pub last_ended_move: MoveId,
-    /// The last move is decided, but `home` has not confirmed that it serves.
-    pub is_activating: bool,
-    /// The source of that move, which still has its copy.
+    /// The source of the last move, which still has its copy, until `home` has confirmed that it serves.
     pub activating_source: Option<Home>,
 }
 

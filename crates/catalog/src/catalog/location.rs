@@ -39,7 +39,6 @@ impl Catalog {
             home: database.route.home,
             running_move: task.as_ref().and_then(Task::get_move),
             last_ended_move: MoveId(database.get_first_move().map_or(self.state.metadata.last_move_id, |id| id.0 - 1)),
-            is_activating: matches!(task, Some(Task { step: Step::Activate { .. }, .. })),
             activating_source: task
                 .as_ref()
                 .and_then(|task| if let Step::Activate { source } = task.step { Some(source) } else { None }),

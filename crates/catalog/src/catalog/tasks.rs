@@ -113,7 +113,7 @@ impl Task {
             Step::CancelMove { move_id, .. } => {
                 (shard, LifecycleOperation::CancelMove { move_id, source_epoch: epoch })
             }
-            Step::Activate { .. } => (shard, LifecycleOperation::Activate { epoch }),
+            Step::Activate { source } => (shard, LifecycleOperation::CompleteMove { epoch, source }),
             Step::Release { source } => (source.shard, LifecycleOperation::Release { source_epoch: source.epoch }),
             Step::Discard { move_id, target } => (target, LifecycleOperation::Discard { move_id }),
         }

@@ -41,7 +41,7 @@ impl DataShards {
         request: LifecycleRequest,
         can_finish_copy: impl FnOnce(RegionId) -> bool,
     ) -> LifecycleResponse {
-        use LifecycleOperation::{Activate, CancelMove, Create, Discard, Drop, Move, Release};
+        use LifecycleOperation::{CancelMove, CompleteMove, Create, Discard, Drop, Move, Release};
         let database = self.databases.entry(request.database).or_default();
         if self.accepts_stale_homes && matches!(request.operation, Drop | Move { .. } | CancelMove { .. }) {
             let Some(home) = database.get_home() else {
@@ -55,7 +55,7 @@ impl DataShards {
         if let Move { source_epoch: epoch, .. }
         | CancelMove { source_epoch: epoch, .. }
         | Release { source_epoch: epoch }
-        | Activate { epoch } = request.operation
+        | CompleteMove { epoch, .. } = request.operation
         {
             assert_eq!(database.shards[epoch as usize - 1], shard, "misrouted {request:?}");
         }
