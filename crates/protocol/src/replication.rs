@@ -89,7 +89,7 @@ pub struct Entry {
     pub membership: Option<Box<Membership>>,
 }
 
-/// Drawn at random whenever a replica starts or discards its data.
+/// Drawn at random whenever a replica starts, discards its data, or learns of a quorum override.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 

@@ -23,7 +23,7 @@ impl Group {
         );
         self.become_follower(host, None);
         if term > self.term || !self.has_voted {
-            (self.term, self.has_voted) = (term, true);
+            self.adopt_term(host, term, true);
             self.write_state(host);
         }
         self.role = Role::Follower { leader: Some(leader), contact_time: Some(host.now) };

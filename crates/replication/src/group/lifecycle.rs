@@ -109,7 +109,7 @@ impl Group {
             self.become_follower(host, None);
         }
         if position.term >= self.term {
-            (self.term, self.has_voted) = (position.term, true);
+            self.adopt_term(host, position.term, true);
         }
         self.entries = EntryLog::new(metadata);
         self.reset_indexes(position.index);

@@ -223,7 +223,7 @@ impl Group {
     fn observe_term(&mut self, host: &mut Host, term: u64) {
         if term > self.term {
             self.become_follower(host, None);
-            (self.term, self.has_voted) = (term, false);
+            self.adopt_term(host, term, false);
             self.write_state(host);
         }
     }

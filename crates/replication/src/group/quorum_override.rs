@@ -3,11 +3,14 @@
 //! # Invariants
 //! - Such an election has a term far above the last surviving entry's. The lost replicas may have held elections that
 //!   no survivor saw, and positions, keyspace ids and map versions are unique only while terms are.
+//! - A replica that observes such a term is no longer recovered. Lost replicas that were only paused would otherwise
+//!   elect a leader in a still later term, and depose the survivors.
 //! - The first entry of that term records the override in the membership, so every later leader knows of it.
 
 use super::Group;
 use crate::host::Host;
 use hearthdb_base::{Instant, NodeId};
+use hearthdb_protocol::replication::{Incarnation, ReplicaState};
 use rand::Rng;
 use std::time::Duration;
 
@@ -20,6 +23,10 @@ const MIN_TERM_JUMP: u64 = 1 << 18;
 pub(super) struct OverridePermission {
     pub lost_nodes: Vec<NodeId>,
     pub expiry_time: Instant,
+}
+
+fn is_separated_by_override(earlier_term: u64, later_term: u64) -> bool {
+    later_term >= earlier_term + MIN_TERM_JUMP / 2
 }
 
 impl Group {
@@ -48,8 +55,17 @@ impl Group {
         }
     }
 
+    /// Moves to `term`, which another replica has reported and which is not earlier than the current one.
+    pub(super) fn adopt_term(&mut self, host: &mut Host, term: u64, has_voted: bool) {
+        assert!(term >= self.term, "the term of shard {} falls from {} to {term}", self.shard, self.term);
+        if self.state == ReplicaState::Recovered && is_separated_by_override(self.term, term) {
+            (self.state, self.incarnation) = (ReplicaState::Recovering, Incarnation(host.random.random()));
+        }
+        (self.term, self.has_voted) = (term, has_voted);
+    }
+
     /// Returns whether an override separates the current term from this replica's last committed entry.
     pub(super) fn has_missed_override(&self) -> bool {
-        self.term >= self.entries.get_position(self.commit_index).term + MIN_TERM_JUMP / 2
+        is_separated_by_override(self.entries.get_position(self.commit_index).term, self.term)
     }
 }

@@ -16,7 +16,7 @@ fn fuzz_log_frames() {
         1,
         &[Record::Entry { shard, index: 3, commit_index: 2, entry }, Record::State(state.into())],
     );
-    let unpadded_length = frame.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    let unpadded_length = 36 + u64::from_le_bytes(frame[24..32].try_into().unwrap()) as usize;
     hearthdb_fuzz::run_target([&frame[..unpadded_length]], |input| {
         let mut frame = input.to_vec();
         if let Some((header, payload)) = frame.split_first_chunk_mut::<36>() {

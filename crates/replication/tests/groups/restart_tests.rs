@@ -3,7 +3,7 @@
 use crate::cluster::{A, B, C, Cluster, D, SHARD, create_small_config};
 use crate::node::Disk;
 use hearthdb_base::NodeId;
-use hearthdb_protocol::replication::QuorumOverride;
+use hearthdb_protocol::replication::{GroupMessage, MessageBody, QuorumOverride, ReplicationMessage};
 use hearthdb_replication::{MembershipChange, WaitReason};
 
 fn assert_wait_reason(
@@ -252,4 +252,33 @@ fn stop_and_keep_the_data_if_a_leader_lacks_a_commit_without_an_override() {
     start_lost_nodes(&mut cluster, &[follower]);
     cluster.wait_until(|cluster| cluster.get_failure(follower).is_some_and(|reason| reason.contains("lacks entry")));
     assert_eq!(cluster.get_status(follower, SHARD).unwrap().last_index, index);
+}
+
+#[test]
+fn depose_no_survivor_when_lost_nodes_were_only_paused() {
+    let mut cluster = Cluster::with_group(13);
+    cluster.update_replication(A, |replication| replication.transfer_leadership(SHARD, C).unwrap());
+    cluster.advance_time(100);
+    cluster.isolate_node(C);
+    [A, B].into_iter().for_each(|node| cluster.get_node(node).is_paused = true);
+    cluster.advance_time(2000);
+    cluster.update_replication(C, |replication| replication.override_quorum(SHARD, &[A, B]));
+    // Placement adds them again at once, so no removal tells them of the override.
+    [A, B].into_iter().for_each(|node| cluster.change_membership(MembershipChange::AddLearner(node)));
+    let term = cluster.history.get_leader_term(SHARD);
+
+    // A learns the new term from C, but receives no entry.
+    let message = GroupMessage { shard: SHARD, term, body: MessageBody::StaleTerm };
+    let process = cluster.get_node(A).process.as_mut().unwrap();
+    process.replication.handle_message(
+        &mut process.context,
+        C,
+        ReplicationMessage { is_bulk: false, messages: vec![message] },
+    );
+    [A, B].into_iter().for_each(|node| cluster.get_node(node).is_paused = false);
+    cluster.update_replication(A, |_| ());
+    cluster.advance_time(5000);
+    cluster.blocked_links.clear();
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!((cluster.find_leader(SHARD), cluster.history.get_leader_term(SHARD)), (Some(C), term));
 }
