@@ -10,7 +10,7 @@ use hearthdb_base::{DatabaseId, ShardId};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::transfer::AttemptId;
-use hearthdb_storage::KeyspaceId;
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -120,6 +120,28 @@ impl DatabaseRecord {
         let copies = self.get_serving_copy().into_iter().chain(self.retired);
         copies.map(|copy| copy.keyspace).chain(self.incoming.map(|copy| copy.keyspace))
     }
+}
+
+pub(crate) struct RecordPage {
+    pub records: Vec<(DatabaseId, DatabaseRecord)>,
+    /// The first database of the next page. `None` on the last page.
+    pub next_database: Option<DatabaseId>,
+}
+
+/// Reads up to `max_count` records from a snapshot of `RECORD_KEYSPACE`, starting at `first_database`. Blocks.
+pub(crate) fn read_record_page(
+    snapshot: &dyn Snapshot,
+    first_database: DatabaseId,
+    max_count: usize,
+) -> Result<RecordPage, ReadError> {
+    let (start, mut rows) = (DatabaseRecord::build_key(first_database), Vec::new());
+    let range = ScanRange { start: &start, end: &[u8::MAX; 9], is_reverse: false, limit: max_count + 1 };
+    snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
+    let parse_key =
+        |key: &[u8]| DatabaseId(u64::from_be_bytes(key.try_into().expect("a record's key is a database id")));
+    let records =
+        rows.iter().take(max_count).map(|(key, value)| (parse_key(key), DatabaseRecord::decode_record(Some(value))));
+    Ok(RecordPage { records: records.collect(), next_database: rows.get(max_count).map(|(key, _)| parse_key(key)) })
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {

@@ -4,13 +4,13 @@
 //! dependence on the catalog. It sends `Describe` to its own shard for each unchecked record, a page at a time.
 
 use super::ownership::get_override_term;
-use crate::record::{DatabaseRecord, RECORD_KEYSPACE};
+use crate::record::{DatabaseRecord, RECORD_KEYSPACE, RecordPage, read_record_page};
 use crate::{DataService, WorkerResources};
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
-use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
+use hearthdb_storage::ReadError;
 use rustc_hash::FxHashSet;
 use std::time::Duration;
 
@@ -21,30 +21,6 @@ const PAGE_RECORD_COUNT: usize = 256;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The delay before another pass, after one in which a check failed.
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-struct Page {
-    unchecked_databases: Vec<DatabaseId>,
-    next_database: Option<DatabaseId>,
-    is_sweep_finished: bool,
-}
-
-/// Blocks.
-fn read_page(records: &dyn Snapshot, first_database: DatabaseId, override_term: u64) -> Result<Page, ReadError> {
-    let (mut rows, mut page) = (Vec::new(), Page::default());
-    let start = DatabaseRecord::build_key(first_database);
-    let range = ScanRange { start: &start, end: &[0xff; 9], is_reverse: false, limit: PAGE_RECORD_COUNT };
-    records.scan(range, ReadMode::Blocking, &mut rows)?;
-    for (key, value) in &rows {
-        let database =
-            DatabaseId(u64::from_be_bytes(key[..].try_into().expect("the key of a record is a database id")));
-        let record = DatabaseRecord::decode_record(Some(value));
-        page.is_sweep_finished |= database == SHARD_MARKER && record.checked_override_term >= override_term;
-        page.unchecked_databases.extend(record.is_unchecked(override_term).then_some(database));
-        page.next_database = (rows.len() == PAGE_RECORD_COUNT).then_some(DatabaseId(database.0 + 1));
-    }
-    Ok(page)
-}
 
 /// The `DataService` of a shard whose history has a quorum override.
 pub struct OverriddenDataService {
@@ -74,16 +50,17 @@ impl OverriddenDataService {
         if !self.calls.is_empty() {
             return;
         }
-        let override_term = get_override_term(context);
         if let Some(first_database) = self.next_database.take() {
             let records = context.get_snapshot(RECORD_KEYSPACE);
-            let job = Job::new(JobClass::Background, move || read_page(&*records, first_database, override_term));
+            let job =
+                Job::new(JobClass::Background, move || read_record_page(&*records, first_database, PAGE_RECORD_COUNT));
             self.page_job = Some(context.spawn_job(job));
         } else if std::mem::take(&mut self.has_pass_failed) {
             context.set_timer(*self.next_pass_at.insert(context.get_time() + PASS_INTERVAL));
         } else {
             tracing::info!(shard = %context.get_shard(), "checked every database after the quorum override");
-            let marker = DatabaseRecord { checked_override_term: override_term, ..DatabaseRecord::default() };
+            let marker =
+                DatabaseRecord { checked_override_term: get_override_term(context), ..DatabaseRecord::default() };
             let key = DatabaseRecord::build_key(SHARD_MARKER);
             context.extend_proposal().1.put(RECORD_KEYSPACE, &key, &marker.encode_record());
         }
@@ -111,11 +88,15 @@ impl ShardService for OverriddenDataService {
         if self.page_job.take_if(|own| *own == job).is_none() {
             return self.service.handle_job(context, job, output);
         }
-        match *output.downcast::<Result<Page, ReadError>>().expect("the job reads a page") {
-            Ok(page) if page.is_sweep_finished => return,
+        let override_term = get_override_term(context);
+        let is_finished = |(database, record): &(DatabaseId, DatabaseRecord)| {
+            *database == SHARD_MARKER && record.checked_override_term >= override_term
+        };
+        match *output.downcast::<Result<RecordPage, ReadError>>().expect("the job reads a page") {
+            Ok(page) if page.records.first().is_some_and(is_finished) => return,
             Ok(page) => {
                 self.next_database = page.next_database;
-                for database in page.unchecked_databases {
+                for (database, _) in page.records.into_iter().filter(|(_, record)| record.is_unchecked(override_term)) {
                     let request = LifecycleRequest { database, operation: LifecycleOperation::Describe { epoch: 0 } };
                     self.calls.insert(context.start_call(
                         context.get_shard(),

@@ -1,5 +1,7 @@
 //! Moves between two shards.
 
+mod overrides;
+
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;

@@ -1,0 +1,256 @@
+//! Shards that have lost drops, moves and decisions in a quorum override.
+
+use super::{deliver_response, read_any, start_move, transfer_until_prepared};
+use crate::harness::TestShard;
+use crate::session::*;
+use hearthdb_base::DatabaseId;
+use hearthdb_protocol::catalog::{CatalogResponse, DatabaseLocation, Reply};
+use hearthdb_protocol::data::{DataResponse, Home};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::replication::QuorumOverride;
+use hearthdb_protocol::service::{CallError, Caller, ShardService};
+use hearthdb_transaction::{OverriddenDataService, WorkerResources};
+use std::time::Duration;
+
+fn create_shards() -> (TestShard, TestShard) {
+    (create_habits(Limits::default(), 1), TestShard::new(2, Limits::default()))
+}
+
+/// Loses the shard's unapplied proposals.
+fn override_quorum(shard: &mut TestShard) {
+    let surviving_term = shard.context.term;
+    shard.context.term += 1000;
+    shard.replace_leader();
+    shard.context.calls.clear();
+    shard.context.overrides.push(QuorumOverride { term: shard.context.term, surviving_term });
+}
+
+fn build_location(shard: &TestShard, epoch: u64, last_ended_move: u64) -> DatabaseLocation {
+    let (home, last_ended_move) = (Home { shard: shard.context.shard, epoch }, MoveId(last_ended_move));
+    DatabaseLocation { home, running_move: None, last_ended_move, activating_source: None }
+}
+
+fn send_read(shard: &mut TestShard) -> Caller {
+    let caller = shard.send_operation(build_read(&build_find(bson::doc! {"_id": 0})));
+    shard.run_until_idle();
+    caller
+}
+
+fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>) {
+    shard.run_until_idle();
+    let (call, request) = shard.context.calls.pop_front().expect("the shard calls the catalog");
+    assert!(matches!(request, Request::Catalog(_)), "{request:?}");
+    deliver_response(shard, (call, Response::Catalog(CatalogResponse::Completed(Ok(Reply::Location(location))))));
+}
+
+/// Returns the response to a read that starts the check.
+fn check_with_catalog(shard: &mut TestShard, location: Option<DatabaseLocation>) -> DataResponse {
+    let read = send_read(shard);
+    assert!(shard.get_response(read).is_none());
+    answer_catalog_call(shard, location);
+    shard.get_response(read).unwrap()
+}
+
+/// Like `check_with_catalog`, while the catalog runs move 1. Also returns the request that `target` received.
+fn check_running_move(source: &mut TestShard, target: &mut TestShard) -> (DataResponse, Request) {
+    let read = send_read(source);
+    let running_move = Some((MoveId(1), target.context.shard));
+    answer_catalog_call(source, Some(DatabaseLocation { running_move, ..build_location(source, 1, 0) }));
+    assert!(source.get_response(read).is_none());
+    let (call, request) = source.context.calls.pop_front().expect("the source calls the target");
+    let caller = target.send_request(request.clone());
+    target.run_until_idle();
+    deliver_response(source, (call, target.context.responses[&caller].0.clone()));
+    (source.get_response(read).unwrap(), request)
+}
+
+fn run_lifecycle(shard: &mut TestShard, operation: LifecycleOperation) -> LifecycleResponse {
+    let caller = shard.send_lifecycle(operation);
+    shard.run_until_idle();
+    match &shard.context.responses[&caller].0 {
+        Response::Lifecycle(response) => response.clone(),
+        other => panic!("expected a lifecycle response: {other:?}"),
+    }
+}
+
+fn increment_count(shard: &mut TestShard) {
+    assert_eq!(get_error_code(&Session::new(1).run_write(shard, &build_increment(0))), None);
+}
+
+#[test]
+fn serve_only_after_one_check_per_override() {
+    let (shard, _) = &mut create_shards();
+    for _ in 0..2 {
+        override_quorum(shard);
+        let read = send_read(shard);
+        let (call, _) = shard.context.calls.pop_front().unwrap();
+        shard.service.handle_response(&mut shard.context, call, Err(CallError::NotSent));
+        shard.run_until_idle();
+        let response = shard.get_response(read).unwrap();
+        assert!(
+            matches!(&response, DataResponse::Refused { message, .. } if message.contains("the catalog")),
+            "{response:?}"
+        );
+
+        shard.advance_time(Duration::from_secs(1));
+        let location = build_location(shard, 1, 0);
+        assert!(matches!(check_with_catalog(shard, Some(location)), DataResponse::Executed { .. }));
+        shard.replace_leader();
+        assert_eq!(read_count(shard, 0), 0);
+        assert!(shard.context.calls.is_empty());
+    }
+}
+
+#[test]
+fn repeat_a_lost_drop_or_move() {
+    let (shard, _) = &mut create_shards();
+    override_quorum(shard);
+    assert!(matches!(check_with_catalog(shard, None), DataResponse::NotHere));
+
+    let (source, target) = &mut create_shards();
+    override_quorum(source);
+    let location = build_location(target, 4, 3);
+    assert!(matches!(check_with_catalog(source, Some(location)), DataResponse::Moved(home) if home == location.home));
+}
+
+#[test]
+fn check_a_delayed_create_of_a_database_whose_life_was_lost() {
+    let (_, shard) = &mut create_shards();
+    override_quorum(shard);
+    assert!(matches!(read_any(shard), DataResponse::Lost));
+    shard.send_lifecycle(LifecycleOperation::Create { name: "user_42".into() });
+    assert!(matches!(check_with_catalog(shard, None), DataResponse::NotHere));
+}
+
+#[test]
+fn serve_the_old_copy_of_a_database_that_left_and_came_back() {
+    let (shard, _) = &mut create_shards();
+    increment_count(shard);
+    override_quorum(shard);
+    shard.route_epoch = 3;
+    let location = build_location(shard, 3, 2);
+    check_with_catalog(shard, Some(location));
+    assert_eq!(read_count(shard, 0), 1);
+}
+
+#[test]
+fn complete_a_move_whose_decision_may_be_lost() {
+    for is_target_serving in [false, true] {
+        let (source, target) = &mut create_shards();
+        increment_count(source);
+        start_move(source, target, 1);
+        transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        target.route_epoch = 2;
+        if is_target_serving {
+            assert_eq!(read_count(target, 0), 1);
+        }
+        override_quorum(source);
+        let (response, _) = check_running_move(source, target);
+        assert!(matches!(response, DataResponse::Moved(Home { epoch: 2, .. })), "{response:?}");
+        assert_eq!(read_count(target, 0), 1);
+    }
+}
+
+#[test]
+fn keep_the_commits_that_follow_an_undecided_attempt() {
+    for does_leader_change in [false, true] {
+        let (source, target) = &mut create_shards();
+        start_move(source, target, 1);
+        transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        if does_leader_change {
+            source.replace_leader();
+        }
+        source.advance_time(Duration::from_secs(1));
+        increment_count(source);
+        override_quorum(source);
+        assert!(matches!(check_running_move(source, target).0, DataResponse::Executed { .. }));
+        assert_eq!(read_count(source, 0), 1);
+    }
+}
+
+#[test]
+fn activate_no_copy_of_a_lost_leader_after_the_source_has_resumed() {
+    let (source, target) = &mut create_shards();
+    start_move(source, target, 1);
+    let mut delayed_requests = Vec::new();
+    transfer_until_prepared(source, &mut create_shards().1, &mut delayed_requests, |_| {});
+    override_quorum(source);
+    let (response, resolution) = check_running_move(source, target);
+    assert!(matches!(response, DataResponse::Executed { .. }));
+    for request in delayed_requests.into_iter().chain([resolution]) {
+        target.send_request(request);
+        target.run_until_idle();
+    }
+    // A lost decision may have revealed epoch 2, so the next attempt must not prepare it.
+    start_move(source, target, 1);
+    let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    target.route_epoch = 2;
+    assert!(matches!(read_any(target), DataResponse::NotHere));
+    deliver_response(source, prepared);
+    assert!(matches!(read_any(source), DataResponse::Moved(Home { epoch: 3, .. })));
+}
+
+#[test]
+fn return_a_database_to_its_source_if_the_target_has_lost_the_copy() {
+    let (source, target) = &mut create_shards();
+    increment_count(source);
+    start_move(source, target, 1);
+    let prepared = transfer_until_prepared(source, &mut create_shards().1, &mut Vec::new(), |_| {});
+    deliver_response(source, prepared);
+    override_quorum(target);
+
+    let [source_home, target_home] =
+        [(&source, 1), (&target, 2)].map(|(shard, epoch)| Home { shard: shard.context.shard, epoch });
+    let response = run_lifecycle(target, LifecycleOperation::CompleteMove { epoch: 2, source: source_home });
+    assert!(
+        matches!(response, LifecycleResponse::Moved(home) if home == Home { epoch: 3, ..source_home }),
+        "{response:?}"
+    );
+    let response = run_lifecycle(source, LifecycleOperation::CompleteMove { epoch: 3, source: target_home });
+    assert!(matches!(response, LifecycleResponse::Done), "{response:?}");
+    assert_eq!(read_count(source, 0), 1);
+}
+
+/// Runs the sweep of a new leader until it is idle, and returns the databases that it has asked about. The catalog
+/// reports each as dropped, but does not answer for `unanswered_database`.
+fn run_sweep(shard: &mut TestShard, unanswered_database: Option<DatabaseId>) -> Vec<DatabaseId> {
+    let mut sweep = OverriddenDataService::new(WorkerResources::new(Limits::default()));
+    let mut databases = Vec::new();
+    sweep.handle_timer(&mut shard.context);
+    while let Some((job, work)) = shard.context.jobs.pop_front() {
+        sweep.handle_job(&mut shard.context, job, work.run());
+        let other_jobs = std::mem::take(&mut shard.context.jobs);
+        let mut results = Vec::new();
+        for (call, request) in std::mem::take(&mut shard.context.calls) {
+            let Request::Lifecycle(LifecycleRequest { database, .. }) = request else { continue };
+            databases.push(database);
+            if Some(database) == unanswered_database {
+                results.push((call, Err(CallError::OutcomeUnknown)));
+                continue;
+            }
+            let caller = shard.send_request(request);
+            answer_catalog_call(shard, None);
+            results.push((call, Ok(shard.context.responses[&caller].0.clone())));
+        }
+        shard.context.jobs = other_jobs;
+        results.into_iter().for_each(|(call, result)| sweep.handle_response(&mut shard.context, call, result));
+    }
+    shard.apply_proposals();
+    databases
+}
+
+#[test]
+fn check_idle_databases_in_the_background_until_a_pass_succeeds() {
+    let (_, shard) = &mut create_shards();
+    let databases: Vec<_> = (1..=600).map(DatabaseId).collect();
+    for &database in &databases {
+        shard.database = database;
+        run_lifecycle(shard, LifecycleOperation::Create { name: format!("user_{}", database.0) });
+    }
+    override_quorum(shard);
+    assert_eq!(run_sweep(shard, Some(DatabaseId(300))), databases);
+    assert_eq!(run_sweep(shard, None), [DatabaseId(300)]);
+    assert_eq!(run_sweep(shard, None), []);
+}
