@@ -16,7 +16,7 @@ const ALREADY_EXISTS: u8 = 6;
 /// What a shell reports for a process that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 141;
 
-const USER_EXISTS_ERROR_NUMBER: i32 = 51003;
+pub const USER_EXISTS_ERROR_NUMBER: i32 = 51003;
 
 /// Prints `error`, unless it only means that the reader of the output has exited, as `head` does.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {

@@ -65,7 +65,8 @@ pub fn print_failure(error: &Document, prints_json: bool) -> anyhow::Result<()> 
         // `index` refers to the batch, which the user does not see.
         return print_line(format_json(error.clone().into_iter().filter(|(field, _)| field != "index").collect()));
     }
-    eprintln!("{}", format_fields(error, &["name", "errmsg"]).join(": "));
+    let fields = if error.get_str("name").is_ok() { &["name", "errmsg"][..] } else { &["errmsg"] };
+    eprintln!("{}", format_fields(error, fields).join(": "));
     Ok(())
 }
 

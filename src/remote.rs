@@ -4,7 +4,7 @@ use crate::cluster::read_connection_string;
 use crate::output::list_documents;
 use bson::{Document, RawDocumentBuf, doc};
 use futures_util::{Stream, TryStreamExt, stream};
-use hearthdb_client::Client;
+use hearthdb_client::{Client, Error, retry_request};
 use hearthdb_document::ErrorCode;
 use std::path::PathBuf;
 
@@ -41,8 +41,10 @@ pub struct Connection {
 impl Connection {
     /// Returns the reply without the fields that every reply has.
     pub async fn run_command(&self, database: &str, command: &Document) -> hearthdb_client::Result<Document> {
-        let reply = self.client.start_session().run_command(database, &RawDocumentBuf::try_from(command)?).await?;
-        let mut reply = Document::try_from(reply)?;
+        let mut session = self.client.start_session();
+        let result = session.run_command(database, &RawDocumentBuf::try_from(command)?).await;
+        session.release_connection();
+        let mut reply = Document::try_from(result?)?;
         for field in ["ok", "$clusterTime", "operationTime"] {
             reply.remove(field);
         }
@@ -53,11 +55,16 @@ impl Connection {
         self.run_command("admin", &command).await
     }
 
+    /// Runs an admin command that may take effect twice, and repeats it after an overload or a lost connection.
+    pub async fn run_idempotent_command(&self, command: Document) -> hearthdb_client::Result<Document> {
+        retry_request(is_retryable_error, async || self.run_command("admin", &command).await).await
+    }
+
     /// Repeats the listing `command`, which must have a `limit`, page by page. Holds one page in memory.
     pub fn stream_items(&self, command: Document, field: &'static str) -> impl Stream<Item = anyhow::Result<Document>> {
         let pages = stream::try_unfold(Some(command), move |command| async move {
             let Some(mut command) = command else { return anyhow::Ok(None) };
-            let mut reply = self.run_command("admin", &command).await?;
+            let mut reply = self.run_idempotent_command(command.clone()).await?;
             let items = std::mem::take(reply.get_array_mut(field)?).into_iter().map(move |item| match item {
                 bson::Bson::Document(item) => Ok(item),
                 item => Err(anyhow::anyhow!("an element of {field} is not a document: {item}")),
@@ -97,23 +104,34 @@ impl Connection {
         list_documents(&catalog, "regions").map(|region| Ok(region.get_str("name")?.to_owned())).collect()
     }
 
-    pub async fn has_database(&self, name: &str) -> hearthdb_client::Result<bool> {
-        let result = self.run_admin_command(doc! {"describeDatabase": name}).await;
-        Ok(ignore_error(result, ErrorCode::NamespaceNotFound)?.is_some())
+    /// Returns the reply to `describeDatabase`.
+    pub async fn find_database(&self, name: &str) -> hearthdb_client::Result<Option<Document>> {
+        ignore_error(self.run_idempotent_command(doc! {"describeDatabase": name}).await, ErrorCode::NamespaceNotFound)
     }
 
     /// Returns the schema's `collections` document.
     pub async fn find_schema(&self, name: &str) -> anyhow::Result<Option<RawDocumentBuf>> {
-        let reply = self.run_admin_command(doc! {"listSchemas": 1, "prefix": name, "limit": 1}).await?;
+        let reply = self.run_idempotent_command(doc! {"listSchemas": 1, "prefix": name, "limit": 1}).await?;
         let schema = list_documents(&reply, "schemas").find(|schema| schema.get_str("name").ok() == Some(name));
         schema.map(|schema| Ok(RawDocumentBuf::try_from(schema.get_document("collections")?)?)).transpose()
     }
 }
 
+pub fn has_error_code(error: &Error, codes: &[ErrorCode]) -> bool {
+    codes.iter().any(|code| error.get_code() == Some(code.get_number()))
+}
+
+/// Returns whether an idempotent command may succeed soon, on this front or on another.
+pub fn is_retryable_error(error: &Error) -> bool {
+    error.is_overload()
+        || matches!(error, Error::Network { .. })
+        || has_error_code(error, &[ErrorCode::ShutdownInProgress])
+}
+
 /// Converts the server error `code` to `None`.
 pub fn ignore_error<T>(result: hearthdb_client::Result<T>, code: ErrorCode) -> hearthdb_client::Result<Option<T>> {
     match result {
-        Err(error) if error.get_code() == Some(code.get_number()) => Ok(None),
+        Err(error) if has_error_code(&error, &[code]) => Ok(None),
         result => result.map(Some),
     }
 }

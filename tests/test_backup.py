@@ -77,7 +77,7 @@ def test_failed_commands_change_nothing(cluster: Cluster, database: Database, tm
         (["restore", "--input", path], "--drop"),
         (["restore", "missing", "--input", path], "missing"),
         (["restore", "--input", path, "--drop", "--region", "mars"], "mars"),
-        (["restore", "--input", damaged_path, "--drop"], "checksum"),
+        (["restore", "--input", damaged_path, "--drop"], "corrupt"),
     ]:
         result = run_hearthdb(*arguments, "--dir", cluster.directory, check=False)
         assert result.returncode != 0

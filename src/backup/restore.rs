@@ -1,137 +1,311 @@
-//! `restore`: creates the databases of a backup, with their schemas, validators, indexes and documents.
+//! `restore`: creates the databases, schemas and users of a backup.
 //!
 //! # Invariants
-//! - An existing database is replaced only with `--drop`, and an existing schema is never changed.
-//! - After a failure no further database is started, those in progress are finished, and the failed one is dropped.
+//! - A database appears, or replaces the live one, in one step and complete. A failure leaves the live one unchanged.
+//! - An existing database is replaced only with `--drop`. An existing schema or user is never changed.
+//! - A failed entry is reported and does not stop the others, unless the connection or the login has failed.
 
-use super::archive::{ArchiveReader, EntryReader};
-use super::{CollectionDefinition, DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
-use crate::output::{create_progress_bar, print_reply};
-use crate::remote::{Connection, ignore_error, remove_null_fields};
+use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
+use super::fill::{MAX_BYTES_IN_FLIGHT, define_collections, insert_documents};
+use super::staging::{StagedDatabase, StagingOptions};
+use super::users::restore_users;
+use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
+use crate::input::DatabaseNames;
+use crate::output::{create_progress_bar, print_failure, print_reply};
+use crate::remote::{Connection, has_error_code, ignore_error};
 use anyhow::{Context, ensure};
-use bson::{Document, RawArrayBuf, RawDocumentBuf, doc, rawdoc};
+use bson::{Document, doc};
 use futures_util::{StreamExt, stream};
-use hearthdb_client::Session;
+use hearthdb_client::Error;
 use hearthdb_document::ErrorCode;
-use std::cell::{Cell, OnceCell, RefCell};
+use indicatif::ProgressBar;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
-/// A larger document is inserted alone. A batch of this size has fewer than `maxWriteBatchSize` documents.
-const MAX_INSERT_BATCH_BYTES: usize = 512 << 10;
+/// A switch fails if the live database was created, dropped or moved during the copy, and the copy starts again.
+const MAX_ATTEMPT_COUNT: usize = 3;
+/// The checksum of a larger entry is verified on another thread, so that the other databases keep their leases.
+const MAX_INLINE_CHECKSUM_BYTES: u64 = 1 << 20;
+/// The errors of an insert that an index of the schema can cause, if the database had not adopted that index. 17280 is
+/// a key that is too long.
+const INDEX_ERRORS: [ErrorCode; 4] = [
+    ErrorCode::DuplicateKey,
+    ErrorCode::Location(17280),
+    ErrorCode::CannotIndexParallelArrays,
+    ErrorCode::OutOfDiskSpace,
+];
 
 #[derive(clap::Args)]
+#[command(mut_group("selection", |group| group.required(false)))]
 pub struct RestoreArgs {
-    /// Restore only these databases [default: all]
-    #[arg(value_name = "NAME")]
-    names: Vec<String>,
-    /// The backup file
+    #[command(flatten)]
+    names: DatabaseNames,
+    /// The backup file. Without names, all of it is restored, including users and schemas
     #[arg(long, short, value_name = "FILE")]
     input: PathBuf,
-    /// Create the databases in this region [default: the home of each at the time of the backup]
+    /// Restore one database under this name, beside the live one
+    #[arg(long = "as", value_name = "NAME")]
+    new_name: Option<String>,
+    /// Create the databases in this region [default: the current home, or else the one at the time of the backup]
     #[arg(long)]
     region: Option<String>,
     /// Replace databases that already exist
     #[arg(long)]
     drop: bool,
-    /// Give each database its validators and indexes directly, instead of through its schema
+    /// Create no schema, and give each database its validators and indexes directly
     #[arg(long)]
     without_schemas: bool,
+    /// Create no user
+    #[arg(long)]
+    without_users: bool,
     /// The number of databases to restore at a time
     #[arg(long, default_value_t = DEFAULT_CONCURRENCY)]
     concurrency: NonZeroUsize,
+}
+
+#[derive(Default, serde::Serialize)]
+struct Summary {
+    databases: i64,
+    documents: i64,
+    schemas: i64,
+    users: i64,
+    failed: i64,
 }
 
 struct Restorer<'a> {
     connection: &'a Connection,
     args: &'a RestoreArgs,
     region_names: Vec<String>,
-    /// The selected names that the backup has not contained so far.
-    missing_names: RefCell<BTreeSet<String>>,
     /// The schemas that are known to exist.
     schema_names: Mutex<BTreeSet<String>>,
-    database_count: Cell<i64>,
-    document_count: Cell<i64>,
+    byte_permits: Semaphore,
+    progress: ProgressBar,
+    summary: RefCell<Summary>,
+    /// An error with which every later entry would fail too.
+    fatal_error: OnceCell<anyhow::Error>,
 }
 
 pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyhow::Result<()> {
-    let mut archive =
-        ArchiveReader::open(&args.input).with_context(|| format!("cannot read {}", args.input.display()))?;
-    let progress = create_progress_bar(Some(archive.entry_count));
+    let selected_names = select_names(&args)?;
+    let archive = open_archive(&args)?;
+    let region_names = connection.list_region_names().await?;
+    if let Some(region) = &args.region {
+        ensure!(
+            region_names.contains(region),
+            "there is no region {region:?}; the regions are {}",
+            region_names.join(", ")
+        );
+    }
     let restorer = Restorer {
         connection,
         args: &args,
-        region_names: connection.list_region_names().await?,
-        missing_names: RefCell::new(args.names.iter().cloned().collect()),
+        region_names,
         schema_names: Mutex::default(),
-        database_count: Cell::new(0),
-        document_count: Cell::new(0),
+        byte_permits: Semaphore::new(MAX_BYTES_IN_FLIGHT),
+        progress: create_progress_bar(selected_names.as_ref().map(|names| names.len() as u64).or(archive.entry_count)),
+        summary: RefCell::default(),
+        fatal_error: OnceCell::new(),
     };
-    let first_error = OnceCell::new();
-    let record_error = |error: anyhow::Error| {
-        first_error.set(error).unwrap_or_else(|error| progress.suspend(|| eprintln!("error: {error:#}")));
+    let entries = match selected_names {
+        Some(names) => Box::new(select_entries(archive, names)),
+        None => archive.entries,
     };
-    let entries = std::iter::from_fn(|| match first_error.get() {
-        Some(_) => None,
-        None => archive.read_entry().map_err(record_error).ok()?,
-    });
-    let restore_entry =
-        async |entry| restorer.restore_entry(entry).await.map_or_else(record_error, |()| progress.inc(1));
-    stream::iter(entries).for_each_concurrent(args.concurrency.get(), restore_entry).await;
-    progress.finish_and_clear();
+    let entries = stream::iter(entries.take_while(|_| restorer.fatal_error.get().is_none()));
+    entries.for_each_concurrent(args.concurrency.get(), |entry| restorer.restore_or_report(entry)).await;
+    restorer.progress.finish_and_clear();
 
-    let summary = doc! {"databases": restorer.database_count.get(), "documents": restorer.document_count.get()};
-    print_reply(summary, connection.prints_json)?;
-    first_error.into_inner().map_or(Ok(()), Err)?;
-    let missing_names = restorer.missing_names.into_inner();
-    ensure!(missing_names.is_empty(), "the backup does not contain {missing_names:?}");
+    let summary = restorer.summary.into_inner();
+    print_reply(bson::serialize_to_document(&summary)?, connection.prints_json)?;
+    if let Some(error) = restorer.fatal_error.into_inner() {
+        return Err(error.context("the restore stopped before the end of the backup"));
+    }
+    ensure!(summary.failed == 0, "the restore is incomplete: {} failed, as listed above", summary.failed);
     Ok(())
 }
 
-impl Restorer<'_> {
-    async fn restore_entry(&self, mut entry: EntryReader) -> anyhow::Result<()> {
-        let mut header: DatabaseHeader = bson::deserialize_from_slice(entry.read_record()?.as_bytes())?;
-        if !self.args.names.is_empty() && !self.missing_names.borrow_mut().remove(&header.name) {
-            return Ok(());
+fn open_archive(args: &RestoreArgs) -> anyhow::Result<ArchiveReader> {
+    ArchiveReader::open(&args.input).with_context(|| format!("cannot read {}", args.input.display()))
+}
+
+/// Returns `None` for the whole backup.
+fn select_names(args: &RestoreArgs) -> anyhow::Result<Option<BTreeSet<String>>> {
+    let names = match (args.names.is_empty(), &args.new_name) {
+        (true, None) => return Ok(None),
+        (true, Some(_)) => {
+            let entries = open_archive(args)?.entries;
+            let databases =
+                entries.filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.label.kind != EntryKind::Database));
+            databases.take(2).map(|entry| entry.map(|entry| entry.label.name)).collect::<Result<_, _>>()?
         }
-        header.schema.take_if(|_| self.args.without_schemas);
-        let name = &header.name;
-        self.create_database(&header).await.with_context(|| format!("cannot create database {name:?}"))?;
-        match fill_database(&mut self.connection.client.start_session(), &header, &mut entry).await {
-            Ok(document_count) => {
-                self.database_count.update(|count| count + 1);
-                self.document_count.update(|count| count + document_count);
+        (false, _) => args.names.collect_names()?,
+    };
+    ensure!(args.new_name.is_none() || names.len() == 1, "--as needs the name of exactly one database of the backup");
+    Ok(Some(names))
+}
+
+/// Returns one item for each of `names`. Corruption elsewhere in the file is reported only if it may hide one of them.
+fn select_entries(
+    mut archive: ArchiveReader,
+    mut names: BTreeSet<String>,
+) -> impl Iterator<Item = Result<Entry, Corruption>> {
+    let mut first_problem = None;
+    std::iter::from_fn(move || {
+        while !names.is_empty()
+            && let Some(entry) = archive.entries.next()
+        {
+            match entry.as_ref().map_or_else(|corruption| corruption.label.as_ref(), |entry| Some(&entry.label)) {
+                Some(Label { kind: EntryKind::Database, name }) if names.remove(name) => return Some(entry),
+                Some(_) => {}
+                None => first_problem = first_problem.take().or(entry.err()),
+            }
+        }
+        let problem = match &first_problem {
+            Some(corruption) => format!("it is not among the intact entries: {corruption}"),
+            None => "the backup does not contain it".into(),
+        };
+        Some(Err(Corruption { label: Some(Label { kind: EntryKind::Database, name: names.pop_first()? }), problem }))
+    })
+}
+
+async fn open_entry(entry: &Entry) -> anyhow::Result<EntryReader> {
+    if entry.get_size_bytes() <= MAX_INLINE_CHECKSUM_BYTES {
+        return entry.open_reader();
+    }
+    let entry = entry.clone();
+    tokio::task::spawn_blocking(move || entry.open_reader()).await?
+}
+
+fn has_cause(error: &anyhow::Error, codes: &[ErrorCode]) -> bool {
+    error.downcast_ref().is_some_and(|error| has_error_code(error, codes))
+}
+
+impl Restorer<'_> {
+    async fn restore_or_report(&self, entry: Result<Entry, Corruption>) {
+        let (label, result) = match entry {
+            Ok(entry) => (Some(entry.label.clone()), self.restore_entry(&entry).await),
+            Err(corruption) => (corruption.label.clone(), Err(corruption.into())),
+        };
+        self.progress.inc(1);
+        let Err(error) = result else { return };
+        let subject = label.as_ref().map(|label| format!("cannot restore {label}: ")).unwrap_or_default();
+        self.report_failure(label.map(|label| label.name), format!("{subject}{error:#}"));
+        if matches!(error.downcast_ref(), Some(Error::Network { .. }))
+            || has_cause(&error, &[ErrorCode::Unauthorized, ErrorCode::AuthenticationFailed])
+        {
+            let _ = self.fatal_error.set(error);
+        }
+    }
+
+    fn report_failure(&self, name: Option<String>, message: String) {
+        self.summary.borrow_mut().failed += 1;
+        let failure = doc! {"name": name, "errmsg": message};
+        if let Err(error) = self.progress.suspend(|| print_failure(&failure, self.connection.prints_json)) {
+            let _ = self.fatal_error.set(error);
+        }
+    }
+
+    fn print_warning(&self, message: std::fmt::Arguments) {
+        self.progress.suspend(|| eprintln!("warning: {message}"));
+    }
+
+    async fn restore_entry(&self, entry: &Entry) -> anyhow::Result<()> {
+        match entry.label.kind {
+            EntryKind::Database => self.restore_database(entry).await,
+            EntryKind::Schema if !self.args.without_schemas => {
+                self.create_missing_schema(&open_entry(entry).await?.read_value()?).await
+            }
+            EntryKind::Users if !self.args.without_users => {
+                let map_region = |region: &str| {
+                    let is_missing = !self.region_names.iter().any(|name| name == region);
+                    self.args.region.as_deref().filter(|_| is_missing).unwrap_or(region).to_owned()
+                };
+                let users = restore_users(self.connection, open_entry(entry).await?, map_region).await?;
+                self.summary.borrow_mut().users += users.created_count;
+                for (name, reason) in users.failures {
+                    self.report_failure(Some(name.clone()), format!("cannot restore user {name:?}: {reason}"));
+                }
                 Ok(())
             }
-            Err(error) => {
-                let state = if self.drop_database(name).await.is_ok() { "was dropped again" } else { "is incomplete" };
-                Err(error.context(format!("cannot restore database {name:?}, which {state}")))
-            }
+            EntryKind::Schema | EntryKind::Users | EntryKind::Manifest => Ok(()),
         }
     }
 
-    async fn create_database(
+    async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
+        let (mut attempt_count, mut schema_violation) = (0, None);
+        let document_count = loop {
+            let mut reader = open_entry(entry).await?;
+            let mut header: DatabaseHeader = reader.read_value()?;
+            header.schema.take_if(|_| self.args.without_schemas);
+            let adopts_schema = header.schema.is_some() && schema_violation.is_none();
+            attempt_count += 1;
+            match self.copy_and_switch(&header, reader, adopts_schema).await {
+                Err(error) if adopts_schema && has_cause(&error, &INDEX_ERRORS) => schema_violation = Some(error),
+                Err(error) if attempt_count < MAX_ATTEMPT_COUNT && has_cause(&error, &[ErrorCode::WriteConflict]) => {}
+                result => break result?,
+            }
+        };
+        if let Some(error) = schema_violation {
+            self.print_warning(format_args!(
+                "{} cannot adopt the current version of its schema, and was restored with the indexes that it had: {:?}",
+                entry.label,
+                error.to_string()
+            ));
+        }
+        let mut summary = self.summary.borrow_mut();
+        summary.databases += 1;
+        summary.documents += document_count;
+        Ok(())
+    }
+
+    /// Returns the number of documents. Without `adopts_schema`, the copy gets all its definitions as its own.
+    async fn copy_and_switch(
         &self,
-        DatabaseHeader { name, region, schema, .. }: &DatabaseHeader,
-    ) -> anyhow::Result<()> {
-        let region = self.args.region.as_ref().unwrap_or(region);
-        ensure!(self.region_names.contains(region), "the cluster has no region {region:?}; choose one with --region");
-        if let Some(schema) = schema {
+        header: &DatabaseHeader,
+        reader: EntryReader,
+        adopts_schema: bool,
+    ) -> anyhow::Result<i64> {
+        if let Some(schema) = &header.schema {
             self.create_missing_schema(schema).await?;
         }
-        if self.connection.has_database(name).await? {
-            ensure!(self.args.drop, "it already exists; --drop replaces it");
-            self.drop_database(name).await?;
-        }
-        let command =
-            doc! {"createDatabase": name, "region": region, "schema": schema.as_ref().map(|schema| &schema.name)};
-        Ok(self.connection.run_admin_command(remove_null_fields(command)).await.map(drop)?)
+        let options = StagingOptions {
+            name: self.args.new_name.as_ref().unwrap_or(&header.name),
+            region: self.args.region.as_deref(),
+            default_region: &self.choose_default_region(header).await?,
+            schema: header.schema.as_ref().map(|schema| schema.name.as_str()),
+            should_replace: self.args.drop,
+        };
+        let (client, staged) = (&self.connection.client, StagedDatabase::create(self.connection, &options).await?);
+        let (collections, database) = match adopts_schema {
+            true => (&header.own_collections, &staged.name),
+            false => (&header.collections, &staged.name_without_schema),
+        };
+        let fill = async {
+            // A collection's collation is fixed at its creation, so the schema must not create the collection first.
+            define_collections(client, &staged.name_without_schema, collections).await?;
+            insert_documents(client, database, collections, reader, &self.byte_permits).await
+        };
+        staged.fill_and_switch(fill).await
     }
 
-    async fn drop_database(&self, name: &str) -> hearthdb_client::Result<()> {
-        self.connection.run_command(name, &doc! {"dropDatabase": 1}).await.map(drop)
+    /// Returns the home for a name that does not exist. A copy beside a live database stays in that one's region.
+    async fn choose_default_region(&self, header: &DatabaseHeader) -> anyhow::Result<String> {
+        let is_copy = self.args.new_name.is_some();
+        if (is_copy || !self.region_names.contains(&header.region)) && self.args.region.is_none() {
+            for name in self.args.new_name.iter().chain([&header.name]) {
+                if let Some(description) = self.connection.find_database(name).await? {
+                    return Ok(description.get_str("region")?.to_owned());
+                }
+            }
+            let region = &header.region;
+            ensure!(
+                self.region_names.contains(region),
+                "the cluster has no region {region:?}; choose one with --region"
+            );
+        }
+        Ok(header.region.clone())
     }
 
     async fn create_missing_schema(
@@ -139,61 +313,26 @@ impl Restorer<'_> {
         SchemaDefinition { name, collections }: &SchemaDefinition,
     ) -> anyhow::Result<()> {
         let mut schema_names = self.schema_names.lock().await;
-        if !schema_names.contains(name) && self.connection.find_schema(name).await?.is_none() {
-            let collections = Document::try_from(collections.clone())?;
-            self.connection.run_admin_command(doc! {"applySchema": name, "collections": collections}).await?;
+        if schema_names.contains(name) {
+            return Ok(());
+        }
+        let is_equal = match self.connection.find_schema(name).await? {
+            Some(current_collections) => current_collections == *collections,
+            None => {
+                let collections = Document::try_from(collections.clone())?;
+                let command = doc! {"applySchema": name, "collections": collections, "expectedVersion": 0};
+                let result = self.connection.run_idempotent_command(command).await;
+                let is_created = ignore_error(result, ErrorCode::WriteConflict)?.is_some();
+                self.summary.borrow_mut().schemas += i64::from(is_created);
+                is_created
+            }
+        };
+        if !is_equal {
+            self.print_warning(format_args!(
+                "schema {name:?} differs from the backup, and keeps its current definition"
+            ));
         }
         schema_names.insert(name.clone());
         Ok(())
     }
-}
-
-/// Returns the number of inserted documents.
-async fn fill_database(session: &mut Session, header: &DatabaseHeader, entry: &mut EntryReader) -> anyhow::Result<i64> {
-    let mut document_count = 0;
-    for collection in if header.schema.is_some() { &header.own_collections } else { &header.collections } {
-        // Indexes come first, because building one later is a single transaction, whose size is limited.
-        define_collection(session, &header.name, collection).await?;
-        let mut document = entry.read_record()?;
-        while !document.is_empty() {
-            let mut batch = RawArrayBuf::new();
-            while !document.is_empty()
-                && (batch.is_empty() || batch.as_bytes().len() + document.as_bytes().len() <= MAX_INSERT_BATCH_BYTES)
-            {
-                batch.push(std::mem::replace(&mut document, entry.read_record()?));
-                document_count += 1;
-            }
-            // A document may predate its collection's validator.
-            let command =
-                rawdoc! {"insert": collection.name.as_str(), "documents": batch, "bypassDocumentValidation": true};
-            session.run_retryable_write(&header.name, &command).await?;
-        }
-    }
-    Ok(document_count)
-}
-
-async fn define_collection(
-    session: &mut Session,
-    database: &str,
-    collection: &CollectionDefinition,
-) -> anyhow::Result<()> {
-    let name = collection.name.as_str();
-    let append_options = |mut command: RawDocumentBuf| {
-        collection
-            .options
-            .iter()
-            .try_for_each(|option| option.map(|(field, value)| command.append(field, value)))
-            .map(|()| command)
-    };
-    let result = session.run_command(database, &append_options(rawdoc! {"create": name})?).await;
-    if ignore_error(result, ErrorCode::NamespaceExists)?.is_none() && !collection.options.is_empty() {
-        // The schema has created the collection. If it also has a validator, that one takes precedence.
-        let result = session.run_command(database, &append_options(rawdoc! {"collMod": name})?).await;
-        ignore_error(result, ErrorCode::IllegalOperation)?;
-    }
-    if !collection.indexes.is_empty() {
-        let indexes: RawArrayBuf = collection.indexes.iter().collect();
-        session.run_command(database, &rawdoc! {"createIndexes": name, "indexes": indexes}).await?;
-    }
-    Ok(())
 }

@@ -8,31 +8,16 @@ use crate::target::Target;
 use crate::threads::{BulkReport, run_for_each, run_with_session};
 use anyhow::{Context, Result, bail, ensure};
 use bson::{RawArrayBuf, RawDocumentBuf, raw::cstr, rawdoc};
-use hearthdb_client::Session;
+use hearthdb_client::{Error, Session, retry_request};
 use rand::distr::{Alphanumeric, SampleString};
-use std::time::{Duration, Instant};
 
 const INSERT_BATCH_SIZE: usize = 1000;
-const OVERLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 
 fn build_indexes() -> [(&'static str, RawDocumentBuf); 2] {
     [
         ("checkins", rawdoc! {"key": {"habit_id": 1, "day": 1}, "name": "by_habit_day", "unique": true}),
         ("entries", rawdoc! {"key": {"created_at": -1}, "name": "by_time"}),
     ]
-}
-
-/// Bulk work runs at the server's limit, so it outlasts the session's own retries, which include a backoff.
-pub async fn retry_on_overload(
-    mut send_request: impl AsyncFnMut() -> hearthdb_client::Result<RawDocumentBuf>,
-) -> hearthdb_client::Result<RawDocumentBuf> {
-    let start = Instant::now();
-    loop {
-        match send_request().await {
-            Err(error) if error.is_overload() && start.elapsed() < OVERLOAD_RETRY_TIMEOUT => {}
-            result => return result,
-        }
-    }
 }
 
 /// Does nothing on MongoDB, whose databases exist implicitly.
@@ -47,7 +32,7 @@ pub async fn create_empty_database(
         if let Some(schema) = schema {
             command.append(cstr!("schema"), schema);
         }
-        retry_on_overload(async || session.run_command("admin", &command).await).await?;
+        retry_request(Error::is_overload, async || session.run_command("admin", &command).await).await?;
     }
     Ok(())
 }
@@ -58,7 +43,7 @@ pub async fn create_database(session: &mut Session, target: &Target, name: &str,
     if schema.is_none() {
         for (collection, index) in build_indexes() {
             let command = rawdoc! {"createIndexes": collection, "indexes": [index]};
-            retry_on_overload(async || session.run_command(name, &command).await).await?;
+            retry_request(Error::is_overload, async || session.run_command(name, &command).await).await?;
         }
     }
     Ok(())
@@ -72,7 +57,8 @@ async fn fill_database(session: &mut Session, dataset: &Dataset, index: usize) -
             let batch = Vec::from_iter(documents.by_ref().take(INSERT_BATCH_SIZE));
             let document_count = batch.len() as i64;
             let command = build_insert(collection, batch);
-            let reply = retry_on_overload(async || session.run_retryable_write(&name, &command).await).await?;
+            let reply =
+                retry_request(Error::is_overload, async || session.run_retryable_write(&name, &command).await).await?;
             check_write_count(&name, &reply, document_count)?;
         }
     }
@@ -135,7 +121,7 @@ pub fn create_names(common: &CommonArguments, arguments: &CreateArguments) -> Re
                 rawdoc! {"createUsers": RawArrayBuf::from_iter(list_names(batch_index, user_count).map(build_user))}
             }
         };
-        let reply = retry_on_overload(async || session.run_command("admin", &command).await).await?;
+        let reply = retry_request(Error::is_overload, async || session.run_command("admin", &command).await).await?;
         match reply.get_array("errors")?.get_document(0) {
             Ok(error) => bail!("cannot create {}: {}", error.get_str("name")?, error.get_str("errmsg")?),
             Err(_is_empty) => Ok(()),

@@ -18,14 +18,14 @@ mod writes;
 use crate::arguments::{ExpensiveArguments, ExpensiveKind};
 use crate::context::{Task, ThreadContext};
 use crate::error::{Result, check_range};
-use crate::load::{create_empty_database, generate_password, retry_on_overload};
+use crate::load::{create_empty_database, generate_password};
 use crate::target::Target;
 use crate::threads::run_for_each;
 use anyhow::Context;
 use bson::{RawDocument, rawdoc};
 use futures_util::future::join_all;
 use hearthdb_client::reply::{build_get_more, get_integer};
-use hearthdb_client::{Client, ConnectionString, Credentials, Error, Session};
+use hearthdb_client::{Client, ConnectionString, Credentials, Error, Session, retry_request};
 use operation::{Operation, Step, generate_operation, get_kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -74,9 +74,9 @@ pub fn create_tenants(target: &Target, arguments: &ExpensiveArguments) -> anyhow
             .await?;
         let name = &names[0];
         let command = rawdoc! {"createIndexes": "items", "indexes": [{"key": {"day": 1}, "name": "by_day"}]};
-        retry_on_overload(async || session.run_command(name, &command).await).await?;
+        retry_request(Error::is_overload, async || session.run_command(name, &command).await).await?;
         for command in &inserts {
-            retry_on_overload(async || session.run_retryable_write(name, command).await).await?;
+            retry_request(Error::is_overload, async || session.run_retryable_write(name, command).await).await?;
         }
         Ok(())
     })?;
@@ -94,7 +94,7 @@ pub fn verify_and_drop_tenants(
         let names = list_database_names(&tenants.users[index], arguments);
         let name = &names[0];
         let command = rawdoc! {"count": "items", "query": {"day": {"$lt": 10_000}}};
-        let reply = retry_on_overload(async || session.run_command(name, &command).await).await?;
+        let reply = retry_request(Error::is_overload, async || session.run_command(name, &command).await).await?;
         check_range(name, "number of items", get_integer(&reply, "n"), item_count..=item_count)?;
         for name in &names {
             session.run_command(name, &rawdoc! {"dropDatabase": 1}).await?;

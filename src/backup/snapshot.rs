@@ -1,0 +1,126 @@
+//! Reads one database in one read-only transaction, and therefore from one snapshot, while it serves.
+
+use super::archive::{EntryKind, EntryWriter};
+use super::{CollectionDefinition, DatabaseHeader};
+use crate::remote::has_error_code;
+use anyhow::Context;
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use hearthdb_client::reply::{build_get_more, parse_cursor_batch};
+use hearthdb_client::{Client, Error, Session, retry_request};
+use hearthdb_document::ErrorCode;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// A database is large if one of its collections has more documents than this, or all have more than `MAX_SMALL_BYTES`.
+const MAX_SMALL_DOCUMENT_COUNT: i32 = 200;
+const MAX_SMALL_BYTES: usize = 1 << 20;
+/// Each holds a reply of up to 16 MiB and a spooled entry of up to 8 MiB in memory.
+pub const MAX_LARGE_DATABASE_COUNT: usize = 32;
+
+pub struct Dump {
+    pub entry: EntryWriter,
+    pub document_count: i64,
+}
+
+/// Fills in the collections of `header`. A large database needs one of `large_permits`.
+pub async fn read_database(
+    client: &Client,
+    mut header: DatabaseHeader,
+    large_permits: &Semaphore,
+) -> anyhow::Result<Dump> {
+    let mut reader = SnapshotReader { session: client.start_session(), large_permits, large_permit: None };
+    // A move or a failover aborts the transaction, and the next attempt starts a new entry.
+    let is_retryable = |error: &anyhow::Error| {
+        error.downcast_ref::<Error>().is_some_and(|error| {
+            error.is_transient() || error.is_overload() || has_error_code(error, &[ErrorCode::ExceededMemoryLimit])
+        })
+    };
+    let result = loop {
+        match retry_request(is_retryable, async || reader.run_transaction(&mut header).await).await.transpose() {
+            Some(result) => break result,
+            // The wait may exceed the idle timeout of a transaction, so none is open during it.
+            None => reader.large_permit = Some(large_permits.acquire().await?),
+        }
+    };
+    reader.session.release_connection();
+    result
+}
+
+struct SnapshotReader<'a> {
+    session: Session,
+    large_permits: &'a Semaphore,
+    large_permit: Option<SemaphorePermit<'a>>,
+}
+
+impl SnapshotReader<'_> {
+    /// Returns `None` if the database is large and no permit is available.
+    async fn run_transaction(&mut self, header: &mut DatabaseHeader) -> anyhow::Result<Option<Dump>> {
+        self.session.start_transaction();
+        let result = self.read_snapshot(header).await;
+        match result {
+            Ok(Some(_)) => self.session.commit_transaction().await?,
+            _ => self.session.abort_transaction().await,
+        }
+        result
+    }
+
+    async fn read_snapshot(&mut self, header: &mut DatabaseHeader) -> anyhow::Result<Option<Dump>> {
+        header.collections = read_collection_definitions(&mut self.session, &header.name, false).await?;
+        if header.schema.is_some() {
+            header.own_collections = read_collection_definitions(&mut self.session, &header.name, true).await?;
+        }
+        let mut dump = Dump { entry: EntryWriter::new(EntryKind::Database, &header.name), document_count: 0 };
+        let mut write_record =
+            |record: &RawDocument| dump.entry.write_record(record).context("cannot write a temporary file");
+        write_record(&bson::serialize_to_raw_document_buf(header)?)?;
+        let mut reply_bytes = 0;
+        for collection in &header.collections {
+            let batch_size = if self.large_permit.is_some() { i32::MAX } else { MAX_SMALL_DOCUMENT_COUNT };
+            let mut next_command = Some(rawdoc! {"find": collection.name.as_str(), "batchSize": batch_size});
+            while let Some(command) = next_command {
+                let reply = self.session.run_statement(&header.name, &command).await?;
+                next_command = build_get_more(&reply)?;
+                reply_bytes += reply.as_bytes().len();
+                if self.large_permit.is_none() && (next_command.is_some() || reply_bytes > MAX_SMALL_BYTES) {
+                    let Ok(permit) = self.large_permits.try_acquire() else { return Ok(None) };
+                    self.large_permit = Some(permit);
+                }
+                let documents = parse_cursor_batch(&reply)?.documents;
+                dump.document_count += documents.len() as i64;
+                documents.into_iter().try_for_each(&mut write_record)?;
+            }
+            write_record(&RawDocumentBuf::new())?;
+        }
+        Ok(Some(dump))
+    }
+}
+
+async fn read_collection_definitions(
+    session: &mut Session,
+    database: &str,
+    excludes_schema: bool,
+) -> anyhow::Result<Vec<CollectionDefinition>> {
+    let mut collections = Vec::new();
+    let command = rawdoc! {"listCollections": 1, "excludeSchema": excludes_schema};
+    for collection in read_cursor(session, database, command).await? {
+        let (name, options) = (collection.get_str("name")?.to_owned(), collection.get_document("options")?.to_owned());
+        let command = rawdoc! {"listIndexes": name.as_str(), "excludeSchema": excludes_schema};
+        let mut indexes = read_cursor(session, database, command).await?;
+        indexes.retain(|index| index.get_str("name").ok() != Some("_id_"));
+        collections.push(CollectionDefinition { name, options, indexes });
+    }
+    Ok(collections)
+}
+
+async fn read_cursor(
+    session: &mut Session,
+    database: &str,
+    command: RawDocumentBuf,
+) -> anyhow::Result<Vec<RawDocumentBuf>> {
+    let (mut documents, mut next_command) = (Vec::new(), Some(command));
+    while let Some(command) = next_command {
+        let reply = session.run_statement(database, &command).await?;
+        documents.extend(parse_cursor_batch(&reply)?.documents.into_iter().map(RawDocument::to_owned));
+        next_command = build_get_more(&reply)?;
+    }
+    Ok(documents)
+}
