@@ -45,6 +45,7 @@ pub fn create_store_factory(
         log: config.raft_log.clone(),
         lost_nodes,
     };
+    crate::allocator::limit_resident_memory(config.storage.memory_budget_bytes);
     let file_system = Arc::new(DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?);
     Ok(Arc::new(move |context| {
         enable_thread_cache();
