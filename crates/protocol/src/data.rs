@@ -62,7 +62,7 @@ pub struct CursorPosition(pub u64);
 pub struct SchemaHint {
     /// 0 if the database has no schema.
     pub version: u64,
-    /// The `collections` document of that version. Sent only in answer to `DataResponse::SchemaRequired`.
+    /// The `collections` document of that version. Sent only in response to `DataResponse::SchemaRequired`.
     pub collections: Option<Bytes>,
 }
 
@@ -84,7 +84,7 @@ pub enum DataOperation {
     /// takes `id` from a session of its own, which has one write in flight at a time.
     ///
     /// A full disk cannot record a rejection, so only the rejecting leader remembers it. The leader of any other term
-    /// than `term` therefore answers `StaleTerm`. `term` is 0 until the front has learned one.
+    /// than `term` therefore returns `StaleTerm`. `term` is 0 until the front has learned one.
     Write { id: TransactionId, has_driver_id: bool, statement: Statement, schema: SchemaHint, term: u64 },
     /// The first statement of a transaction.
     Begin { id: TransactionId, statement: Statement, schema: SchemaHint },

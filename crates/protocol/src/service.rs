@@ -31,7 +31,7 @@ pub struct ProposalId(pub u64);
 pub enum CallError {
     #[error("the shard is unreachable and the request was not sent")]
     NotSent,
-    #[error("the shard did not answer and the request may still take effect")]
+    #[error("the shard did not respond and the request may still take effect")]
     OutcomeUnknown,
 }
 
@@ -41,7 +41,7 @@ pub enum WritePressure {
     None,
     /// Replication or checkpoints lag: background copies must wait.
     Elevated,
-    /// Their backlog is at its bound: new writes must wait or be refused.
+    /// Their backlog is at its bound: new writes must wait or be rejected.
     Overloaded,
     DiskFull,
 }
@@ -111,6 +111,6 @@ pub trait ShardService {
         true
     }
 
-    /// Ends the term. The store answers `NotLeader` to the returned callers, which makes them resend at once.
+    /// Ends the term. The store sends `NotLeader` to the returned callers, which makes them resend at once.
     fn stop(self: Box<Self>) -> Vec<Caller>;
 }

@@ -68,7 +68,7 @@ pub(crate) struct ExecutedStatement {
 }
 
 #[derive(Default)]
-pub(crate) struct Footprint {
+pub(crate) struct ReadWriteSet {
     pub reads: ReadSet,
     pub writes: WriteSet,
     /// Reverts the latest statement.
@@ -78,7 +78,7 @@ pub(crate) struct Footprint {
     pub index_entry_bytes: usize,
 }
 
-impl Footprint {
+impl ReadWriteSet {
     fn roll_back_statement(&mut self) {
         match self.undo_log.list_keys() {
             Some(keys) => keys.for_each(|key| self.empty_ranges.remove_key(key)),
@@ -135,7 +135,7 @@ pub(crate) struct Execution {
     pub settings: Arc<DatabaseSettings>,
     pub view: View,
     pub program: Program,
-    pub footprint: Footprint,
+    pub read_write_set: ReadWriteSet,
     pub result: Result<StatementOutput, Interruption>,
     pub control: Arc<StatementControl>,
     /// Set by the scheduler before the first job.
@@ -156,15 +156,15 @@ impl Execution {
         };
         let meter = WorkMeter::for_job_thread(clock, time_limit);
         let grant = self.memory.as_mut().expect("the scheduler has given the statement a grant");
-        let initial_write_bytes = self.footprint.writes.get_memory_bytes();
-        let mut access = Access::new(&self.settings, &self.view, &mut self.footprint, &meter);
+        let initial_write_bytes = self.read_write_set.writes.get_memory_bytes();
+        let mut access = Access::new(&self.settings, &self.view, &mut self.read_write_set, &meter);
         access.move_to_job(class, &self.control, grant);
         self.result = access.run_program(&self.program, &mut QueryCache::default());
         if class == JobClass::Query && matches!(self.result, Err(Interruption::NeedsQueryThread)) {
             let message = format!("the statement needs more CPU time than max_transaction_duration_ms={limit_ms}");
             self.result = Ok(build_error_output(&CommandError::new(ErrorCode::MaxTimeMSExpired, message)));
         }
-        let writes = &mut self.footprint.writes;
+        let writes = &mut self.read_write_set.writes;
         let output_bytes = self.result.as_ref().map_or(0, |output| {
             if !self.program.in_transaction && writes.is_large(&self.settings.limits) {
                 writes.encode_parts();

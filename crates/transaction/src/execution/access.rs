@@ -1,7 +1,7 @@
 //! The keyspace that a statement sees, and the accounts of its time and memory.
 
 use super::{
-    DatabaseSettings, ExecutedStatement, Footprint, Interruption, Program, ProgramKind, StatementControl,
+    DatabaseSettings, ExecutedStatement, Interruption, Program, ProgramKind, ReadWriteSet, StatementControl,
     build_error_output,
 };
 use crate::memory::MemoryGrant;
@@ -37,7 +37,7 @@ struct JobResources<'a> {
 pub(crate) struct Access<'a> {
     settings: &'a DatabaseSettings,
     view: &'a View,
-    footprint: &'a mut Footprint,
+    read_write_set: &'a mut ReadWriteSet,
     meter: &'a WorkMeter,
     /// `None` on the worker's thread.
     job: Option<JobResources<'a>>,
@@ -51,11 +51,11 @@ impl<'a> Access<'a> {
     pub fn new(
         settings: &'a DatabaseSettings,
         view: &'a View,
-        footprint: &'a mut Footprint,
+        read_write_set: &'a mut ReadWriteSet,
         meter: &'a WorkMeter,
     ) -> Self {
-        let initial_write_bytes = footprint.writes.get_memory_bytes();
-        Self { settings, view, footprint, meter, job: None, initial_write_bytes, reserved_bytes: 0, stop: None }
+        let initial_write_bytes = read_write_set.writes.get_memory_bytes();
+        Self { settings, view, read_write_set, meter, job: None, initial_write_bytes, reserved_bytes: 0, stop: None }
     }
 
     pub(super) fn move_to_job(&mut self, class: JobClass, control: &'a StatementControl, grant: &'a mut MemoryGrant) {
@@ -80,8 +80,8 @@ impl<'a> Access<'a> {
                 ..QueryLimits::default()
             },
         };
-        (self.footprint.undo_log, self.reserved_bytes) = (UndoLog::new(&self.footprint.writes), 0);
-        let (command, initial_index_entry_bytes) = (&program.command, self.footprint.index_entry_bytes);
+        (self.read_write_set.undo_log, self.reserved_bytes) = (UndoLog::new(&self.read_write_set.writes), 0);
+        let (command, initial_index_entry_bytes) = (&program.command, self.read_write_set.index_entry_bytes);
         let result = catch_panic(|| match &program.kind {
             ProgramKind::Command => {
                 let output = hearthdb_query::execute_statement(self, cache, &context, command)?;
@@ -101,8 +101,8 @@ impl<'a> Access<'a> {
             Ok(build_error_output(&CommandError::new(ErrorCode::InternalError, panic.to_string())))
         });
         if !result.as_ref().is_ok_and(|output| output.keeps_writes) {
-            self.footprint.roll_back_statement();
-            self.footprint.index_entry_bytes = initial_index_entry_bytes;
+            self.read_write_set.roll_back_statement();
+            self.read_write_set.index_entry_bytes = initial_index_entry_bytes;
         }
         result.or_else(|Interrupt| match self.stop.take().expect("every interrupt records its cause") {
             Stop::Interrupted(interruption) => Err(interruption),
@@ -128,7 +128,7 @@ impl<'a> Access<'a> {
         Ok(None)
     }
 
-    /// The footprint must be empty.
+    /// The read/write set must be empty.
     fn repair_transaction(
         &mut self,
         statements: &[ExecutedStatement],
@@ -137,7 +137,7 @@ impl<'a> Access<'a> {
     ) -> Result<StatementOutput, Interrupt> {
         let result = self.replay_statements(statements, now_ms, cache);
         // A rollback must now revert all statements.
-        self.footprint.undo_log = UndoLog::default();
+        self.read_write_set.undo_log = UndoLog::default();
         let failed = result.map_err(|interruption| self.interrupt(interruption))?.is_some();
         Ok(StatementOutput { keeps_writes: !failed, failed, ..StatementOutput::default() })
     }
@@ -146,7 +146,7 @@ impl<'a> Access<'a> {
     fn request_erasure(&mut self, reply_cutoff: Option<LogPosition>) -> Result<(), Interrupt> {
         let Some(reply_cutoff) = reply_cutoff else { return Ok(()) };
         erase_replies(self, reply_cutoff)?;
-        self.footprint.writes.should_purge = true;
+        self.read_write_set.writes.should_purge = true;
         Ok(())
     }
 
@@ -172,7 +172,7 @@ impl<'a> Access<'a> {
     }
 
     fn check_memory(&mut self) -> Result<(), Interrupt> {
-        let Footprint { writes, undo_log, .. } = &self.footprint;
+        let ReadWriteSet { writes, undo_log, .. } = &self.read_write_set;
         let write_bytes = writes.get_memory_bytes().saturating_sub(self.initial_write_bytes);
         let total_bytes = self.reserved_bytes + write_bytes + undo_log.get_memory_bytes();
         let Some(job) = &mut self.job else {
@@ -187,7 +187,7 @@ impl<'a> Access<'a> {
 
     fn buffer_write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), Interrupt> {
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64)?;
-        let Footprint { writes, undo_log, empty_ranges, .. } = self.footprint;
+        let ReadWriteSet { writes, undo_log, empty_ranges, .. } = self.read_write_set;
         if value.is_some() {
             empty_ranges.remove_key(&key);
         }
@@ -199,7 +199,7 @@ impl<'a> Access<'a> {
     /// Only memory bounds deletions and index entries. Otherwise a document could grow until it cannot be deleted, and
     /// a batch within the limits that `hello` advertises could fail because of the collection's indexes.
     fn check_write_limits(&mut self) -> Result<(), Interrupt> {
-        let (Footprint { writes, index_entry_bytes, .. }, limits) = (&*self.footprint, &self.settings.limits);
+        let (ReadWriteSet { writes, index_entry_bytes, .. }, limits) = (&*self.read_write_set, &self.settings.limits);
         let (max_write_bytes, max_worker_bytes) =
             (limits.max_transaction_write_bytes, limits.max_worker_transaction_bytes);
         let excess = if writes.get_data_bytes().saturating_sub(*index_entry_bytes) > max_write_bytes {
@@ -216,9 +216,9 @@ impl<'a> Access<'a> {
 
 impl KeyValueAccess for Access<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
-        let result = self.view.get_after(&self.footprint.writes, key, self.get_read_mode());
+        let result = self.view.get_after(&self.read_write_set.writes, key, self.get_read_mode());
         let value = result.map_err(|error| self.record_read_error(&error))?;
-        self.footprint.reads.add_key(key);
+        self.read_write_set.reads.add_key(key);
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
         Ok(value)
     }
@@ -233,12 +233,12 @@ impl KeyValueAccess for Access<'_> {
     ) -> Result<(), Interrupt> {
         let (range, mode, first_index) =
             (ScanRange { start, end, is_reverse, limit }, self.get_read_mode(), rows.len());
-        let Footprint { writes, empty_ranges, .. } = self.footprint;
+        let ReadWriteSet { writes, empty_ranges, .. } = self.read_write_set;
         self.view.scan_after(writes, empty_ranges, range, mode, self.meter, rows).map_err(|error| match error {
             ScanError::Read(error) => self.record_read_error(&error),
             ScanError::TimeLimitExceeded => self.interrupt(Interruption::NeedsQueryThread),
         })?;
-        let (rows, reads) = (&rows[first_index..], &mut self.footprint.reads);
+        let (rows, reads) = (&rows[first_index..], &mut self.read_write_set.reads);
         match rows.last().filter(|_| rows.len() == limit) {
             _ if is_planted(PlantedBug::NoRangeCheck) => rows.iter().for_each(|(key, _)| reads.add_key(key)),
             Some((last_key, _)) if is_reverse => reads.add_range(last_key, end, false),
@@ -254,7 +254,7 @@ impl KeyValueAccess for Access<'_> {
     }
 
     fn put_index_entry(&mut self, key: Bytes, document_key: Bytes) -> Result<(), Interrupt> {
-        self.footprint.index_entry_bytes += compute_write_bytes(&key, Some(&document_key));
+        self.read_write_set.index_entry_bytes += compute_write_bytes(&key, Some(&document_key));
         self.buffer_write(key, Some(document_key))
     }
 

@@ -74,7 +74,10 @@ impl Entry {
 }
 
 pub(super) fn has_large_output(task: &Task) -> bool {
-    task.progress.finished.as_ref().is_some_and(|(execution, _)| execution.footprint.writes.get_encoded().is_some())
+    task.progress
+        .finished
+        .as_ref()
+        .is_some_and(|(execution, _)| execution.read_write_set.writes.get_encoded().is_some())
 }
 
 #[derive(Default)]

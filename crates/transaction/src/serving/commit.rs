@@ -6,7 +6,7 @@
 use super::repair::Repair;
 use super::statement::take_finished_statement;
 use super::transaction::{build_lost_transaction_response, load_outcome};
-use super::{Answer, ServingCopy, build_refusal};
+use super::{HandlerResult, ServingCopy, build_rejection};
 use crate::execution::{Interruption, ProgramKind};
 use crate::outcome::{LogPosition, SessionOutcome};
 use crate::shard::{Shard, Validity};
@@ -25,7 +25,7 @@ impl ServingCopy {
         handle: TransactionHandle,
         statement_count: u32,
         progress: &mut Progress,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         if let Some(finished) = take_finished_statement(progress)? {
             self.finish_commit_job(shard, id.session, progress.id, finished);
         }
@@ -40,7 +40,7 @@ impl ServingCopy {
             None => self.wait_until_writable(shard, progress)?,
         }
         if self.write_priority.get_holder().is_none()
-            && self.retry_queues.should_delay_commit(id.session, &open.footprint.writes, shard.now)
+            && self.retry_queues.should_delay_commit(id.session, &open.read_write_set.writes, shard.now)
         {
             return Err(Blocked::Wait);
         }
@@ -57,7 +57,7 @@ impl ServingCopy {
         if newest_outcome.as_ref().is_some_and(|outcome| outcome.get_number() >= Some(id.number)) {
             return self.recover_outcome(shard, id, handle);
         }
-        let writes = &self.transactions[&id.session].footprint.writes;
+        let writes = &self.transactions[&id.session].read_write_set.writes;
         let admission = match &repair {
             Repair::NotNeeded => self.check_capacity(shard, writes),
             Repair::Succeeded(writes) => self.check_capacity(shard, writes),
@@ -74,19 +74,20 @@ impl ServingCopy {
 
         let transaction = self.transactions.remove(&id.session).expect("the transaction was found above");
         let writes = match repair {
-            Repair::NotNeeded => transaction.footprint.writes,
+            Repair::NotNeeded => transaction.read_write_set.writes,
             Repair::Succeeded(writes) => writes,
             Repair::Failed(conflict) => {
-                let response = self.report_conflict(shard, id.session, &view, conflict, &transaction.footprint.writes);
-                return Ok(Answer::Now(response, Validity::Permanent));
+                let response =
+                    self.report_conflict(shard, id.session, &view, conflict, &transaction.read_write_set.writes);
+                return Ok(HandlerResult::Respond(response, Validity::Permanent));
             }
         };
         if let Err(error) = admission {
             self.retry_queues.remove_session(id.session);
-            return Ok(Answer::Now(build_refusal(error), Validity::Permanent));
+            return Ok(HandlerResult::Respond(build_rejection(error), Validity::Permanent));
         }
         self.propose_outcome(shard, id, newest_outcome.unwrap_or(transaction.outcome), None, writes);
-        Ok(Answer::WhenApplied(DataResponse::Committed, Validity::Permanent))
+        Ok(HandlerResult::RespondWhenApplied(DataResponse::Committed, Validity::Permanent))
     }
 
     /// Closes the transaction first, so that "aborted" stays true. An earlier leader's commit is already applied or
@@ -96,11 +97,11 @@ impl ServingCopy {
         shard: &mut Shard<'_>,
         id: TransactionId,
         handle: TransactionHandle,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         self.close_transaction(id, handle);
         let outcome = load_outcome(&self.get_newest_view(shard), id.session)?;
         let response = if outcome.get_number() == Some(id.number) && outcome.is_transaction() {
-            return Ok(Answer::WhenApplied(DataResponse::Committed, Validity::Permanent));
+            return Ok(HandlerResult::RespondWhenApplied(DataResponse::Committed, Validity::Permanent));
         } else if outcome.get_number() > Some(id.number)
             || outcome.may_have_expired(LogPosition { epoch: handle.epoch, index: handle.read_version })
         {
@@ -108,7 +109,7 @@ impl ServingCopy {
         } else {
             build_lost_transaction_response(&shard.resources.limits)
         };
-        Ok(Answer::WhenApplied(response, Validity::CurrentTerm))
+        Ok(HandlerResult::RespondWhenApplied(response, Validity::CurrentTerm))
     }
 
     /// Proposes validated `writes` together with the record of their outcome.

@@ -31,10 +31,17 @@ impl ServingCopy {
         self.abort_transactions(shard, |open| now - open.timeout_started_at >= timeout);
     }
 
-    /// Called for a large consumer while the worker or the store is above its limit.
+    /// Called for a large consumer while the worker or the store is above its limit. Spares its transactions if
+    /// its cursors are the cause.
     pub fn release_memory(&mut self, shard: &Shard<'_>, max_age: Duration) {
         let largest_bytes = self.transactions.values().map(|open| open.memory.get_amount()).max();
-        if shard.resources.exceeds_memory_limit(100, largest_bytes.unwrap_or(0)) {
+        if !shard.resources.exceeds_memory_limit(100, largest_bytes.unwrap_or(0)) {
+            return;
+        }
+        let cursor_bytes: usize = self.cursors.values().map(|open| open.memory.get_amount()).sum();
+        if cursor_bytes > self.compute_memory_bytes() / 2 {
+            self.cursors.retain(|_, open| shard.now - open.opened_at < max_age);
+        } else {
             self.evict_snapshots(shard, max_age);
         }
     }

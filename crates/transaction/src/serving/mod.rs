@@ -64,12 +64,12 @@ pub(crate) struct ServingCopy {
     repair_count: u64,
 }
 
-/// What a handler answers, and when.
-enum Answer {
-    None,
-    Now(DataResponse, Validity),
+/// A handler's response, and when it is sent.
+enum HandlerResult {
+    NoResponse,
+    Respond(DataResponse, Validity),
     /// The response reflects commits that may still be replicating.
-    WhenApplied(DataResponse, Validity),
+    RespondWhenApplied(DataResponse, Validity),
 }
 
 /// Returns `Some` for the operations that start new work, as opposed to continuing a transaction or a cursor.
@@ -87,13 +87,16 @@ pub(crate) fn build_no_such_transaction(cause: &str) -> DataResponse {
     DataResponse::Aborted { code: ErrorCode::NoSuchTransaction.get_number(), message }
 }
 
-fn build_refusal(error: CommandError) -> DataResponse {
+fn build_rejection(error: CommandError) -> DataResponse {
     DataResponse::Refused { code: error.code.get_number(), message: error.message }
 }
 
-fn refuse_old_number(number: u64, latest_number: u64) -> Answer {
+fn reject_old_number(number: u64, latest_number: u64) -> HandlerResult {
     let message = format!("txnNumber {number} is not above {latest_number}, which the session has already used");
-    Answer::WhenApplied(build_refusal(CommandError::new(ErrorCode::TransactionTooOld, message)), Validity::Permanent)
+    HandlerResult::RespondWhenApplied(
+        build_rejection(CommandError::new(ErrorCode::TransactionTooOld, message)),
+        Validity::Permanent,
+    )
 }
 
 impl ServingCopy {
@@ -162,9 +165,11 @@ impl ServingCopy {
             return Err(Blocked::UnsentReplies);
         }
         let (mut response, validity, must_wait) = match self.run_operation(shard, operation, progress)? {
-            Answer::None => return Ok(()),
-            Answer::Now(response, validity) => (response, validity, false),
-            Answer::WhenApplied(response, validity) => (response, validity, self.versions.has_pending_commits()),
+            HandlerResult::NoResponse => return Ok(()),
+            HandlerResult::Respond(response, validity) => (response, validity, false),
+            HandlerResult::RespondWhenApplied(response, validity) => {
+                (response, validity, self.versions.has_pending_commits())
+            }
         };
         if let DataResponse::Executed { reply, .. } = &mut response {
             self.unsent_replies.charge_reply(&shard.resources.store_memory.replies, front, reply);
@@ -185,17 +190,17 @@ impl ServingCopy {
         shard: &mut Shard<'_>,
         operation: &DataOperation,
         progress: &mut Progress,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         if let Some(hint) = get_schema_hint(operation).filter(|_| progress.finished.is_none()) {
             // A transaction or cursor that started now would be lost to the move or the leader transfer.
             if self.is_frozen || shard.state.is_draining {
                 return Err(Blocked::Wait);
             }
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
-                return Ok(Answer::Now(DataResponse::Overloaded, Validity::Permanent));
+                return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
             }
             if self.is_schema_required(shard, hint)? {
-                return Ok(Answer::Now(DataResponse::SchemaRequired, Validity::Permanent));
+                return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
             self.wait_for_expiry(shard, progress)?;
         }
@@ -205,7 +210,7 @@ impl ServingCopy {
                 self.run_get_more(shard, statement, position, progress)
             }
             DataOperation::Write { term, .. } if term != shard.context.get_term() => {
-                Ok(Answer::Now(DataResponse::StaleTerm, Validity::CurrentTerm))
+                Ok(HandlerResult::Respond(DataResponse::StaleTerm, Validity::CurrentTerm))
             }
             DataOperation::Write { id, has_driver_id, ref statement, .. } => {
                 self.run_write(shard, id, has_driver_id, statement, progress)
@@ -220,13 +225,13 @@ impl ServingCopy {
             DataOperation::Recover { id, handle } => self.recover_outcome(shard, id, handle),
             DataOperation::Release { id, handle } => {
                 self.close_transaction(id, handle);
-                Ok(Answer::None)
+                Ok(HandlerResult::NoResponse)
             }
             DataOperation::KillCursor { cursor_id } => {
                 self.cursors.remove(&cursor_id);
-                Ok(Answer::None)
+                Ok(HandlerResult::NoResponse)
             }
-            DataOperation::Cancel { .. } => Ok(Answer::None),
+            DataOperation::Cancel { .. } => Ok(HandlerResult::NoResponse),
         }
     }
 

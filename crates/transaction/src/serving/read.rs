@@ -1,8 +1,8 @@
 //! Reads outside transactions, and their cursors. All batches of a cursor come from one snapshot.
 
 use super::statement::{build_program, take_finished_statement};
-use super::{Answer, ServingCopy, build_refusal};
-use crate::execution::{Footprint, ProgramKind};
+use super::{HandlerResult, ServingCopy, build_rejection};
+use crate::execution::{ProgramKind, ReadWriteSet};
 use crate::resources::Charge;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Progress, Reservation};
@@ -19,7 +19,7 @@ pub(super) struct OpenCursor {
     pin: Pin,
     cursor: Cursor,
     position: CursorPosition,
-    /// The position that `last_reply` answered. `None` if that is the first batch.
+    /// The position that `last_reply` is the batch for. `None` if that is the first batch.
     previous_position: Option<CursorPosition>,
     last_reply: Bytes,
     pub opened_at: Instant,
@@ -39,7 +39,10 @@ fn build_response(reply: Bytes, cursor: Option<CursorPosition>) -> DataResponse 
 }
 
 pub(super) fn build_cursor_not_found_error(cursor_id: i64) -> CommandError {
-    let message = format!("cursor id {cursor_id} not found: it has expired, or its database has moved or failed over");
+    let message = format!(
+        "cursor id {cursor_id} not found: it has expired or was closed at a memory limit, \
+         or its database has moved or failed over"
+    );
     CommandError::new(ErrorCode::CursorNotFound, message)
 }
 
@@ -49,10 +52,10 @@ impl ServingCopy {
         shard: &mut Shard<'_>,
         statement: &Statement,
         progress: &mut Progress,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         match self.cursors.get(&statement.cursor_id) {
-            Some(open) if open.previous_position.is_some() => return Ok(Answer::None),
-            Some(open) => return Ok(Answer::Now(open.repeat_last_batch(), Validity::CurrentTerm)),
+            Some(open) if open.previous_position.is_some() => return Ok(HandlerResult::NoResponse),
+            Some(open) => return Ok(HandlerResult::Respond(open.repeat_last_batch(), Validity::CurrentTerm)),
             None => {}
         }
         let (view, pin, output) = match take_finished_statement(progress)? {
@@ -61,7 +64,8 @@ impl ServingCopy {
                 let view = self.get_applied_view(shard);
                 let program = build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id);
                 let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };
-                let output = self.executor.run_program(shard, &view, &program, &mut Footprint::default(), reserve)?;
+                let output =
+                    self.executor.run_program(shard, &view, &program, &mut ReadWriteSet::default(), reserve)?;
                 (view, None, output)
             }
         };
@@ -83,7 +87,7 @@ impl ServingCopy {
             self.cursors.insert(statement.cursor_id, open);
             position
         });
-        Ok(Answer::Now(build_response(reply, position), Validity::CurrentTerm))
+        Ok(HandlerResult::Respond(build_response(reply, position), Validity::CurrentTerm))
     }
 
     pub(super) fn run_get_more(
@@ -92,15 +96,15 @@ impl ServingCopy {
         statement: &Statement,
         position: CursorPosition,
         progress: &mut Progress,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         let open = match self.cursors.get_mut(&statement.cursor_id) {
             Some(open) if open.position == position => open,
             Some(open) if open.previous_position == Some(position) => {
-                return Ok(Answer::Now(open.repeat_last_batch(), Validity::Permanent));
+                return Ok(HandlerResult::Respond(open.repeat_last_batch(), Validity::Permanent));
             }
             _ => {
-                let response = build_refusal(build_cursor_not_found_error(statement.cursor_id));
-                return Ok(Answer::Now(response, Validity::CurrentTerm));
+                let response = build_rejection(build_cursor_not_found_error(statement.cursor_id));
+                return Ok(HandlerResult::Respond(response, Validity::CurrentTerm));
             }
         };
         open.last_used_at = shard.now;
@@ -110,16 +114,16 @@ impl ServingCopy {
                 let kind = ProgramKind::GetMore(Box::new(open.cursor.clone()));
                 let program = build_program(shard, kind, &statement.command, statement.cursor_id);
                 let reserve = || Reservation { pin: open.pin.clone(), has_write_priority: false };
-                self.executor.run_program(shard, &open.view, &program, &mut Footprint::default(), reserve)?
+                self.executor.run_program(shard, &open.view, &program, &mut ReadWriteSet::default(), reserve)?
             }
         };
         let Some(cursor) = output.cursor else {
             self.cursors.remove(&statement.cursor_id);
-            return Ok(Answer::Now(build_response(output.reply.into(), None), Validity::Permanent));
+            return Ok(HandlerResult::Respond(build_response(output.reply.into(), None), Validity::Permanent));
         };
         open.memory.set_amount(cursor.get_memory_bytes() + output.reply.len());
         (open.cursor, open.last_reply) = (cursor, output.reply.into());
         (open.previous_position, open.position) = (Some(position), CursorPosition(shard.context.generate_random()));
-        Ok(Answer::Now(open.repeat_last_batch(), Validity::Permanent))
+        Ok(HandlerResult::Respond(open.repeat_last_batch(), Validity::Permanent))
     }
 }

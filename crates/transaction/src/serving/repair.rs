@@ -9,7 +9,7 @@
 
 use super::ServingCopy;
 use super::statement::{FinishedStatement, build_program};
-use crate::execution::{Access, Footprint, Interruption, ProgramKind};
+use crate::execution::{Access, Interruption, ProgramKind, ReadWriteSet};
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Reservation, TaskId};
@@ -40,22 +40,25 @@ impl ServingCopy {
         // A commit that misses its time limit delays its database's other commits, so it gets the longest one.
         shard.time_limit = MAX_INLINE_DURATION;
         let open = &self.transactions[&session];
-        let (reads, task) = ((&open.footprint.reads, &open.pin), (progress.id, &mut progress.validation));
+        let (reads, task) = ((&open.read_write_set.reads, &open.pin), (progress.id, &mut progress.validation));
         let Some(conflict) = self.write_priority.validate_reads(shard, &mut self.versions, reads, task)? else {
             return Ok(Repair::NotNeeded);
         };
-        let Some(transcript) = &open.transcript else { return Ok(Repair::Failed(conflict)) };
-        let first_statement_index = match open.footprint.reads.is_merged() {
+        let Some(statement_log) = &open.statement_log else { return Ok(Repair::Failed(conflict)) };
+        let first_statement_index = match open.read_write_set.reads.is_merged() {
             true => 0,
-            false => transcript.partition_point(|statement| statement.first_read_index <= conflict.read_index) - 1,
+            false => statement_log.partition_point(|statement| statement.first_read_index <= conflict.read_index) - 1,
         };
-        let (statements, meter) = (&transcript[first_statement_index..], shard.create_meter());
-        let mut footprint = Footprint::default();
-        let result = if open.footprint.writes.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES {
-            footprint.writes = open.footprint.writes.clone();
-            statements.iter().rev().for_each(|statement| statement.undo_log.roll_back_writes(&mut footprint.writes));
+        let (statements, meter) = (&statement_log[first_statement_index..], shard.create_meter());
+        let mut read_write_set = ReadWriteSet::default();
+        let result = if open.read_write_set.writes.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES {
+            read_write_set.writes = open.read_write_set.writes.clone();
+            statements
+                .iter()
+                .rev()
+                .for_each(|statement| statement.undo_log.roll_back_writes(&mut read_write_set.writes));
             let (now_ms, cache) = (shard.context.get_unix_time_ms(), &mut shard.resources.query_cache.borrow_mut());
-            Access::new(&self.executor.settings, view, &mut footprint, &meter)
+            Access::new(&self.executor.settings, view, &mut read_write_set, &meter)
                 .replay_statements(statements, now_ms, cache)
         } else {
             Err(Interruption::NeedsQueryThread)
@@ -64,16 +67,16 @@ impl ServingCopy {
         match result {
             Ok(None) => {
                 self.count_repair(shard);
-                Ok(Repair::Succeeded(footprint.writes))
+                Ok(Repair::Succeeded(read_write_set.writes))
             }
             Ok(Some(changed)) => {
-                let (reads, position) = (&open.footprint.reads, &mut Default::default());
+                let (reads, position) = (&open.read_write_set.reads, &mut Default::default());
                 let cause = self.versions.find_conflict(reads, changed.first_read_index, &open.pin, position, &meter);
                 Ok(Repair::Failed(cause.ok().flatten().unwrap_or(conflict)))
             }
             Err(interruption @ (Interruption::WouldBlock | Interruption::NeedsQueryThread)) => {
                 let open = self.transactions.get_mut(&session).expect("the transaction was found above");
-                let kind = ProgramKind::Repair(open.transcript.take().expect("the transcript was found above"));
+                let kind = ProgramKind::Repair(open.statement_log.take().expect("the statement log was found above"));
                 self.write_priority.acquire(progress.id);
                 Err(self.start_commit_job(shard, session, progress.id, kind, interruption))
             }
@@ -93,17 +96,17 @@ impl ServingCopy {
         let view = self.get_newest_view(shard);
         let open = self.transactions.get_mut(&session).expect("the transaction is open");
         (open.running_task, open.is_committing) = (Some(task), true);
-        let footprint = match kind {
-            ProgramKind::Encode => std::mem::take(&mut open.footprint),
-            _ => Footprint::default(),
+        let read_write_set = match kind {
+            ProgramKind::Encode => std::mem::take(&mut open.read_write_set),
+            _ => ReadWriteSet::default(),
         };
         let program = build_program(shard, kind, &Bytes::new(), 1);
         let has_write_priority = self.write_priority.get_holder() == Some(task);
         let reservation = Reservation { pin: self.versions.pin_newest_state(), has_write_priority };
-        Blocked::Execute(self.executor.create_execution(&view, program, footprint, interruption), reservation)
+        Blocked::Execute(self.executor.create_execution(&view, program, read_write_set, interruption), reservation)
     }
 
-    /// After a failed repair the transaction is unchanged but has no transcript, so its validation aborts it.
+    /// After a failed repair the transaction is unchanged but has no statement log, so its validation aborts it.
     pub(super) fn finish_commit_job(
         &mut self,
         shard: &Shard<'_>,
@@ -116,10 +119,11 @@ impl ServingCopy {
         };
         (open.running_task, self.should_resume) = (None, true);
         match finished.program.kind {
-            ProgramKind::Encode => open.footprint = finished.footprint,
+            ProgramKind::Encode => open.read_write_set = finished.read_write_set,
             _ if finished.output.failed => {}
             _ => {
-                (open.footprint, open.view, open.pin) = (finished.footprint, finished.view, finished.reservation.pin);
+                (open.read_write_set, open.view, open.pin) =
+                    (finished.read_write_set, finished.view, finished.reservation.pin);
                 open.is_repaired = true;
                 self.count_repair(shard);
             }

@@ -1,6 +1,6 @@
 //! Runs a statement on the worker's thread if it is cheap and its data is cached, and otherwise hands it to a job.
 
-use crate::execution::{Access, DatabaseSettings, Execution, Footprint, Interruption, Program, ProgramKind};
+use crate::execution::{Access, DatabaseSettings, Execution, Interruption, Program, ProgramKind, ReadWriteSet};
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Reservation};
@@ -22,7 +22,7 @@ pub(super) struct Executor {
 pub(super) struct FinishedStatement {
     pub view: View,
     pub program: Program,
-    pub footprint: Footprint,
+    pub read_write_set: ReadWriteSet,
     pub output: StatementOutput,
     pub reservation: Reservation,
 }
@@ -40,12 +40,12 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
     }
 }
 
-/// After a failed read the statement's footprint is lost, and its task starts again.
+/// After a failed read the statement's read/write set is lost, and its task starts again.
 pub(super) fn take_finished_statement(progress: &mut Progress) -> Result<Option<FinishedStatement>, Blocked> {
     let Some((execution, reservation)) = progress.finished.take() else { return Ok(None) };
-    let Execution { view, program, footprint, result, .. } = *execution;
+    let Execution { view, program, read_write_set, result, .. } = *execution;
     let output = result.map_err(|_| Blocked::Poll)?;
-    Ok(Some(FinishedStatement { view, program, footprint, output, reservation }))
+    Ok(Some(FinishedStatement { view, program, read_write_set, output, reservation }))
 }
 
 impl Executor {
@@ -69,33 +69,33 @@ impl Executor {
         read: impl FnOnce(&mut dyn KeyValueAccess, &mut QueryCache) -> Result<T, Interrupt>,
     ) -> Option<T> {
         let meter = WorkMeter::for_worker_thread(shard.clock, shard.context.get_time(), MAX_INLINE_DURATION);
-        let mut footprint = Footprint::default();
-        let mut access = Access::new(&self.settings, view, &mut footprint, &meter);
+        let mut read_write_set = ReadWriteSet::default();
+        let mut access = Access::new(&self.settings, view, &mut read_write_set, &meter);
         read(&mut access, &mut shard.resources.query_cache.borrow_mut()).ok()
     }
 
-    /// If a job must run the statement, it takes `footprint` along.
+    /// If a job must run the statement, it takes `read/write set` along.
     pub fn run_program(
         &mut self,
         shard: &mut Shard<'_>,
         view: &View,
         program: &Program,
-        footprint: &mut Footprint,
+        read_write_set: &mut ReadWriteSet,
         reserve: impl FnOnce() -> Reservation,
     ) -> Result<StatementOutput, Blocked> {
         let meter = shard.create_meter();
         let mut result = match meter.charge_work_ns(program.command.len() as u64 * PARSING_NS_PER_BYTE) {
-            Ok(()) => Access::new(&self.settings, view, footprint, &meter)
+            Ok(()) => Access::new(&self.settings, view, read_write_set, &meter)
                 .run_program(program, &mut shard.resources.query_cache.borrow_mut()),
             Err(_) => Err(Interruption::NeedsQueryThread),
         };
         shard.record_work(&meter);
         // Only a job encodes large writes.
-        if !program.in_transaction && footprint.writes.is_large(&self.settings.limits) {
-            (*footprint, result) = (Footprint::default(), Err(Interruption::NeedsQueryThread));
+        if !program.in_transaction && read_write_set.writes.is_large(&self.settings.limits) {
+            (*read_write_set, result) = (ReadWriteSet::default(), Err(Interruption::NeedsQueryThread));
         }
         result.inspect(|output| self.request_maintenance(output)).map_err(|interruption| {
-            let execution = self.create_execution(view, program.clone(), std::mem::take(footprint), interruption);
+            let execution = self.create_execution(view, program.clone(), std::mem::take(read_write_set), interruption);
             Blocked::Execute(execution, reserve())
         })
     }
@@ -105,10 +105,18 @@ impl Executor {
         &self,
         view: &View,
         program: Program,
-        footprint: Footprint,
+        read_write_set: ReadWriteSet,
         interruption: Interruption,
     ) -> Box<Execution> {
         let (settings, view, control) = (self.settings.clone(), view.clone(), Arc::default());
-        Box::new(Execution { settings, view, program, footprint, result: Err(interruption), control, memory: None })
+        Box::new(Execution {
+            settings,
+            view,
+            program,
+            read_write_set,
+            result: Err(interruption),
+            control,
+            memory: None,
+        })
     }
 }

@@ -5,8 +5,8 @@
 
 use super::read::build_cursor_not_found_error;
 use super::statement::{build_program, take_finished_statement};
-use super::{Answer, ServingCopy, build_no_such_transaction, refuse_old_number};
-use crate::execution::{ExecutedStatement, Footprint, Program, ProgramKind, build_error_output};
+use super::{HandlerResult, ServingCopy, build_no_such_transaction, reject_old_number};
+use crate::execution::{ExecutedStatement, Program, ProgramKind, ReadWriteSet, build_error_output};
 use crate::outcome::SessionOutcome;
 use crate::resources::Charge;
 use crate::shard::{Shard, Validity};
@@ -25,25 +25,25 @@ use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
 
 /// A transaction whose commands, replies and overwritten own writes exceed this is not kept for repair.
-const MAX_TRANSCRIPT_BYTES: usize = 256 << 10;
+const MAX_STATEMENT_LOG_BYTES: usize = 256 << 10;
 
 pub(crate) struct Transaction {
     number: u64,
     pub handle: TransactionHandle,
     pub view: View,
     pub pin: Pin,
-    pub footprint: Footprint,
+    pub read_write_set: ReadWriteSet,
     /// The session's outcome record in `view`.
     pub outcome: SessionOutcome,
     pub statement_count: u32,
-    /// `None` once it has outgrown `MAX_TRANSCRIPT_BYTES`, or the transaction has used a cursor.
-    pub transcript: Option<Vec<ExecutedStatement>>,
-    transcript_bytes: usize,
+    /// `None` once it has outgrown `MAX_STATEMENT_LOG_BYTES`, or the transaction has used a cursor.
+    pub statement_log: Option<Vec<ExecutedStatement>>,
+    statement_log_bytes: usize,
     read_count: usize,
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
     cursor_bytes: usize,
-    /// The task whose job runs the next statement or prepares the commit, and may have the footprint.
+    /// The task whose job runs the next statement or prepares the commit, and may have the read/write set.
     pub running_task: Option<TaskId>,
     pub is_committing: bool,
     /// A job has run the statements again, so `view` is later than `outcome`.
@@ -62,41 +62,45 @@ impl Transaction {
     fn record_statement(&mut self, program: Program, output: StatementOutput) {
         self.statement_count += 1;
         self.last_reply = output.reply.into();
-        self.transcript_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
-        let undo_log = std::mem::take(&mut self.footprint.undo_log);
-        self.transcript_bytes += undo_log.get_memory_bytes();
+        self.statement_log_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
+        let undo_log = std::mem::take(&mut self.read_write_set.undo_log);
+        self.statement_log_bytes += undo_log.get_memory_bytes();
         let uses_cursor = output.cursor.is_some() || matches!(program.kind, ProgramKind::GetMore(_));
         if uses_cursor {
             self.cursor_bytes -= self.cursors.remove(&program.cursor_id).map_or(0, |cursor| cursor.get_memory_bytes());
             self.cursor_bytes += output.cursor.as_ref().map_or(0, Cursor::get_memory_bytes);
             self.cursors.extend(output.cursor.map(|cursor| (program.cursor_id, cursor)));
         }
-        if uses_cursor || self.transcript_bytes > MAX_TRANSCRIPT_BYTES {
-            self.transcript = None;
+        if uses_cursor || self.statement_log_bytes > MAX_STATEMENT_LOG_BYTES {
+            self.statement_log = None;
         }
-        let first_read_index = std::mem::replace(&mut self.read_count, self.footprint.reads.iter().len());
-        match &mut self.transcript {
-            Some(transcript) => transcript.push(ExecutedStatement {
+        let first_read_index = std::mem::replace(&mut self.read_count, self.read_write_set.reads.iter().len());
+        match &mut self.statement_log {
+            Some(statement_log) => statement_log.push(ExecutedStatement {
                 program,
                 reply: self.last_reply.clone(),
                 reads_clock: output.reads_clock,
                 first_read_index,
                 undo_log,
             }),
-            None => self.transcript_bytes = self.last_reply.len(),
+            None => self.statement_log_bytes = self.last_reply.len(),
         }
-        let footprint_bytes = self.footprint.reads.get_size_bytes() + self.footprint.writes.get_memory_bytes();
-        self.memory.set_amount(size_of::<Self>() + self.transcript_bytes + self.cursor_bytes + footprint_bytes);
+        let footprint_bytes =
+            self.read_write_set.reads.get_size_bytes() + self.read_write_set.writes.get_memory_bytes();
+        self.memory.set_amount(size_of::<Self>() + self.statement_log_bytes + self.cursor_bytes + footprint_bytes);
     }
 
-    /// Answers the latest statement. Only the first one needs a probe, which confirms the snapshot of all.
-    fn build_answer(&self, cursor_id: i64) -> Answer {
+    /// Responds to the latest statement. Only the first one needs a probe, which confirms the snapshot of all.
+    fn build_result(&self, cursor_id: i64) -> HandlerResult {
         let response = DataResponse::Executed {
             reply: self.last_reply.clone(),
             cursor: self.cursors.contains_key(&cursor_id).then_some(CursorPosition(self.statement_count.into())),
-            transaction: TransactionState::Open { handle: self.handle, has_writes: !self.footprint.writes.is_empty() },
+            transaction: TransactionState::Open {
+                handle: self.handle,
+                has_writes: !self.read_write_set.writes.is_empty(),
+            },
         };
-        Answer::Now(response, self.get_reply_validity())
+        HandlerResult::Respond(response, self.get_reply_validity())
     }
 
     fn get_reply_validity(&self) -> Validity {
@@ -107,7 +111,8 @@ impl Transaction {
 pub(super) fn build_lost_transaction_response(limits: &Limits) -> DataResponse {
     build_no_such_transaction(&format!(
         "a statement failed, its database moved or failed over, or it exceeded max_transaction_duration_ms={}, \
-         max_database_version_bytes={} or max_worker_transaction_bytes={}",
+         max_database_version_bytes={}, \
+         max_worker_transaction_bytes={} or its share of memory_budget_bytes",
         limits.max_transaction_duration_ms, limits.max_database_version_bytes, limits.max_worker_transaction_bytes
     ))
 }
@@ -123,17 +128,20 @@ impl ServingCopy {
         id: TransactionId,
         statement: &Statement,
         progress: &mut Progress,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         if let Some(open) = self.transactions.get(&id.session).filter(|open| open.number == id.number) {
             return self.run_statement(shard, id, open.handle, 0, statement, progress);
         }
         if progress.finished.is_some() {
-            return Ok(Answer::Now(build_lost_transaction_response(&shard.resources.limits), Validity::Permanent));
+            return Ok(HandlerResult::Respond(
+                build_lost_transaction_response(&shard.resources.limits),
+                Validity::Permanent,
+            ));
         }
         let view = self.get_applied_view(shard);
         let outcome = load_outcome(&view, id.session)?;
         if let Some(latest_number) = self.claim_number(id, &outcome) {
-            return Ok(refuse_old_number(id.number, latest_number));
+            return Ok(reject_old_number(id.number, latest_number));
         }
         if self.retry_queues.try_enqueue(id.session, progress.id, shard.now) {
             return Err(Blocked::RetrySlot);
@@ -149,11 +157,11 @@ impl ServingCopy {
             handle,
             view,
             pin: self.versions.pin_applied_state(),
-            footprint: Footprint::default(),
+            read_write_set: ReadWriteSet::default(),
             outcome,
             statement_count: 0,
-            transcript: shard.resources.limits.enable_repair.then(Vec::new),
-            transcript_bytes: 0,
+            statement_log: shard.resources.limits.enable_repair.then(Vec::new),
+            statement_log_bytes: 0,
             read_count: 0,
             last_reply: Bytes::new(),
             cursors: FxHashMap::default(),
@@ -180,7 +188,7 @@ impl ServingCopy {
         statement_index: u32,
         statement: &Statement,
         progress: &mut Progress,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         let finished = take_finished_statement(progress)?;
         let is_match = |open: &&mut Box<Transaction>| {
             (open.number, open.handle) == (id.number, handle)
@@ -188,30 +196,33 @@ impl ServingCopy {
         };
         let Some(open) = self.transactions.get_mut(&id.session).filter(is_match) else {
             // A replaced leader does not know its successor's transactions.
-            return Ok(Answer::Now(build_lost_transaction_response(&shard.resources.limits), Validity::CurrentTerm));
+            return Ok(HandlerResult::Respond(
+                build_lost_transaction_response(&shard.resources.limits),
+                Validity::CurrentTerm,
+            ));
         };
         let (program, output) = match finished {
             Some(finished) => {
-                (open.footprint, open.running_task) = (finished.footprint, None);
+                (open.read_write_set, open.running_task) = (finished.read_write_set, None);
                 (finished.program, finished.output)
             }
             None if statement_index.checked_add(1) == Some(open.statement_count) && open.running_task.is_none() => {
-                return Ok(open.build_answer(statement.cursor_id));
+                return Ok(open.build_result(statement.cursor_id));
             }
             None if open.running_task == Some(progress.id) => {
                 self.close_transaction(id, handle);
                 let response = build_no_such_transaction("its store could not read from the disk");
-                return Ok(Answer::Now(response, Validity::Permanent));
+                return Ok(HandlerResult::Respond(response, Validity::Permanent));
             }
             None if statement_index == open.statement_count && open.running_task.is_some() && !open.is_committing => {
                 return Err(Blocked::Wait);
             }
             None if statement_index != open.statement_count || open.is_committing => {
                 let response = build_no_such_transaction("its statements did not all pass through one front");
-                return Ok(Answer::Now(response, Validity::Permanent));
+                return Ok(HandlerResult::Respond(response, Validity::Permanent));
             }
             None => {
-                if open.footprint.writes.is_empty() {
+                if open.read_write_set.writes.is_empty() {
                     open.timeout_started_at = shard.now;
                 }
                 let is_get_more = get_command_properties(&statement.command).continues_cursor;
@@ -226,7 +237,7 @@ impl ServingCopy {
                         open.running_task = Some(progress.id);
                         Reservation { pin: open.pin.clone(), has_write_priority: false }
                     };
-                    self.executor.run_program(shard, &open.view, &program, &mut open.footprint, reserve)?
+                    self.executor.run_program(shard, &open.view, &program, &mut open.read_write_set, reserve)?
                 };
                 (program, output)
             }
@@ -239,16 +250,16 @@ impl ServingCopy {
                 cursor: None,
                 transaction: TransactionState::Closed,
             }
-        } else if let memory_bytes @ MAX_TRANSCRIPT_BYTES.. = open.memory.get_amount()
+        } else if let memory_bytes @ MAX_STATEMENT_LOG_BYTES.. = open.memory.get_amount()
             && shard.resources.is_memory_exhausted(|| memory_bytes, memory_bytes, shard.now)
         {
             build_lost_transaction_response(&shard.resources.limits)
         } else {
-            return Ok(open.build_answer(statement.cursor_id));
+            return Ok(open.build_result(statement.cursor_id));
         };
         let validity = open.get_reply_validity();
         self.close_transaction(id, handle);
-        Ok(Answer::Now(response, validity))
+        Ok(HandlerResult::Respond(response, validity))
     }
 
     pub(super) fn find_transaction(&self, id: TransactionId, handle: TransactionHandle) -> Option<&Transaction> {
@@ -278,13 +289,13 @@ impl ServingCopy {
     pub fn close_transaction(&mut self, id: TransactionId, handle: TransactionHandle) {
         if let Some(open) = self.find_transaction(id, handle) {
             // Its commit, or a second delivery of its statement, may be waiting.
-            self.should_resume |= open.running_task.is_some() || !open.footprint.writes.is_empty();
+            self.should_resume |= open.running_task.is_some() || !open.read_write_set.writes.is_empty();
             self.transactions.remove(&id.session);
             self.retry_queues.remove_session(id.session);
         }
     }
 
-    /// Undoes what the cancelled `task` has started. Aborts its transaction if a job has taken the footprint, or if
+    /// Undoes what the cancelled `task` has started. Aborts its transaction if a job has taken the read/write set, or if
     /// `must_abort`, and returns whether it did.
     pub fn cancel_operation(&mut self, operation: &DataOperation, task: TaskId, must_abort: bool) -> bool {
         if let DataOperation::Begin { id, .. } = operation {

@@ -1,8 +1,8 @@
 //! Writes outside transactions. They run on the newest state, so their clients never see a conflict.
 
 use super::statement::{build_program, take_finished_statement};
-use super::{Answer, ServingCopy, build_refusal, refuse_old_number};
-use crate::execution::{Footprint, Program, ProgramKind, build_error_output};
+use super::{HandlerResult, ServingCopy, build_rejection, reject_old_number};
+use crate::execution::{Program, ProgramKind, ReadWriteSet, build_error_output};
 use crate::outcome::SessionOutcome;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
@@ -24,10 +24,10 @@ impl ServingCopy {
         has_driver_id: bool,
         statement: &Statement,
         progress: &mut Progress,
-    ) -> Result<Answer, Blocked> {
+    ) -> Result<HandlerResult, Blocked> {
         // A recorded reply can be too large for the cache, and it never changes.
         if let Some((_, Some(reply))) = progress.get_prefetched_value::<(SessionOutcome, Option<Bytes>)>() {
-            return Ok(Answer::WhenApplied(build_response(reply.clone()), Validity::Permanent));
+            return Ok(HandlerResult::RespondWhenApplied(build_response(reply.clone()), Validity::Permanent));
         }
         self.wait_until_writable(shard, progress)?;
         let properties = get_command_properties(&statement.command);
@@ -41,17 +41,20 @@ impl ServingCopy {
             Ok((outcome, reply))
         })?;
         if let Some(reply) = recorded_reply {
-            return Ok(Answer::WhenApplied(build_response(reply), Validity::Permanent));
+            return Ok(HandlerResult::RespondWhenApplied(build_response(reply), Validity::Permanent));
         }
         // The write has run, and its reply has been erased.
         if outcome.get_number() == Some(id.number) && !outcome.is_transaction() {
-            return Ok(Answer::WhenApplied(DataResponse::OutcomeUnknown, Validity::Permanent));
+            return Ok(HandlerResult::RespondWhenApplied(DataResponse::OutcomeUnknown, Validity::Permanent));
         }
         if let Some(latest_number) = self.claim_number(id, &outcome) {
-            return Ok(refuse_old_number(id.number, latest_number));
+            return Ok(reject_old_number(id.number, latest_number));
         }
         if shard.resources.refused_writes.borrow().contains_write(id) {
-            return Ok(Answer::WhenApplied(build_refusal(self.build_disk_full_error()), Validity::CurrentTerm));
+            return Ok(HandlerResult::RespondWhenApplied(
+                build_rejection(self.build_disk_full_error()),
+                Validity::CurrentTerm,
+            ));
         }
         self.refresh_size(shard, &view, progress)?;
 
@@ -63,7 +66,7 @@ impl ServingCopy {
         // Applications repeat these at every start, and they are idempotent. Any other command gets a record even if
         // it wrote nothing, so that a delayed duplicate cannot write later.
         if writes.is_empty() && properties.is_idempotent {
-            return Ok(Answer::WhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
+            return Ok(HandlerResult::RespondWhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
         }
         // The target of a running move would keep the rows that its copy already has.
         if output.requests_erasure && self.captured_changes.is_some() {
@@ -75,7 +78,7 @@ impl ServingCopy {
         if let Err(error) = admission {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
                 shard.resources.refused_writes.borrow_mut().add_write(id);
-                return Ok(Answer::WhenApplied(build_refusal(error), Validity::CurrentTerm));
+                return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::CurrentTerm));
             }
             (output, writes) = (build_error_output(&error), WriteSet::default());
         }
@@ -85,7 +88,7 @@ impl ServingCopy {
         }
         let reply = Bytes::from(output.reply);
         self.propose_outcome(shard, id, outcome, Some(&reply), writes);
-        Ok(Answer::WhenApplied(build_response(reply), Validity::Permanent))
+        Ok(HandlerResult::RespondWhenApplied(build_response(reply), Validity::Permanent))
     }
 
     /// Returns a result that is valid on the newest state, which `view` must be. Large writes are staged, so the
@@ -101,7 +104,7 @@ impl ServingCopy {
         progress: &mut Progress,
     ) -> Result<(StatementOutput, WriteSet), Blocked> {
         if let Some((execution, reservation)) = &progress.finished {
-            let Footprint { reads, writes, .. } = &execution.footprint;
+            let ReadWriteSet { reads, writes, .. } = &execution.read_write_set;
             let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
             if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
@@ -110,7 +113,7 @@ impl ServingCopy {
             }
         }
         if let Some(finished) = take_finished_statement(progress)? {
-            return Ok((finished.output, finished.footprint.writes));
+            return Ok((finished.output, finished.read_write_set.writes));
         }
         let reserve = || {
             let has_write_priority = progress.retry_count > 0;
@@ -119,8 +122,8 @@ impl ServingCopy {
             }
             Reservation { pin: self.versions.pin_newest_state(), has_write_priority }
         };
-        let mut footprint = Footprint::default();
-        let output = self.executor.run_program(shard, &view, program, &mut footprint, reserve)?;
-        Ok((output, footprint.writes))
+        let mut read_write_set = ReadWriteSet::default();
+        let output = self.executor.run_program(shard, &view, program, &mut read_write_set, reserve)?;
+        Ok((output, read_write_set.writes))
     }
 }

@@ -43,7 +43,7 @@ fn commit_every_retry_in_order_of_its_conflict() {
     for (index, (mut session, caller)) in (1..).zip(start_retries(shard, 10)) {
         let response = session.accept_response(shard.get_response(caller).unwrap());
         assert_eq!(decode_documents(&response)[0].get_i32("count").unwrap(), index);
-        // A first attempt reads at once, but its commit does not overtake the turn.
+        // A first attempt reads at once, but its commit does not overtake the holder of the slot.
         send_competing_commit(shard, Session::new(100 + index as u64));
         session.run_statement(shard, &build_increment(0));
         assert_eq!(session.commit_transaction(shard), None);
@@ -52,7 +52,7 @@ fn commit_every_retry_in_order_of_its_conflict() {
 }
 
 #[test]
-fn pass_the_turn_of_a_stalled_client_within_milliseconds() {
+fn pass_the_priority_slot_of_a_stalled_client_within_milliseconds() {
     let shard = &mut create_habits(Limits::default(), 1);
     let (mut session, caller) = start_retries(shard, 2).pop().unwrap();
     assert!(shard.get_response(caller).is_none());
@@ -63,16 +63,16 @@ fn pass_the_turn_of_a_stalled_client_within_milliseconds() {
 }
 
 #[test]
-fn extend_turns_after_a_late_holder_but_not_after_a_stalled_one() {
-    for (first_turn_ms, expected_error) in [(40, None), (1000, Some(112))] {
+fn extend_the_slot_timeout_after_a_late_holder_but_not_after_a_stalled_one() {
+    for (first_hold_ms, expected_error) in [(40, None), (1000, Some(112))] {
         let shard = &mut create_habits(Limits::default(), 1);
         let (mut session, mut caller) = start_retries(shard, 1).pop().unwrap();
-        for (turn_ms, expected_error) in [(first_turn_ms, Some(112)), (17, expected_error)] {
+        for (hold_ms, expected_error) in [(first_hold_ms, Some(112)), (17, expected_error)] {
             session.accept_response(shard.get_response(caller).unwrap());
             session.run_statement(shard, &build_increment(0));
-            send_competing_commit(shard, Session::new(turn_ms));
-            shard.advance_time(Duration::from_millis(turn_ms));
-            assert_eq!(session.commit_transaction(shard), expected_error, "first_turn_ms={first_turn_ms}");
+            send_competing_commit(shard, Session::new(hold_ms));
+            shard.advance_time(Duration::from_millis(hold_ms));
+            assert_eq!(session.commit_transaction(shard), expected_error, "first_hold_ms={first_hold_ms}");
             caller = shard.send_operation(session.build_begin(&build_find(doc! {"_id": 0})));
             shard.run_until_idle();
         }
@@ -106,22 +106,22 @@ fn defer_a_burst_only_on_a_shared_thread() {
     let shard = &mut create_habits(Limits::default(), 1);
     let read = build_read(&build_find(doc! {"_id": 0}));
     let send_burst = |shard: &mut TestShard| Vec::from_iter((0..400).map(|_| shard.send_operation(read.clone())));
-    let count_answered = |shard: &mut TestShard, callers: &[Caller]| {
+    let count_responses = |shard: &mut TestShard, callers: &[Caller]| {
         callers.iter().take_while(|caller| shard.get_response(**caller).is_some()).count()
     };
     shard.advance_time(Duration::from_millis(10));
     let callers = send_burst(shard);
-    assert_eq!(count_answered(shard, &callers), 400);
+    assert_eq!(count_responses(shard, &callers), 400);
 
     shard.advance_time(Duration::from_millis(10));
     let other_request = Request::Data(DataRequest { database: DatabaseId(999), epoch: 1, operation: read.clone() });
     shard.send_request(other_request.clone());
     let callers = send_burst(shard);
     let other_caller = shard.send_request(other_request);
-    assert!((1..400).contains(&count_answered(shard, &callers)));
+    assert!((1..400).contains(&count_responses(shard, &callers)));
     assert!(shard.get_response(other_caller).is_some());
     shard.run_until_idle();
-    assert_eq!(count_answered(shard, &callers), 400);
+    assert_eq!(count_responses(shard, &callers), 400);
 }
 
 /// A client that reads and then increments `account_ids` in their order, with one request in flight.
