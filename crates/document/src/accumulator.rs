@@ -3,12 +3,13 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
+use crate::ValueSet;
 use crate::arithmetic::{Moments, Summation};
-use crate::environment::ValueSet;
 use crate::expression::{merge_fields, parse_named_arguments};
 use crate::key_encoding::KeyBuffer;
 use crate::{
     ArrayWriter, CowValue, Document, Expression, KeyPattern, MemoryReservation, OwnedValue, Result, Scope, Value,
+    measure_key_comparison,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,6 +105,7 @@ impl<'a> Accumulator<'a> {
     #[inline]
     pub fn add_document(&self, state: &mut AccumulatorState<'_>, document: Document<'_>) -> Result<()> {
         let scope = state.scope;
+        scope.environment.charge_work(5)?;
         if let (Function::First, Partial::Single(Some(_))) = (self.function, &state.partial) {
             return Ok(());
         }
@@ -135,6 +137,7 @@ enum Partial<'s> {
 impl<'s> AccumulatorState<'s> {
     pub fn new(function: Function, limit: Value<'_>, scope: &'s Scope<'s>) -> Result<Self> {
         let mut memory = scope.environment.create_reservation();
+        scope.environment.charge_work(50)?;
         let partial = match function {
             Function::Sum | Function::Average => Partial::Sum(Summation::default()),
             Function::Extreme(_) | Function::First | Function::Last => Partial::Single(None),
@@ -158,7 +161,7 @@ impl<'s> AccumulatorState<'s> {
     pub fn add_value(&mut self, value: Value<'_>, sort_key: Option<KeyBuffer>) -> Result<()> {
         let scope = self.scope;
         scope.environment.charge_work(if matches!(value, Value::Decimal(_)) {
-            500
+            1000
         } else {
             15 + value.get_payload_bytes() / 8
         })?;
@@ -193,7 +196,8 @@ impl<'s> AccumulatorState<'s> {
                     Function::Select { order: Order::Value, .. } => scope.encode_key(value)?,
                     _ => sort_key.unwrap_or_default(),
                 };
-                let measure_entry = |key: &KeyBuffer, value: Value<'_>| 128 + key.len() + value.get_payload_bytes();
+                let measure_entry = |key: &KeyBuffer, value: Value<'_>| 176 + key.len() + value.get_payload_bytes();
+                scope.environment.charge_work(8 * measure_key_comparison(&key))?;
                 self.memory.grow(measure_entry(&key, value))?;
                 *arrival_count += 1;
                 values.insert((key, *arrival_count), value.to_owned_value());
@@ -225,14 +229,20 @@ impl<'s> AccumulatorState<'s> {
     }
 
     pub fn get_result(&self) -> Result<OwnedValue> {
+        let environment = self.scope.environment;
+        match &self.partial {
+            Partial::Single(Some(kept)) => environment.prepare_copy(kept.get_heap_bytes())?,
+            Partial::Array(array, _) => environment.prepare_copy(array.get_size_bytes())?,
+            Partial::Sum(sum) if sum.has_decimal() => environment.charge_work(3000)?,
+            _ => {}
+        }
         let result = match (&self.partial, self.function) {
             (Partial::Sum(sum), Function::Sum) => sum.get_total().into(),
             (Partial::Sum(sum), _) => sum.get_mean().into(),
             (Partial::Single(kept), _) => kept.clone().unwrap_or(CowValue::NULL),
             (Partial::Array(documents, _), Function::MergeObjects) => {
-                let documents = documents.clone().into_value();
-                let documents = documents.as_value().iter_flattened().filter_map(Value::as_document);
-                merge_fields(documents.flat_map(Document::iter), self.scope)?
+                let documents = documents.iter_values().filter_map(Value::as_document);
+                merge_fields(documents.flat_map(Document::iter).map(Ok), self.scope)?
             }
             (Partial::Array(array, _), _) => array.clone().into_value(),
             (Partial::Moments(Moments { count, squared_deviations, .. }), function) => {
@@ -240,16 +250,15 @@ impl<'s> AccumulatorState<'s> {
                 if divisor > 0.0 { (squared_deviations / divisor).sqrt().into() } else { CowValue::NULL }
             }
             (Partial::Selection { values, .. }, function) => match function {
-                Function::Select { returns_array: false, .. } => {
-                    values.values().next().cloned().unwrap_or(CowValue::NULL)
-                }
+                Function::Select { returns_array: false, .. } => environment
+                    .convert_to_owned(values.values().next().map_or(Value::Null, CowValue::as_value).into())?,
                 Function::Select { order: Order::Value, keeps_last: true, .. } => {
-                    values.values().rev().map(CowValue::as_value).collect()
+                    environment.build_array(values.values().rev().map(CowValue::as_value))?
                 }
-                _ => values.values().map(CowValue::as_value).collect(),
+                _ => environment.build_array(values.values().map(CowValue::as_value))?,
             },
         };
-        self.scope.environment.check_computed_value(result.as_value())?;
+        environment.check_computed_value(result.as_value())?;
         Ok(if result.as_value().is_missing() { CowValue::NULL } else { result })
     }
 }

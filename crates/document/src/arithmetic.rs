@@ -126,6 +126,10 @@ impl Summation {
         }
     }
 
+    pub fn has_decimal(&self) -> bool {
+        self.decimal_total.is_some()
+    }
+
     pub fn get_mean(&self) -> Value<'static> {
         if self.count == 0 { Value::Null } else { Arithmetic::Divide.apply(self.get_total(), self.count.into()) }
     }

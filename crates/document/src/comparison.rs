@@ -1,6 +1,7 @@
 //! MongoDB's total order over values of all types. `key_encoding` produces the same order.
 
 use std::cmp::Ordering;
+use std::convert::Infallible;
 
 use crate::key_encoding::encode_key;
 use crate::{Collation, Document, Value};
@@ -67,21 +68,44 @@ impl Value<'_> {
 
 #[inline]
 pub fn compare_values(left: Value<'_>, right: Value<'_>, collation: Option<&Collation>) -> Ordering {
-    match (left.as_integer(), right.as_integer()) {
-        (Some(left), Some(right)) => left.cmp(&right),
-        _ => compare_non_integers(left, right, collation),
+    let Ok(ordering) = compare_metered::<Infallible>(left, right, collation, &|_, _, _| Ok(()));
+    ordering
+}
+
+/// Calls `charge` before it compares two values or two elements, with the number of name bytes that it compares.
+#[inline]
+pub(crate) fn compare_metered<E>(
+    left: Value<'_>,
+    right: Value<'_>,
+    collation: Option<&Collation>,
+    charge: &impl Fn(Value<'_>, Value<'_>, usize) -> Result<(), E>,
+) -> Result<Ordering, E> {
+    charge(left, right, 0)?;
+    compare_contents(left, right, collation, charge)
+}
+
+#[inline]
+fn compare_contents<E>(
+    left: Value<'_>,
+    right: Value<'_>,
+    collation: Option<&Collation>,
+    charge: &impl Fn(Value<'_>, Value<'_>, usize) -> Result<(), E>,
+) -> Result<Ordering, E> {
+    match (left, right, left.as_integer().zip(right.as_integer())) {
+        (.., Some((left, right))) => Ok(left.cmp(&right)),
+        (Value::Document(left), Value::Document(right), _) => compare_containers(left, right, true, collation, charge),
+        (Value::Array(left), Value::Array(right), _) => compare_containers(left, right, false, collation, charge),
+        _ => Ok(compare_scalars(left, right, collation)),
     }
 }
 
-fn compare_non_integers(left: Value<'_>, right: Value<'_>, collation: Option<&Collation>) -> Ordering {
+fn compare_scalars(left: Value<'_>, right: Value<'_>, collation: Option<&Collation>) -> Ordering {
     use Value::*;
     left.get_type_rank().cmp(&right.get_type_rank()).then_with(|| match (left, right) {
         (String(left) | Symbol(left), String(right) | Symbol(right)) => match collation {
             Some(collation) => collation.compare_strings(left, right),
             None => left.cmp(right),
         },
-        (Document(left), Document(right)) => compare_containers(left, right, true, collation),
-        (Array(left), Array(right)) => compare_containers(left, right, false, collation),
         (Binary(left_subtype, left), Binary(right_subtype, right)) => {
             (left.len(), left_subtype, left).cmp(&(right.len(), right_subtype, right))
         }
@@ -107,21 +131,25 @@ fn to_exact_f64(value: Value<'_>) -> Option<f64> {
     }
 }
 
-fn compare_containers(
+fn compare_containers<E>(
     left: Document<'_>,
     right: Document<'_>,
     has_names: bool,
     collation: Option<&Collation>,
-) -> Ordering {
+    charge: &impl Fn(Value<'_>, Value<'_>, usize) -> Result<(), E>,
+) -> Result<Ordering, E> {
     let mut right_fields = right.iter();
     for (left_name, left_value) in left.iter() {
-        let Some((right_name, right_value)) = right_fields.next() else { return Ordering::Greater };
-        let ordering = (left_value.get_type_rank().cmp(&right_value.get_type_rank()))
-            .then_with(|| if has_names { left_name.cmp(right_name) } else { Ordering::Equal })
-            .then_with(|| compare_values(left_value, right_value, collation));
+        let Some((right_name, right_value)) = right_fields.next() else { return Ok(Ordering::Greater) };
+        charge(left_value, right_value, left_name.len() + right_name.len())?;
+        let mut ordering = (left_value.get_type_rank().cmp(&right_value.get_type_rank()))
+            .then_with(|| if has_names { left_name.cmp(right_name) } else { Ordering::Equal });
+        if ordering.is_eq() {
+            ordering = compare_contents(left_value, right_value, collation, charge)?;
+        }
         if ordering.is_ne() {
-            return ordering;
+            return Ok(ordering);
         }
     }
-    if right_fields.next().is_some() { Ordering::Less } else { Ordering::Equal }
+    Ok(if right_fields.next().is_some() { Ordering::Less } else { Ordering::Equal })
 }

@@ -91,6 +91,14 @@ pub(crate) fn parse_decimal(text: &str) -> Option<Decimal128> {
     create_context().parse(text).ok()
 }
 
+/// Like `parse_decimal`, but refuses overflow, underflow, signaling NaNs and NaNs with a payload.
+pub(crate) fn parse_representable_decimal(text: &str) -> Option<Decimal128> {
+    let mut context = create_context();
+    let number = context.parse(text).ok()?;
+    let is_plain = !number.is_nan() || text.trim_start_matches(['+', '-']).eq_ignore_ascii_case("nan");
+    (is_plain && !context.status().overflow() && !context.status().underflow()).then_some(number)
+}
+
 /// Converts a number of any type. Like MongoDB, it gives a double 15 significant digits.
 pub(crate) fn from_number(value: Value<'_>) -> Decimal128 {
     match value {

@@ -1,10 +1,18 @@
 //! What evaluation needs besides a document: time, randomness, variables, and the accounts of work and memory.
+//!
+//! # Invariants
+//! - Until a statement has announced a blocking call, it reports work about every millisecond or more often. Loops
+//!   report as they go. A single pass over a value may report once, because the value is small: a statement announces
+//!   a blocking call before it reads a large command or row, holds much memory, or charges much work in one piece.
+//! - After that, only single passes over a value run without a report, so it can still be cancelled.
+//! - Memory is reserved before it is allocated. A buffer that grows by doubling is counted by its length.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 
-use crate::key_encoding::{KeyBuffer, encode_key};
-use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value, compare_values};
+use crate::comparison::compare_metered;
+use crate::key_encoding::{KeyBuffer, append_key_metered};
+use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value};
 
 /// Work is reported to the meter once this much has accumulated.
 pub(crate) const WORK_REPORT_INTERVAL_NS: usize = 20_000;
@@ -13,6 +21,8 @@ const MAX_NONBLOCKING_WORK_NS: usize = 300_000;
 /// Beyond this, growing or freeing a statement's buffers can take a millisecond, so all of it is a blocking call.
 const MAX_NONBLOCKING_MEMORY_BYTES: usize = 2 << 20;
 
+/// A statement with a larger command, or that reads a larger row, is a blocking call.
+pub const MAX_NONBLOCKING_INPUT_BYTES: usize = 256 << 10;
 /// A statement may use this much memory without a reservation.
 pub const UNRESERVED_MEMORY_BYTES: usize = 256 << 10;
 
@@ -28,7 +38,7 @@ pub trait ResourceMeter {
     fn reserve_memory(&self, total_bytes: usize) -> Result<()>;
 }
 
-/// A function that receives work in microseconds.
+/// A function that receives work in microseconds, for a caller that is not on an event loop and limits only work.
 impl<F: Fn(u64) -> Result<()>> ResourceMeter for F {
     fn charge_work_ns(&self, duration_ns: u64) -> Result<()> {
         self(duration_ns / 1000)
@@ -50,11 +60,13 @@ pub struct Environment<'a> {
     meter: &'a dyn ResourceMeter,
     unreported_work_ns: Cell<usize>,
     max_memory_bytes: usize,
-    /// The part of `max_memory_bytes` that the meter has granted.
+    /// The memory that the meter has granted, within the limit.
     granted_memory_bytes: Cell<usize>,
-    /// The sum of the `MemoryReservation`s and of `retained_memory_bytes`.
+    /// The sum of the `MemoryReservation`s, `retained_memory_bytes` and `reply_memory_bytes`.
     used_memory_bytes: Cell<usize>,
     retained_memory_bytes: Cell<usize>,
+    /// The part of `used_memory_bytes` that does not count toward `max_memory_bytes`.
+    reply_memory_bytes: Cell<usize>,
     is_blocking: Cell<bool>,
     is_parsing_stored_definitions: Cell<bool>,
     has_clock_dependency: Cell<bool>,
@@ -80,6 +92,7 @@ impl<'a> Environment<'a> {
             granted_memory_bytes: Cell::new(max_memory_bytes.min(UNRESERVED_MEMORY_BYTES)),
             used_memory_bytes: Cell::new(0),
             retained_memory_bytes: Cell::new(0),
+            reply_memory_bytes: Cell::new(0),
             is_blocking: Cell::new(false),
             is_parsing_stored_definitions: Cell::new(false),
             has_clock_dependency: Cell::new(false),
@@ -168,11 +181,6 @@ impl<'a> Environment<'a> {
         self.has_clock_dependency.take()
     }
 
-    /// Accounts for sorting `item_count` items whose keys have `key_bytes` in all.
-    pub fn charge_sort(&self, item_count: usize, key_bytes: usize) -> Result<()> {
-        self.charge_work((item_count * 15 + key_bytes / 16) * item_count.max(1).ilog2() as usize)
-    }
-
     /// Fails if `additional_bytes` on top of the reserved memory would exceed the limit.
     #[inline]
     pub fn check_memory(&self, additional_bytes: usize) -> Result<()> {
@@ -182,7 +190,8 @@ impl<'a> Environment<'a> {
 
     #[cold]
     fn extend_grant(&self, total_bytes: usize) -> Result<()> {
-        if total_bytes > self.max_memory_bytes {
+        let max_bytes = self.max_memory_bytes.saturating_add(self.reply_memory_bytes.get());
+        if total_bytes > max_bytes {
             fail!(
                 ExceededMemoryLimit,
                 "the statement's intermediate results exceed max_memory_bytes={}; add an index, a filter or a limit",
@@ -193,8 +202,10 @@ impl<'a> Environment<'a> {
             self.begin_blocking_call()?;
         }
         // The margin keeps the number of calls logarithmic.
-        let granted_bytes = self.max_memory_bytes.min(total_bytes + UNRESERVED_MEMORY_BYTES.max(total_bytes / 8));
-        self.meter.reserve_memory(granted_bytes)?;
+        let granted_bytes = max_bytes.min(total_bytes + UNRESERVED_MEMORY_BYTES.max(total_bytes / 8));
+        if granted_bytes > UNRESERVED_MEMORY_BYTES {
+            self.meter.reserve_memory(granted_bytes)?;
+        }
         self.granted_memory_bytes.set(granted_bytes);
         Ok(())
     }
@@ -208,16 +219,24 @@ impl<'a> Environment<'a> {
         Ok(())
     }
 
+    /// Reserves memory for a part of the reply, whose size has its own limit, until the statement ends.
+    #[inline]
+    pub fn reserve_reply_memory(&self, size_bytes: usize) -> Result<()> {
+        self.reply_memory_bytes.update(|reply_bytes| reply_bytes + size_bytes);
+        self.used_memory_bytes.update(|used_bytes| used_bytes + size_bytes);
+        self.check_memory(0)
+    }
+
     /// Returns how much more memory the statement's own limit allows.
     pub fn get_available_memory_bytes(&self) -> usize {
-        self.max_memory_bytes.saturating_sub(self.used_memory_bytes.get())
+        self.max_memory_bytes.saturating_sub(self.used_memory_bytes.get() - self.reply_memory_bytes.get())
     }
 
     /// Accounts for parsing one node of a specification, which can be much larger in memory than in the command.
     #[inline]
     pub(crate) fn charge_syntax_node(&self) -> Result<()> {
         self.retain_memory(128)?;
-        self.charge_work(50)
+        self.charge_work(100)
     }
 
     /// Runs `function`, and then releases the memory that it has retained.
@@ -233,10 +252,11 @@ impl<'a> Environment<'a> {
     /// Accounts for a newly built value, and checks that its size and depth are safe to process further.
     pub(crate) fn check_computed_value(&self, value: Value<'_>) -> Result<()> {
         self.check_memory(value.get_payload_bytes())?;
+        self.charge_work(30 + value.get_payload_bytes() / 2)?;
         if value.as_container().is_some_and(|container| container.exceeds_depth(MAX_COMMAND_DEPTH)) {
             fail!(Overflow, "a computed value exceeds the nesting depth limit of {MAX_COMMAND_DEPTH} levels");
         }
-        self.charge_work(30 + value.get_payload_bytes() / 4)
+        Ok(())
     }
 
     pub fn get_used_memory_bytes(&self) -> usize {
@@ -284,6 +304,12 @@ impl MemoryReservation<'_> {
     }
 
     #[inline]
+    pub fn resize(&mut self, size_bytes: usize) -> Result<()> {
+        self.shrink(self.size_bytes.saturating_sub(size_bytes));
+        self.grow(size_bytes - self.size_bytes)
+    }
+
+    #[inline]
     pub fn shrink(&mut self, size_bytes: usize) {
         self.size_bytes -= size_bytes;
         self.environment.used_memory_bytes.update(|used_bytes| used_bytes - size_bytes);
@@ -323,75 +349,78 @@ impl<'a> Scope<'a> {
         Self { variables, parent: Some(self), ..*self }
     }
 
-    pub(crate) fn find_variable(&self, name: &[u8]) -> Option<Value<'a>> {
+    pub(crate) fn find_variable(&self, name: &[u8]) -> Result<Option<Value<'a>>> {
+        self.environment.charge_work(2 + self.variables.len() * (2 + name.len() / 16))?;
         match self.variables.iter().rfind(|variable| variable.0 == name) {
-            Some((_, value)) => Some(value.as_value()),
-            None => self.parent?.find_variable(name),
+            Some((_, value)) => Ok(Some(value.as_value())),
+            None => self.parent.map_or(Ok(None), |parent| parent.find_variable(name)),
         }
     }
 
-    /// Accounts for comparing or encoding a value with `payload_bytes`.
+    /// Accounts for comparing or encoding `value`, without its elements. `other_bytes` are allocated meanwhile.
     #[inline]
-    pub(crate) fn charge_comparison(&self, payload_bytes: usize) -> Result<()> {
-        self.environment.charge_work(10 + if self.collation.is_some() { payload_bytes * 16 } else { payload_bytes / 2 })
+    fn charge_scalar(&self, value: Value<'_>, other_bytes: usize) -> Result<()> {
+        let size_bytes = match (value, self.collation) {
+            (Value::String(text) | Value::Symbol(text), Some(_)) => {
+                self.environment.charge_work(100 + 30 * text.len())?;
+                // The collator buffers 8 bytes per collation element, and a character can expand to 18 of them.
+                text.len() * if text.is_ascii() { 16 } else { 64 }
+            }
+            // A decimal is converted to a double and back through text.
+            (Value::Decimal(_), _) => return self.environment.charge_work(1000),
+            (Value::Document(_) | Value::Array(_), _) => 0,
+            _ => value.get_payload_bytes(),
+        };
+        self.environment.charge_work(15 + size_bytes / 2)?;
+        self.environment.check_memory(other_bytes + size_bytes)
     }
 
     #[inline]
     pub fn compare_values(&self, left: Value<'_>, right: Value<'_>) -> Result<Ordering> {
-        self.charge_comparison(left.get_payload_bytes().min(right.get_payload_bytes()))?;
-        Ok(compare_values(left, right, self.collation))
+        if let (Some(left), Some(right)) = (left.as_integer(), right.as_integer()) {
+            return self.environment.charge_work(5).map(|()| left.cmp(&right));
+        }
+        compare_metered(left, right, self.collation, &|left, right, name_bytes| match (left, right) {
+            (Value::Decimal(_), _) | (_, Value::Decimal(_)) => self.environment.charge_work(2000),
+            (Value::Document(_) | Value::Array(_), _) => self.environment.charge_work(10 + name_bytes / 4),
+            _ if self.collation.is_some() => self.charge_scalar(left, 0).and(self.charge_scalar(right, 0)),
+            _ => self
+                .environment
+                .charge_work(10 + name_bytes / 4 + left.get_payload_bytes().min(right.get_payload_bytes()) / 16),
+        })
     }
 
+    /// Like `key_encoding::append_key`, with the scope's collation.
     #[inline]
-    pub fn charge_encoding(&self, value: Value<'_>) -> Result<()> {
-        // A decimal is converted to a double and back through text.
-        self.environment.charge_work(if matches!(value, Value::Decimal(_)) { 1000 } else { 30 })?;
-        self.charge_comparison(value.get_payload_bytes())
+    pub fn append_key(&self, key: &mut KeyBuffer, value: Value<'_>, is_descending: bool) -> Result<()> {
+        append_key_metered(key, value, is_descending, self.collation, &|value, name_bytes, key_bytes| {
+            self.environment.charge_work(name_bytes)?;
+            self.charge_scalar(value, key_bytes + name_bytes)
+        })
     }
 
     pub fn encode_key(&self, value: Value<'_>) -> Result<KeyBuffer> {
-        self.charge_encoding(value)?;
-        Ok(encode_key(value, self.collation))
-    }
-}
-
-/// A set of values under the scope's equality, which counts toward the statement's memory limit.
-pub(crate) struct ValueSet<'a> {
-    scope: &'a Scope<'a>,
-    keys: std::collections::BTreeSet<KeyBuffer>,
-    memory: MemoryReservation<'a>,
-}
-
-impl<'a> ValueSet<'a> {
-    pub fn new(scope: &'a Scope<'a>) -> Self {
-        Self { scope, keys: Default::default(), memory: scope.environment.create_reservation() }
+        let mut key = KeyBuffer::new();
+        self.append_key(&mut key, value, false).map(|()| key)
     }
 
-    pub fn from_array(array: crate::Document<'_>, scope: &'a Scope<'a>) -> Result<Self> {
-        let mut set = Self::new(scope);
-        for value in array.iter_values() {
-            set.insert(value)?;
+    /// Returns the number of the sorted `values` that are less than `value`, or not greater if `includes_equal`.
+    pub(crate) fn count_preceding(
+        &self,
+        values: &[Value<'_>],
+        value: Value<'_>,
+        includes_equal: bool,
+    ) -> Result<usize> {
+        let mut range = 0..values.len();
+        while !range.is_empty() {
+            let middle = range.start.midpoint(range.end);
+            let ordering = self.compare_values(values[middle], value)?;
+            range = if ordering.is_lt() || (includes_equal && ordering.is_eq()) {
+                middle + 1..range.end
+            } else {
+                range.start..middle
+            };
         }
-        Ok(set)
-    }
-
-    /// Returns whether `value` is new.
-    pub fn insert(&mut self, value: Value<'_>) -> Result<bool> {
-        self.scope.environment.charge_work(100)?;
-        let key = self.scope.encode_key(value)?;
-        let size_bytes = size_of::<KeyBuffer>() + key.len();
-        let is_new = self.keys.insert(key);
-        if is_new {
-            self.memory.grow(size_bytes)?;
-        }
-        Ok(is_new)
-    }
-
-    pub fn contains(&self, value: Value<'_>) -> Result<bool> {
-        Ok(self.keys.contains(&self.scope.encode_key(value)?))
-    }
-
-    pub fn is_subset(&self, other: &Self) -> bool {
-        self.keys.is_subset(&other.keys)
+        Ok(range.start)
     }
 }

@@ -5,9 +5,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::environment::ValueSet;
+use crate::ValueSet;
 use crate::filter::{TypeSet, try_all, try_any};
-use crate::{ArrayWriter, Comparison, CowValue, Document, Regex, Result, Scope, Value, Writer, decimal, to_text};
+use crate::{
+    ArrayBuilder, Comparison, CowValue, Document, Regex, Result, Scope, Value, Writer, decimal, measure_key_comparison,
+    to_text,
+};
 
 pub struct JsonSchema<'a> {
     /// Each rule with its keyword and the keyword's value.
@@ -67,7 +70,10 @@ impl<'a> JsonSchema<'a> {
             }
             keywords.push(keyword);
             scope.environment.charge_syntax_node()?;
-            scope.environment.charge_work(value.get_payload_bytes())?;
+            // The lists of names, values and schemas, without the nested schemas' own keywords.
+            let item_count = value.as_container().map_or(0, |items| items.iter_elements().count());
+            scope.environment.retain_memory(64 * item_count)?;
+            scope.environment.charge_work(100 * item_count)?;
             rules.extend(Self::parse_rule(keyword, value, specification, scope)?.map(|rule| (keyword, value, rule)));
         }
         Ok(Self { rules })
@@ -97,15 +103,19 @@ impl<'a> JsonSchema<'a> {
             "type" | "bsonType" if value == Value::Array(Document::EMPTY) => {
                 fail!(FailedToParse, "$jsonSchema keyword '{keyword}' must name at least one type")
             }
-            "bsonType" => Rule::Type(TypeSet::parse(value.iter_flattened())?),
+            "bsonType" => Rule::Type(TypeSet::parse(value.iter_flattened(), scope)?),
             "type" if !siblings.get("bsonType").is_missing() => {
                 fail!(FailedToParse, "$jsonSchema cannot have both 'type' and 'bsonType'")
             }
             "type" => {
                 let names = value.iter_flattened().map(convert_json_type).collect::<Result<Vec<_>>>()?;
-                Rule::Type(TypeSet::parse(names.into_iter())?)
+                Rule::Type(TypeSet::parse(names.into_iter(), scope)?)
             }
-            "enum" => Rule::Enum(require_nonempty_array(keyword, value)?.iter_values().map(sort_fields).collect()),
+            "enum" => {
+                scope.environment.retain_memory(value.get_payload_bytes())?;
+                let candidates = require_nonempty_array(keyword, value)?.iter_values();
+                Rule::Enum(candidates.map(|candidate| sort_fields(candidate, scope)).collect::<Result<_>>()?)
+            }
             "minimum" | "maximum" | "multipleOf" if !value.is_number() => return Err(build_type_error("a number")),
             "minimum" if siblings.get("exclusiveMinimum").is_truthy() => Rule::Bound(Comparison::Greater),
             "minimum" => Rule::Bound(Comparison::GreaterOrEqual),
@@ -130,7 +140,7 @@ impl<'a> JsonSchema<'a> {
             "pattern" => {
                 Rule::Pattern(Regex::compile_retained(value.require_str(keyword)?.as_bytes(), b"", scope.environment)?)
             }
-            "required" => parse_required(keyword, value)?,
+            "required" => parse_required(keyword, value, scope)?,
             "properties" => {
                 let properties = value.require_document(keyword)?.iter();
                 Rule::Properties(
@@ -147,7 +157,8 @@ impl<'a> JsonSchema<'a> {
             "dependencies" => {
                 let dependencies = value.require_document(keyword)?.iter().map(|(name, child)| match child {
                     Value::Array(_) => {
-                        Ok((name, Self { rules: vec![(keyword, value, parse_required(keyword, child)?)] }))
+                        scope.environment.charge_syntax_node()?;
+                        Ok((name, Self { rules: vec![(keyword, value, parse_required(keyword, child, scope)?)] }))
                     }
                     _ => Ok((name, parse_child(child)?)),
                 });
@@ -177,13 +188,16 @@ impl<'a> JsonSchema<'a> {
 
     pub fn find_violation(&self, value: Value<'_>, scope: &Scope<'_>) -> Result<Option<Violation<'a>>> {
         let scope = &Scope::new(scope.environment, None, &[]);
+        scope.environment.charge_work(5)?;
         for &(keyword, specified_value, ref rule) in &self.rules {
             scope.environment.charge_work(15 + value.get_payload_bytes() / 16)?;
             let build_violation = || Violation { path: String::new(), keyword, specified_value };
             if let (Rule::Required(names), Value::Document(document)) = (rule, value) {
-                scope.environment.charge_work(names.len() * (20 + value.get_payload_bytes() / 32))?;
-                if let Some(name) = names.iter().find(|name| document.get(name).is_missing()) {
-                    return Ok(Some(build_violation().prepend_component(name)));
+                for name in names {
+                    scope.environment.charge_work(20 + (value.get_payload_bytes() + name.len()) / 32)?;
+                    if document.get(name).is_missing() {
+                        return Ok(Some(build_violation().prepend_component(name)));
+                    }
                 }
             } else if !rule.accepts_value(value, specified_value, scope)? {
                 return Ok(Some(build_violation()));
@@ -205,11 +219,13 @@ impl<'a> JsonSchema<'a> {
         let mut is_violated = |schema: &Self, name: Option<&[u8]>, child: Value<'_>| {
             scope.environment.charge_work(15)?;
             let Some(found) = schema.find_violation(child, scope)? else { return Ok(false) };
+            scope.environment.charge_work(50 + found.path.len() / 2)?;
             violation = Some(name.into_iter().fold(found, Violation::prepend_component));
             Ok(true)
         };
         match (rule, value) {
             (Rule::Properties(schemas), Value::Document(document)) => try_any(document.iter(), |(name, child)| {
+                scope.environment.charge_work(20)?;
                 try_any(schemas.get(name), |schema| is_violated(schema, Some(name), child))
             }),
             (Rule::PatternProperties(schemas), Value::Document(document)) => {
@@ -225,7 +241,7 @@ impl<'a> JsonSchema<'a> {
                 })
             }
             (Rule::Dependencies(schemas), Value::Document(document)) => try_any(schemas, |(name, schema)| {
-                scope.environment.charge_work(value.get_payload_bytes() / 32)?;
+                scope.environment.charge_work(10 + value.get_payload_bytes() / 32)?;
                 Ok(!document.get(name).is_missing() && is_violated(schema, None, value)?)
             }),
             (Rule::Items(start, schema), Value::Array(array)) => {
@@ -241,6 +257,7 @@ impl<'a> JsonSchema<'a> {
     }
 
     fn declares_property(&self, name: &[u8], scope: &Scope<'_>) -> Result<bool> {
+        scope.environment.charge_work(30)?;
         try_any(&self.rules, |(_, _, rule)| match rule {
             Rule::Properties(schemas) => Ok(schemas.contains_key(name)),
             Rule::PatternProperties(schemas) => try_any(schemas, |(regex, _)| regex.is_match(name, scope.environment)),
@@ -254,7 +271,7 @@ impl Rule<'_> {
         Ok(match (self, value) {
             (Self::Type(types), _) => types.contains(value),
             (Self::Enum(candidates), _) => {
-                let value = sort_fields(value);
+                let value = sort_fields(value, scope)?;
                 try_any(candidates, |candidate| {
                     Ok(scope.compare_values(candidate.as_value(), value.as_value())?.is_eq())
                 })?
@@ -263,7 +280,7 @@ impl Rule<'_> {
                 !value.is_nan() && comparison.accepts_ordering(scope.compare_values(value, specified_value)?)
             }
             (Self::MultipleOf, _) if value.is_number() => {
-                scope.environment.charge_work(500)?;
+                scope.environment.charge_work(1500)?;
                 let remainder = decimal::from_number(value) % decimal::from_number(specified_value);
                 // The decimal remainder is NaN if the quotient has more than 34 digits.
                 let double_remainder = value.to_f64().zip(specified_value.to_f64()).map(|(left, right)| left % right);
@@ -279,7 +296,7 @@ impl Rule<'_> {
             (Self::Pattern(regex), Value::String(text)) => regex.is_match(text, scope.environment)?,
             (Self::UniqueItems, Value::Array(array)) => {
                 let mut set = ValueSet::new(scope);
-                try_all(array.iter_values(), |element| set.insert(sort_fields(element).as_value()))?
+                try_all(array.iter_values(), |element| set.insert(sort_fields(element, scope)?.as_value()))?
             }
             (Self::MatchCount(range, schemas), _) => {
                 let matches =
@@ -298,10 +315,14 @@ fn require_nonempty_array<'a>(keyword: &str, value: Value<'a>) -> Result<Documen
     }
 }
 
-fn parse_required<'a>(keyword: &str, value: Value<'a>) -> Result<Rule<'a>> {
+fn parse_required<'a>(keyword: &str, value: Value<'a>, scope: &Scope<'_>) -> Result<Rule<'a>> {
     let names = require_nonempty_array(keyword, value)?.iter_values();
-    let names = names.map(|name| name.require_str(keyword).map(str::as_bytes)).collect::<Result<Vec<_>>>()?;
-    if names.iter().collect::<std::collections::BTreeSet<_>>().len() < names.len() {
+    let names =
+        names.map(|name| scope.environment.charge_retained_value().and(name.require_str(keyword)).map(str::as_bytes));
+    let names = names.collect::<Result<Vec<_>>>()?;
+    let scope = Scope::new(scope.environment, None, &[]);
+    let mut distinct_names = ValueSet::new(&scope);
+    if !try_all(&names, |name| distinct_names.insert(Value::String(name)))? {
         fail!(FailedToParse, "$jsonSchema keyword '{keyword}' has duplicate names: {value}");
     }
     Ok(Rule::Required(names))
@@ -327,20 +348,34 @@ fn convert_json_type(name: Value<'_>) -> Result<Value<'_>> {
 }
 
 /// Sorts the fields of all documents in `value` by name, because JSON Schema's equality ignores their order.
-fn sort_fields(value: Value<'_>) -> CowValue<'_> {
-    match value {
+fn sort_fields<'v>(value: Value<'v>, scope: &Scope<'_>) -> Result<CowValue<'v>> {
+    let environment = scope.environment;
+    Ok(match value {
         Value::Document(document) => {
-            let mut writer = Writer::default();
-            for (name, child) in document.iter().collect::<BTreeMap<_, _>>() {
-                writer.append(name, sort_fields(child).as_value());
+            let (mut fields, mut memory) = (Vec::new(), environment.create_reservation());
+            memory.grow(document.as_bytes().len())?;
+            for field in document.iter() {
+                memory.grow(size_of_val(&field))?;
+                environment.charge_work(15)?;
+                fields.push(field);
+            }
+            environment.sort_items(
+                &mut fields,
+                |field| measure_key_comparison(field.0),
+                |left, right| left.0.cmp(right.0),
+            )?;
+            let mut writer = Writer::with_capacity(document.as_bytes().len());
+            for (name, child) in fields {
+                environment.charge_work(15 + (name.len() + child.get_payload_bytes()) / 8)?;
+                writer.append(name, sort_fields(child, scope)?.as_value());
             }
             writer.into_value()
         }
         Value::Array(array) => {
-            let mut writer = ArrayWriter::default();
-            array.iter_values().for_each(|child| writer.push(sort_fields(child).as_value()));
-            writer.into_value()
+            let mut builder = ArrayBuilder::new(environment);
+            array.iter_values().try_for_each(|child| builder.push(sort_fields(child, scope)?.as_value()))?;
+            builder.into_value()
         }
         _ => value.into(),
-    }
+    })
 }

@@ -18,6 +18,8 @@
 //! few bytes as possible. A fractional or larger number continues with the largest double that does not exceed it,
 //! then 0x00 if that is exact, or 0x01 and the normalized decimal. The bytes of negative numbers are inverted.
 
+use std::convert::Infallible;
+
 use smallvec::SmallVec;
 
 use crate::decimal::{self, Magnitude};
@@ -33,17 +35,38 @@ const LARGE_LENGTH: u8 = 9;
 
 pub fn encode_key(value: Value<'_>, collation: Option<&Collation>) -> KeyBuffer {
     let mut key = KeyBuffer::new();
-    append_ascending(&mut key, value, collation);
+    append_key(&mut key, value, false, collation);
     key
 }
 
+/// For a value of bounded size. `Scope::append_key` accounts for any value.
 #[inline]
 pub fn append_key(key: &mut KeyBuffer, value: Value<'_>, is_descending: bool, collation: Option<&Collation>) {
+    let Ok(()) = append_key_metered::<Infallible>(key, value, is_descending, collation, &|_, _, _| Ok(()));
+}
+
+/// Calls `charge` before it encodes a value or an element, with the lengths of the element's name and of `key`.
+#[inline]
+pub(crate) fn append_key_metered<E>(
+    key: &mut KeyBuffer,
+    value: Value<'_>,
+    is_descending: bool,
+    collation: Option<&Collation>,
+    charge: &impl Fn(Value<'_>, usize, usize) -> Result<(), E>,
+) -> Result<(), E> {
     let start = key.len();
-    append_ascending(key, value, collation);
+    charge(value, 0, start)?;
+    append_ascending(key, value, collation, charge)?;
     if is_descending {
         invert_bytes(&mut key[start..]);
     }
+    Ok(())
+}
+
+/// Returns the memory that `key` takes outside its `KeyBuffer`.
+#[inline]
+pub fn measure_heap_bytes(key: &KeyBuffer) -> usize {
+    if key.spilled() { key.capacity() } else { 0 }
 }
 
 /// Returns the lowest and the highest first byte of the values that a range predicate on `value` can match.
@@ -67,9 +90,15 @@ fn invert_bytes(bytes: &mut [u8]) {
     bytes.iter_mut().for_each(|byte| *byte = !*byte);
 }
 
-fn append_ascending(key: &mut KeyBuffer, value: Value<'_>, collation: Option<&Collation>) {
+fn append_ascending<E>(
+    key: &mut KeyBuffer,
+    value: Value<'_>,
+    collation: Option<&Collation>,
+    charge: &impl Fn(Value<'_>, usize, usize) -> Result<(), E>,
+) -> Result<(), E> {
     if value.is_number() {
-        return append_number(key, value);
+        append_number(key, value);
+        return Ok(());
     }
     key.push(value.get_type_rank());
     match value {
@@ -79,11 +108,12 @@ fn append_ascending(key: &mut KeyBuffer, value: Value<'_>, collation: Option<&Co
         },
         Value::Document(container) | Value::Array(container) => {
             for (name, child) in container.iter() {
+                charge(child, name.len(), key.len())?;
                 if matches!(value, Value::Document(_)) {
                     key.push(child.get_type_rank());
                     append_string(key, name);
                 }
-                append_ascending(key, child, collation);
+                append_ascending(key, child, collation, charge)?;
             }
             key.push(0);
         }
@@ -101,6 +131,7 @@ fn append_ascending(key: &mut KeyBuffer, value: Value<'_>, collation: Option<&Co
         }
         _ => {}
     }
+    Ok(())
 }
 
 fn append_string(key: &mut KeyBuffer, mut text: &[u8]) {

@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 
-use crate::key_encoding::{KeyBuffer, append_key};
+use crate::key_encoding::KeyBuffer;
 use crate::path::{follow_path, parse_array_index, split_path, validate_field_path};
 use crate::{Document, ErrorCode, OwnedValue, Result, Scope, Value, Writer, to_text};
 
@@ -95,14 +95,13 @@ impl<'a> KeyPattern<'a> {
         scope: &Scope<'_>,
         visit: &mut dyn FnMut(KeyBuffer) -> Result<()>,
     ) -> Result<u32> {
-        scope.environment.charge_work(self.fields.len() * (document.as_bytes().len() / 32))?;
-        self.visit_tuples(document, &mut |tuple| visit(self.encode_tuple(tuple, prefix, scope)?))
+        self.visit_tuples(document, scope, &mut |tuple| visit(self.encode_tuple(tuple, prefix, scope)?))
     }
 
     /// Returns a document of the paths and values from which `generate_keys` built `key`, without a prefix.
     pub fn find_key_values(&self, document: Document<'_>, key: &[u8], scope: &Scope<'_>) -> Result<OwnedValue> {
         let mut writer = None;
-        self.visit_tuples(document, &mut |tuple| {
+        self.visit_tuples(document, scope, &mut |tuple| {
             if writer.is_none() && *self.encode_tuple(tuple, &[], scope)? == *key {
                 let writer = writer.insert(Writer::default());
                 self.fields.iter().zip(tuple).for_each(|(field, state)| writer.append(field.path, state.get_value()));
@@ -116,25 +115,25 @@ impl<'a> KeyPattern<'a> {
     fn encode_tuple(&self, tuple: &[Progress<'_>], prefix: &[u8], scope: &Scope<'_>) -> Result<KeyBuffer> {
         let mut key = KeyBuffer::from_slice(prefix);
         for (state, field) in tuple.iter().zip(&self.fields) {
-            scope.charge_encoding(state.get_value())?;
-            append_key(&mut key, state.get_value(), field.is_descending, scope.collation);
+            scope.append_key(&mut key, state.get_value(), field.is_descending)?;
         }
         Ok(key)
     }
 
-    fn visit_tuples(&self, document: Document<'_>, visit: &mut TupleVisitor<'_>) -> Result<u32> {
+    fn visit_tuples(&self, document: Document<'_>, scope: &Scope<'_>, visit: &mut TupleVisitor<'_>) -> Result<u32> {
         let mut multikey_fields = 0;
         let mut states: SmallVec<[Progress<'_>; 4]> = SmallVec::new();
         for (index, field) in self.fields.iter().enumerate() {
+            scope.environment.charge_work(10 + (document.as_bytes().len() + field.path.len()) / 32)?;
             let position = follow_path(document, field.path);
             multikey_fields |= u32::from(matches!(position.0, Value::Array(_) | Value::Undefined)) << index;
             states.push(Progress::new(position));
         }
-        self.expand_arrays(&states, visit)?;
+        self.expand_arrays(&states, scope, visit)?;
         Ok(multikey_fields)
     }
 
-    fn expand_arrays(&self, states: &[Progress<'_>], visit: &mut TupleVisitor<'_>) -> Result<()> {
+    fn expand_arrays(&self, states: &[Progress<'_>], scope: &Scope<'_>, visit: &mut TupleVisitor<'_>) -> Result<()> {
         let mut arrays = states.iter().zip(&self.fields).filter_map(|(state, field)| match state {
             Progress::AtArray(array, _) => Some((*array, field.path)),
             Progress::Complete(_) => None,
@@ -149,13 +148,14 @@ impl<'a> KeyPattern<'a> {
             fail!(CannotIndexParallelArrays, "cannot index or sort parallel arrays [{other_path}] [{path}]");
         }
         for element in array.iter_values().chain(array.is_empty().then_some(Value::Undefined)) {
+            scope.environment.charge_work(states.len() * (10 + (element.get_payload_bytes() + path.len()) / 32))?;
             let element_states = states.iter().map(|&state| match (state, element) {
                 (Progress::Complete(_), _) => state,
                 (Progress::AtArray(_, None), _) => Progress::Complete(element),
                 (Progress::AtArray(_, Some(path)), Value::Document(child)) => Progress::new(follow_path(child, path)),
                 (Progress::AtArray(..), _) => Progress::Complete(Value::Missing),
             });
-            self.expand_arrays(&element_states.collect::<SmallVec<[_; 4]>>(), visit)?;
+            self.expand_arrays(&element_states.collect::<SmallVec<[_; 4]>>(), scope, visit)?;
         }
         Ok(())
     }

@@ -93,7 +93,7 @@ impl<'a, 's> Parser<'a, 's> {
 
     fn add_path(&mut self, node: &mut Node<'a>, path: &'a [u8], value: Value<'a>, depth: usize) -> Result<()> {
         self.scope.environment.charge_syntax_node()?;
-        self.scope.environment.charge_work(2 * node.children.len())?;
+        self.scope.environment.charge_work(node.children.len() * (3 + path.len() / 32))?;
         if depth >= crate::MAX_COMMAND_DEPTH {
             fail!(Overflow, "the projection exceeds the nesting depth limit of {depth} levels");
         }
@@ -221,6 +221,7 @@ impl<'a> Projection<'a> {
         filter: &Filter<'_>,
         scope: &Scope<'_>,
     ) -> Result<()> {
+        scope.environment.prepare_copy(root.as_bytes().len())?;
         let mut projector = Projector { mode: self.mode, root, scope, start_bytes: writer.get_size_bytes(), writer };
         let Some(path) = self.positional_path else { return projector.write_fields(&self.root, root) };
         let Some(position) = filter.find_matched_position(root, scope)? else {
@@ -254,7 +255,7 @@ struct Projector<'a> {
 impl Projector<'_> {
     fn write_fields(&mut self, node: &Node<'_>, document: Document<'_>) -> Result<()> {
         for element in document.iter_elements() {
-            self.scope.environment.charge_work(10 + 2 * node.children.len())?;
+            self.scope.environment.charge_work(10 + node.children.len() * (2 + element.name.len() / 32))?;
             match node.find_action(element.name) {
                 None | Some(Action::Compute(_)) if self.mode == Mode::Include => {}
                 Some(Action::ElementMatch(_)) if self.mode == Mode::Include => {}
@@ -264,7 +265,9 @@ impl Projector<'_> {
             }
         }
         if node.has_computed_fields {
+            self.scope.environment.charge_work(2 * node.children.len())?;
             for (name, action) in node.children.iter().filter(|child| child.1.is_computed()) {
+                self.scope.environment.charge_work(10 + (document.as_bytes().len() + name.len()) / 16)?;
                 let current = document.get(name);
                 if current.is_missing() || (self.mode == Mode::Include && !matches!(action, Action::Nested(_))) {
                     self.write_field(name, current, action)?;
@@ -277,8 +280,11 @@ impl Projector<'_> {
     fn write_field(&mut self, name: &[u8], current: Value<'_>, action: &Action<'_>) -> Result<()> {
         match (action, current) {
             (Action::Compute(expression), _) => {
+                // The output so far stays allocated while the expression is evaluated.
+                let mut memory = self.scope.environment.create_reservation();
+                memory.grow(self.writer.get_size_bytes() - self.start_bytes)?;
                 let value: CowValue<'_> = expression.evaluate(self.root, self.scope)?;
-                self.scope.environment.charge_work(value.as_value().get_payload_bytes() / 8)?;
+                self.scope.environment.prepare_copy(value.as_value().get_payload_bytes() + value.get_heap_bytes())?;
                 self.writer.append(name, value.as_value());
             }
             (Action::Slice { skip, limit }, Value::Array(array)) => {

@@ -115,6 +115,11 @@ impl fmt::Debug for Document<'_> {
     }
 }
 
+/// Iterates over the elements of a document that has neither its length nor its terminator.
+pub(crate) fn iter_elements(bytes: &[u8]) -> impl Iterator<Item = Element<'_>> {
+    Elements(bytes)
+}
+
 #[derive(Clone)]
 struct Elements<'a>(&'a [u8]);
 

@@ -1,8 +1,8 @@
 //! Stable in-memory sorts by encoded key, for documents and for the elements of arrays.
 
-use crate::key_encoding::{KeyBuffer, append_key};
+use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
 use crate::path::get_nested_element;
-use crate::{Environment, KeyPattern, MemoryReservation, Result, Scope, Value};
+use crate::{Environment, KeyPattern, MemoryReservation, Result, Scope, Value, measure_key_comparison};
 
 /// Keeps the `limit` items with the lowest keys, in memory proportional to `limit`.
 pub struct Sorter<'a, T> {
@@ -24,7 +24,7 @@ impl<'a, T> Sorter<'a, T> {
         if self.limit == 0 || (self.has_threshold && key >= self.entries[self.limit - 1].0) {
             return Ok(());
         }
-        let size_bytes = size_of::<(KeyBuffer, T, usize)>() + key.len() + item_bytes;
+        let size_bytes = size_of::<(KeyBuffer, T, usize)>() + measure_heap_bytes(&key) + item_bytes;
         self.memory.grow(size_bytes)?;
         self.entries.push((key, item, size_bytes));
         if self.entries.len() >= self.limit.saturating_mul(2) {
@@ -35,19 +35,19 @@ impl<'a, T> Sorter<'a, T> {
     }
 
     fn sort_and_truncate(&mut self) -> Result<()> {
-        self.environment.charge_sort(self.entries.len(), self.entries.iter().map(|entry| entry.0.len()).sum())?;
-        self.entries.sort_by(|left, right| left.0.cmp(&right.0));
+        let measure_entry = |entry: &(KeyBuffer, T, usize)| measure_key_comparison(&entry.0);
+        self.environment.sort_items(&mut self.entries, measure_entry, |left, right| left.0.cmp(&right.0))?;
         let kept_count = self.limit.min(self.entries.len());
         self.memory.shrink(self.entries.drain(kept_count..).map(|entry| entry.2).sum());
         Ok(())
     }
 
-    /// Returns the items in order. Each releases its memory reservation when it is yielded.
-    pub fn into_sorted(mut self) -> Result<impl Iterator<Item = T>> {
+    /// Returns the items in order. Each releases the reservation of its heap memory when it is yielded.
+    pub fn into_sorted(mut self) -> Result<impl ExactSizeIterator<Item = T>> {
         self.sort_and_truncate()?;
         let mut memory = self.memory;
         Ok(self.entries.into_iter().map(move |(_, item, size_bytes)| {
-            memory.shrink(size_bytes);
+            memory.shrink(size_bytes - size_of::<(KeyBuffer, T, usize)>());
             item
         }))
     }
@@ -71,26 +71,26 @@ impl<'a> ElementOrder<'a> {
         }
     }
 
-    pub fn sort_values<'v>(
+    pub fn sort_values<'v, 's, I: Iterator<Item = Value<'v>>>(
         &self,
-        values: impl Iterator<Item = Value<'v>>,
-        scope: &Scope<'_>,
-    ) -> Result<Vec<Value<'v>>> {
+        values: I,
+        scope: &Scope<'s>,
+    ) -> Result<impl ExactSizeIterator<Item = Value<'v>> + use<'v, 's, I>> {
         let mut sorter = Sorter::new(scope.environment, usize::MAX);
         for value in values {
             let mut key = KeyBuffer::new();
             match self {
-                Self::Values { is_descending } => append_key(&mut key, value, *is_descending, scope.collation),
+                Self::Values { is_descending } => scope.append_key(&mut key, value, *is_descending)?,
                 Self::Fields(pattern) => {
                     for field in &pattern.fields {
+                        scope.environment.charge_work((value.get_payload_bytes() + field.path.len()) / 16)?;
                         let child = get_nested_element(value.as_document().unwrap_or_default(), field.path);
-                        append_key(&mut key, child.replace_missing(Value::Null), field.is_descending, scope.collation);
+                        scope.append_key(&mut key, child.replace_missing(Value::Null), field.is_descending)?;
                     }
                 }
             }
-            scope.charge_comparison(60 + key.len())?;
             sorter.push(key, value, 0)?;
         }
-        Ok(sorter.into_sorted()?.collect())
+        sorter.into_sorted()
     }
 }

@@ -160,7 +160,7 @@ impl<'a> Value<'a> {
     pub fn is_truthy(self) -> bool {
         match self {
             Self::Boolean(flag) => flag,
-            Self::Decimal(_) => !decimal::from_number(self).is_zero(),
+            Self::Decimal(bytes) => decimal::to_integer(bytes) != Some((0, false)),
             _ => !self.is_nullish() && self.to_f64() != Some(0.0),
         }
     }

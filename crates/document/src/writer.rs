@@ -158,6 +158,10 @@ impl ArrayWriter {
         self.writer.get_size_bytes()
     }
 
+    pub(crate) fn iter_values(&self) -> impl Iterator<Item = Value<'_>> {
+        crate::reader::iter_elements(&self.writer.bytes[4..]).map(Element::get_value)
+    }
+
     pub fn into_value(self) -> OwnedValue {
         CowValue::Encoded(0x04, self.writer.into_bytes())
     }
@@ -237,4 +241,10 @@ impl Document<'_> {
             .for_each(|element| writer.append_element(element));
         writer.into_bytes()
     }
+}
+
+/// A finished document is accounted for by its length, so it must not keep much more capacity.
+#[inline]
+pub(crate) fn trim_capacity(bytes: Vec<u8>) -> Vec<u8> {
+    if bytes.capacity() > 2 * bytes.len() { bytes.as_slice().to_vec() } else { bytes }
 }

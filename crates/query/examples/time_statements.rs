@@ -123,13 +123,13 @@ fn time_round(database: &mut Database, command: &[u8]) -> f64 {
 fn main() {
     let name_filter = std::env::args().nth(1).unwrap_or_default();
     let mut database = load_database();
-    println!("{:<26}{:>12}{:>12}{:>12}{:>12}", "statement", "median us", "worst us", "rows read", "work units");
+    println!("{:<26}{:>12}{:>12}{:>12}{:>12}", "statement", "median us", "worst us", "rows read", "work us");
     for (name, command) in build_cases().into_iter().filter(|case| case.0.contains(&name_filter)) {
         let command = command.to_vec().unwrap();
         let mut times_us = [(); ROUND_COUNT].map(|()| time_round(&mut database, &command));
         times_us.sort_by(f64::total_cmp);
         let (median_us, worst_us, keyspace) =
             (times_us[ROUND_COUNT / 2], times_us[ROUND_COUNT - 1], &database.keyspace);
-        println!("{name:<26}{median_us:>12.2}{worst_us:>12.2}{:>12}{:>12}", keyspace.read_count, keyspace.work_units);
+        println!("{name:<26}{median_us:>12.2}{worst_us:>12.2}{:>12}{:>12}", keyspace.read_count, keyspace.work_us);
     }
 }

@@ -35,14 +35,7 @@ pub trait KeyValueAccess {
 
     /// Accounts for an estimated `duration_ns` of work other than reading and writing rows. A statement calls this
     /// or another method at intervals of well under a millisecond, so a caller can measure time here.
-    fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
-        self.charge_work(duration_ns / 1000)
-    }
-
-    /// Superseded by `charge_work_ns`. One unit is about one microsecond.
-    fn charge_work(&mut self, _units: u64) -> Result<(), Interrupt> {
-        Ok(())
-    }
+    fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt>;
 
     /// Precedes work that cannot be interrupted and may take more than a millisecond, such as a library call on a
     /// large input. A caller on an event loop must interrupt the statement and run it again on another thread.
@@ -52,7 +45,7 @@ pub trait KeyValueAccess {
 
     /// Raises the statement's memory reservation to `total_bytes`, before the statement allocates that much. The
     /// reservation never shrinks, and ends with the statement. The first `UNRESERVED_MEMORY_BYTES` need no call.
-    /// It covers the reply, but not the writes, which the caller buffers.
+    /// It covers the reply, by which it can exceed `max_memory_bytes`, but not the writes, which the caller buffers.
     fn reserve_memory(&mut self, _total_bytes: usize) -> Result<(), Interrupt> {
         Ok(())
     }

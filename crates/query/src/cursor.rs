@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearthdb_document::{Document, IndexName, Result, Writer};
+use hearthdb_document::{Document, IndexName, MemoryReservation, Result, Writer};
 
 use crate::scan::Scan;
 use crate::statement::Statement;
@@ -70,13 +70,19 @@ impl Cursor {
     ) -> Result<StatementOutput> {
         let mut batch = Batch::new(statement, "nextBatch", batch_size);
         let pending_results = &self.state.pending_results[self.returned_count..];
-        let appended_count =
-            pending_results.iter().take_while(|result| batch.try_append(Document::new(result))).count();
+        let mut appended_count = 0;
+        while appended_count < pending_results.len()
+            && batch.try_append(Document::new(&pending_results[appended_count]))?
+        {
+            appended_count += 1;
+        }
         if appended_count < pending_results.len() || (batch.is_full() && self.state.scan.is_some()) {
             let cursor = Self { state: self.state.clone(), returned_count: self.returned_count + appended_count };
             return Ok(batch.build_output(&self.state.collection_name, Some(cursor)));
         }
         let command = Document::new(&self.state.command);
+        statement.keyspace.check_input_size(&self.state.command)?;
+        statement.environment.prepare_copy(self.state.scan.as_ref().map_or(0, Scan::get_range_bytes))?;
         statement.variable_seed.set(self.state.variable_seed);
         let scan = self.state.scan.clone().map_or(Ok(None), |scan| resume_scan(command, scan, &mut batch))?;
         Ok(batch.finish(&self.state.collection_name, command, scan))
@@ -96,6 +102,8 @@ pub(crate) struct Batch<'s, 'a> {
     pub is_final: bool,
     pending_results: Vec<Bytes>,
     pending_bytes: usize,
+    /// For the pending results.
+    memory: MemoryReservation<'a>,
 }
 
 impl<'s, 'a> Batch<'s, 'a> {
@@ -113,6 +121,7 @@ impl<'s, 'a> Batch<'s, 'a> {
             is_final: false,
             pending_results: Vec::new(),
             pending_bytes: 0,
+            memory: statement.environment.create_reservation(),
         }
     }
 
@@ -126,18 +135,20 @@ impl<'s, 'a> Batch<'s, 'a> {
     }
 
     #[inline]
-    fn try_append(&mut self, result: Document<'_>) -> bool {
+    fn try_append(&mut self, result: Document<'_>) -> Result<bool> {
         if self.count > 0 && self.reply.get_size_bytes() + result.as_bytes().len() > MAX_RESULT_BYTES {
             self.max_count = self.count;
         }
         if self.is_full() {
-            return false;
+            return Ok(false);
         }
+        self.statement.environment.reserve_reply_memory(result.as_bytes().len() + 8)?;
+        self.statement.environment.charge_work(15 + result.as_bytes().len() / 16)?;
         // The margin is for the end of the reply, which would otherwise double the buffer after a large document.
         self.reply.reserve(result.as_bytes().len() + 256);
         self.reply.append(IndexName::new(self.count), result);
         self.count += 1;
-        true
+        Ok(true)
     }
 
     /// Adds a result, and returns whether more are accepted. `retain` converts a result that the cursor must keep.
@@ -145,9 +156,10 @@ impl<'s, 'a> Batch<'s, 'a> {
     pub fn push(&mut self, result: Document<'_>, retain: impl FnOnce(&[u8]) -> Bytes) -> Result<bool> {
         let size_bytes = result.as_bytes().len();
         self.statement.check_result_size(size_bytes)?;
-        if !self.try_append(result) && !self.is_final {
+        if !self.try_append(result)? && !self.is_final {
             self.pending_bytes += size_of::<Bytes>() + size_bytes;
-            self.statement.environment.check_memory(self.pending_bytes)?;
+            self.memory.grow(size_of::<Bytes>() + size_bytes)?;
+            self.statement.environment.charge_work(15 + size_bytes / 16)?;
             self.pending_results.push(retain(result.as_bytes()));
         }
         Ok(!(self.is_final && self.is_full()))

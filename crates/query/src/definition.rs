@@ -37,6 +37,7 @@ impl Statement<'_> {
     pub fn define_collection(&self, mut record: CollectionRecord) -> Result<()> {
         let metadata = self.get_metadata();
         check_index_count(&record)?;
+        self.environment.charge_work(100 + 20 * record.indexes.len())?;
         match metadata.find_collection(&record.name) {
             None => check_new_collection_name(&record.name)?,
             Some(current) if *current.record == record => return Ok(()),
@@ -48,6 +49,7 @@ impl Statement<'_> {
                 }
             }
         }
+        self.environment.charge_work(100 * metadata.get_records().len())?;
         let built_ids: Vec<_> = record.indexes.iter().map(|index| index.id).collect();
         let ids = std::iter::once(&mut record.id).chain(record.indexes.iter_mut().map(|index| &mut index.id));
         metadata.assign_ids(&mut ids.collect::<Vec<_>>())?;

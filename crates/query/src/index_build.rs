@@ -1,31 +1,58 @@
-//! Builds the indexes of a `createIndexes` command in steps, each of which is one commit.
+//! Builds the indexes of a `createIndexes` command or of a schema in steps, each of which is one commit.
 //!
 //! The caller repeats the command until it is finished. Every run finds its builds by their specifications, so a
 //! command that is resent after a failover or a move continues where it was. The last step publishes all its indexes.
 
-use hearthdb_document::{CommandError, Result};
+use hearthdb_document::{CommandError, Result, Writer};
 
+use crate::StatementOutput;
 use crate::keyspace::StepBudget;
 use crate::metadata::{CollectionRecord, END_POSITION, IndexBuild, IndexRecord, Position, UNASSIGNED_ID};
 use crate::statement::Statement;
 use crate::writer::CollectionWriter;
 
-pub(crate) enum BuildStatus {
+enum BuildStatus {
     Finished,
     Unfinished,
     /// The builds have been dropped, so the statement's writes must be kept.
     Failed(CommandError),
 }
 
-impl Statement<'_> {
-    /// Runs one step for the indexes of `record` that have no id. After the last one, `record` is ready to be defined.
-    pub fn advance_index_builds(&self, record: &mut CollectionRecord) -> Result<BuildStatus> {
-        let mut ids = Vec::new();
-        for index in record.indexes.iter_mut().filter(|index| index.id == UNASSIGNED_ID) {
-            index.id = self.open_index_build(record.id, index)?;
-            ids.push(index.id);
+impl BuildStatus {
+    /// Returns the statement's output, unless the builds have finished.
+    fn into_early_output(self) -> Option<StatementOutput> {
+        match self {
+            Self::Finished => None,
+            Self::Unfinished => {
+                Some(StatementOutput { is_unfinished: true, ..StatementOutput::from_reply(Writer::default()) })
+            }
+            Self::Failed(error) => Some(StatementOutput { keeps_writes: true, ..StatementOutput::from_error(&error) }),
         }
-        match self.run_build_step(&record.name, &ids) {
+    }
+}
+
+impl Statement<'_> {
+    /// Runs one step for the indexes of `records` that have no id and need entries. Returns the statement's output,
+    /// or `None` after the last step, when the caller must define `records`.
+    pub fn advance_index_builds(&self, records: &mut [CollectionRecord]) -> Result<Option<StatementOutput>> {
+        self.advance_builds(records).map(BuildStatus::into_early_output)
+    }
+
+    fn advance_builds(&self, records: &mut [CollectionRecord]) -> Result<BuildStatus> {
+        let mut ids = Vec::new();
+        for record in records.iter_mut() {
+            let has_new_index = record.indexes.iter().any(|index| index.id == UNASSIGNED_ID);
+            if has_new_index && record.id != UNASSIGNED_ID && self.keyspace.has_rows(record.id)? {
+                for index in record.indexes.iter_mut().filter(|index| index.id == UNASSIGNED_ID) {
+                    index.id = self.open_index_build(record.id, index)?;
+                    ids.push(index.id);
+                }
+            }
+        }
+        if ids.is_empty() {
+            return Ok(BuildStatus::Finished);
+        }
+        match self.run_build_step(&ids) {
             Ok(BuildStatus::Finished) => {}
             Err(error) => {
                 return self
@@ -34,10 +61,16 @@ impl Statement<'_> {
             }
             unfinished => return unfinished,
         }
+        // The indexes join their collections at once, so that `assign_ids` cannot reuse the id of one whose record is
+        // defined after another's.
         self.change_definitions(|definitions| {
             for build in definitions.progress.index_builds.extract_if(.., |build| ids.contains(&build.index.id)) {
-                let indexes = record.indexes.iter_mut().filter(|index| index.id == build.index.id);
-                indexes.for_each(|index| index.multikey_fields = build.index.multikey_fields);
+                let indexes = records.iter_mut().flat_map(|record| &mut record.indexes);
+                for index in indexes.filter(|index| index.id == build.index.id) {
+                    index.multikey_fields = build.index.multikey_fields;
+                }
+                let owners = definitions.collections.iter_mut().filter(|record| record.id == build.collection_id);
+                owners.for_each(|record| record.indexes.push(build.index.clone()));
             }
         })?;
         Ok(BuildStatus::Finished)
@@ -67,13 +100,16 @@ impl Statement<'_> {
         Ok(id)
     }
 
-    fn run_build_step(&self, collection_name: &str, ids: &[u16]) -> Result<BuildStatus> {
+    fn run_build_step(&self, ids: &[u16]) -> Result<BuildStatus> {
         let metadata = self.get_metadata();
-        let writer = CollectionWriter::new(self, metadata.require_collection(collection_name)?);
         let budget = StepBudget::new(self.context.limits.max_step_bytes);
         let mut status = BuildStatus::Finished;
-        for index in writer.collection.unfinished_indexes.iter().filter(|index| ids.contains(&index.id)) {
-            let position = writer.build_index(index, &budget)?;
+        let builds = metadata
+            .get_collections()
+            .iter()
+            .flat_map(|collection| collection.unfinished_indexes.iter().map(move |index| (collection, index)));
+        for (collection, index) in builds.filter(|(_, index)| ids.contains(&index.id)) {
+            let position = CollectionWriter::new(self, collection).build_index(index, &budget)?;
             if position != END_POSITION {
                 status = BuildStatus::Unfinished;
             }

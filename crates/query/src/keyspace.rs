@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
-use hearthdb_document::{CommandError, ErrorCode, ResourceMeter, Result};
+use hearthdb_document::{CommandError, ErrorCode, MAX_NONBLOCKING_INPUT_BYTES, ResourceMeter, Result};
 
 use crate::metadata::{END_POSITION, Position};
 use crate::{Interrupt, KeyValueAccess};
@@ -113,7 +113,15 @@ impl<'a> Keyspace<'a> {
 
     #[inline]
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.call_access(|access| access.get(truncate_key(key)))
+        let value = self.call_access(|access| access.get(truncate_key(key)))?;
+        self.check_input_size(value.as_deref().unwrap_or_default())?;
+        Ok(value)
+    }
+
+    /// Precedes the first pass over a command or a row.
+    #[inline]
+    pub fn check_input_size(&self, input: &[u8]) -> Result<()> {
+        if input.len() > MAX_NONBLOCKING_INPUT_BYTES { self.begin_blocking_call() } else { Ok(()) }
     }
 
     pub fn put(&self, key: Bytes, value: Bytes) -> Result<()> {
@@ -158,6 +166,7 @@ impl<'a> Keyspace<'a> {
             let mut batch_bytes = 0;
             for (index, (key, value)) in rows.drain(..).enumerate() {
                 batch_bytes += key.len() + value.len();
+                self.check_input_size(&value)?;
                 let accepts_more = visit(&key, value)?;
                 let is_last = index + 1 == row_count;
                 if is_last && row_count < batch_rows {

@@ -47,16 +47,20 @@ impl<'a> Query<'a> {
         let metadata = statement.get_metadata();
         let collection = metadata.find_collection(self.collection_name);
         let collation = match collection {
-            _ if !self.collation.is_empty() => Collation::parse(self.collation)?,
+            _ if !self.collation.is_empty() => {
+                statement.environment.charge_work(3000).and_then(|()| Collation::parse(self.collation))?
+            }
             collection => collection.and_then(|collection| collection.collation.clone()),
         };
+        if !self.hint.is_missing() {
+            statement.environment.charge_work(collection.map_or(0, |collection| 100 * collection.indexes.len()))?;
+        }
         let hint = self.resolve_hint(collection)?;
         statement.environment.run_scoped(|| {
             let mut scope = statement.create_scope(&collation);
-            let (definitions, variables);
+            let variables;
             if !self.variables.is_empty() {
-                definitions = VariableDefinitions::parse(self.variables, &scope)?;
-                let evaluate = || definitions.evaluate_retained(Document::EMPTY, &scope);
+                let evaluate = || VariableDefinitions::evaluate_option(self.variables, &scope);
                 variables = scope.environment.run_with_seed(statement.variable_seed.get(), evaluate)?;
                 scope = Scope::new(scope.environment, scope.collation, &variables);
             }

@@ -1,7 +1,7 @@
 //! Executes a plan: reads its ranges, fetches and filters the documents, then sorts, skips and limits them.
 
 use bytes::Bytes;
-use hearthdb_document::{Document, DocumentSink, Result, Selection, Sorter};
+use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, Sorter};
 
 use crate::keyspace::KeyRange;
 use crate::planner::{Order, Plan};
@@ -51,8 +51,12 @@ impl Scan {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        let range_bytes = self.plan.ranges.iter().map(|range| size_of::<KeyRange>() + range.get_key_bytes());
-        size_of::<Self>() + self.visited_bytes + range_bytes.sum::<usize>()
+        size_of::<Self>() + self.visited_bytes + self.get_range_bytes()
+    }
+
+    #[inline]
+    pub fn get_range_bytes(&self) -> usize {
+        self.plan.ranges.iter().map(|range| size_of::<KeyRange>() + range.get_key_bytes()).sum()
     }
 
     /// Pushes the selected documents into `sink`, which is expected to accept `expected_count` of them.
@@ -63,10 +67,12 @@ impl Scan {
         expected_count: usize,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
+        let memory = &mut source.scope.environment.create_reservation();
+        memory.grow(self.get_range_bytes() + self.visited_bytes)?;
         if !self.is_resumable() {
-            return self.run_with_sort(source, selection, sink);
+            return self.run_with_sort(source, selection, memory, sink);
         }
-        while !self.is_exhausted() && self.read_range(source, selection, expected_count, sink)? {}
+        while !self.is_exhausted() && self.read_range(source, selection, expected_count, memory, sink)? {}
         Ok(())
     }
 
@@ -83,6 +89,7 @@ impl Scan {
         &mut self,
         source: &Source<'_, '_>,
         selection: &Selection<'_>,
+        memory: &mut MemoryReservation<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
         let needed_count = selection.skip.saturating_add(selection.limit);
@@ -91,7 +98,7 @@ impl Scan {
         self.needs_documents = true;
         for range_index in (0..self.plan.ranges.len()).rev() {
             (self.remaining_skip, self.remaining_limit) = (0, count_per_range);
-            self.read_range(source, selection, usize::MAX, &mut |document| {
+            self.read_range(source, selection, usize::MAX, memory, &mut |document| {
                 let (key, size_bytes) =
                     (selection.sort.build_sort_key(Document::new(&document), &source.scope)?, document.len());
                 sorter.push(key, document, size_bytes).map(|()| true)
@@ -99,6 +106,7 @@ impl Scan {
             self.plan.ranges.truncate(range_index);
         }
         for document in sorter.into_sorted()?.skip(selection.skip) {
+            source.scope.environment.charge_work(10)?;
             if !sink(document)? {
                 break;
             }
@@ -112,17 +120,20 @@ impl Scan {
         source: &Source<'_, '_>,
         selection: &Selection<'_>,
         expected_count: usize,
+        memory: &mut MemoryReservation<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<bool> {
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
         };
         let Source { statement, scope, .. } = source;
+        scope.environment.charge_work(20)?;
         let is_primary = range.start.starts_with(&collection.get_primary_index().prefix);
         let expected_count = self.remaining_skip.saturating_add(self.remaining_limit.min(expected_count));
         let mut accepts_more = true;
         let has_more_rows =
             statement.keyspace.visit_rows(range, self.plan.is_reverse, expected_count, |key, value| {
+                scope.environment.charge_work(10)?;
                 if self.plan.has_duplicates {
                     let document_key = Bytes::copy_from_slice(if is_primary { key } else { &value });
                     let size_bytes = VISITED_KEY_OVERHEAD_BYTES + document_key.len();
@@ -131,7 +142,7 @@ impl Scan {
                         return Ok(true);
                     }
                     self.visited_bytes += size_bytes;
-                    scope.environment.check_memory(self.visited_bytes)?;
+                    memory.grow(size_bytes)?;
                 }
                 self.examined_key_count += usize::from(!self.plan.is_collection_scan);
                 let mut document = value;

@@ -1,10 +1,11 @@
 //! Named schemas: the validators and indexes that `applySchema` declares for many databases.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearthdb_document::{CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, Value, Writer, validate_bson};
 
+use crate::StatementOutput;
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
     Collection, CollectionRecord, Definitions, IndexRecord, VALIDATION_OPTIONS, check_index_options, merge_options,
@@ -58,36 +59,37 @@ pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
     Definitions { collections: records, ..Definitions::default() }.encode().map(drop)
 }
 
-pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>) -> Result<()> {
-    if let Value::Document(collections) = collections.get(VALIDATORS_ONLY_FIELD) {
-        return apply_validators(statement, collections);
-    }
+pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>) -> Result<StatementOutput> {
+    let (collections, apply): (_, fn(_, _) -> _) = match collections.get(VALIDATORS_ONLY_FIELD) {
+        Value::Document(collections) => (collections, apply_validator),
+        _ => (collections, apply_declaration),
+    };
+    statement.environment.charge_work(10 * collections.as_bytes().len())?;
     let metadata = statement.get_metadata();
-    for record in metadata.get_records().iter().filter(|record| collections.get(&record.name).is_missing()) {
-        statement.define_collection(apply_declaration(record.clone(), None)?)?;
+    let declarations: BTreeMap<_, _> = collections.iter_named().collect();
+    let mut records = Vec::new();
+    for record in metadata.get_records().iter().filter(|record| !declarations.contains_key(record.name.as_str())) {
+        statement.environment.charge_work(500)?;
+        records.push(apply(record.clone(), None)?);
     }
     for (name, declaration) in collections.iter_named() {
-        statement.define_collection(apply_declaration(
-            metadata.copy_record(name),
-            Some(declaration.require_document(name)?),
-        )?)?;
+        statement.environment.charge_work(2000)?;
+        records.push(apply(metadata.copy_record(name), Some(declaration.require_document(name)?))?);
     }
-    Ok(())
+    if let Some(output) = statement.advance_index_builds(&mut records)? {
+        return Ok(output);
+    }
+    records.into_iter().try_for_each(|record| statement.define_collection(record))?;
+    Ok(StatementOutput::from_reply(Writer::default()))
 }
 
-fn apply_validators(statement: &Statement<'_>, collections: Document<'_>) -> Result<()> {
-    let metadata = statement.get_metadata();
-    for record in metadata.get_records().iter().filter(|record| collections.get(&record.name).is_missing()) {
-        // The collection stays declared as long as it has indexes of the previous version.
-        let has_declared_index = record.indexes.iter().any(|index| index.is_from_schema);
-        let schema_options = has_declared_index.then(|| Document::EMPTY.as_bytes().into());
-        statement.define_collection(CollectionRecord { schema_options, ..record.clone() })?;
-    }
-    for (name, declaration) in collections.iter_named() {
-        let schema_options = Some(merge_options(Document::EMPTY, declaration.require_document(name)?)?);
-        statement.define_collection(CollectionRecord { schema_options, ..metadata.copy_record(name) })?;
-    }
-    Ok(())
+/// Like `apply_declaration`, but leaves the indexes as they are.
+fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
+    // The collection stays declared as long as it has indexes of the previous version.
+    let has_declared_index = record.indexes.iter().any(|index| index.is_from_schema);
+    let declaration = declaration.or(has_declared_index.then_some(Document::EMPTY));
+    let schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
+    Ok(CollectionRecord { schema_options, ..record })
 }
 
 /// Replaces what the previous schema version declared for a collection.

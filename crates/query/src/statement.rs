@@ -95,6 +95,7 @@ impl Statement<'_> {
     /// Applies `change` to the definitions, and stores them if they differ.
     pub fn change_definitions(&self, change: impl FnOnce(&mut Definitions)) -> Result<()> {
         let current = self.get_metadata();
+        self.environment.charge_work(200 + 100 * current.get_records().len())?;
         let mut definitions = current.borrow_owner().clone();
         change(&mut definitions);
         definitions.collections.sort_by(|left, right| left.name.cmp(&right.name));

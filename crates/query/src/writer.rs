@@ -1,9 +1,9 @@
 //! Writes documents together with their index entries, and enforces limits, validators and uniqueness.
 
 use bytes::Bytes;
-use hearthdb_document::key_encoding::{KeyBuffer, append_key};
+use hearthdb_document::key_encoding::{KeyBuffer, measure_heap_bytes};
 use hearthdb_document::path::split_path;
-use hearthdb_document::{Document, Result, Value, to_text};
+use hearthdb_document::{Document, MemoryReservation, Result, Value, measure_key_comparison, to_text};
 use smallvec::SmallVec;
 
 use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
@@ -44,6 +44,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
 
     /// Stores `document` with its `_id`, or a generated one, as the first field. Returns the stored document.
     pub fn insert_document(&self, document: Document<'_>) -> Result<Bytes> {
+        self.statement.environment.prepare_copy(document.as_bytes().len())?;
         let mut ids = document.iter_elements().enumerate().filter(|(_, element)| element.name == b"_id");
         let stored: Bytes = match (ids.next(), ids.next()) {
             (_, Some(_)) => fail!(BadValue, "a document cannot have more than one _id field"),
@@ -83,8 +84,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         let document = stored.map(|stored| Document::new(stored));
         let id = document.or(previous).unwrap_or_default().get("_id");
         let mut document_key = KeyBuffer::from_slice(&primary.prefix);
-        self.statement.create_scope(&primary.collation).charge_encoding(id)?;
-        append_key(&mut document_key, id, false, primary.collation.as_deref());
+        self.statement.create_scope(&primary.collation).append_key(&mut document_key, id, false)?;
         if let Some(document) = document {
             self.check_document(document, previous)?;
             if previous.is_none() {
@@ -92,8 +92,12 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             }
         }
         let (mut removed_keys, mut added_keys) = (SmallVec::<[Bytes; 4]>::new(), SmallVec::<[Bytes; 4]>::new());
-        let mut memory = self.statement.environment.create_reservation();
+        let environment = self.statement.environment;
+        let mut memory = environment.create_reservation();
+        let document_bytes = document.or(previous).unwrap_or_default().as_bytes().len();
+        memory.grow(stored.map_or(0, Bytes::len))?;
         for index in self.collection.iter_written_indexes().skip(1) {
+            environment.charge_work(10 + index.pattern.fields.len() * (document_bytes / 32))?;
             if index.build_position.is_some_and(|position| *position <= *document_key)
                 || previous
                     .zip(document)
@@ -101,25 +105,35 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             {
                 continue;
             }
-            let previous_keys = self.generate_keys(index, previous, &document_key)?;
-            let keys = self.generate_keys(index, document, &document_key)?;
-            for key in keys.iter().filter(|key| previous_keys.binary_search(key).is_err()) {
-                self.check_new_key(index, key, document.unwrap_or_default())?;
-                memory.grow(size_of::<Bytes>() + key.len())?;
-                added_keys.push(Bytes::copy_from_slice(key));
-            }
-            removed_keys.extend(
+            let key_memory = &mut environment.create_reservation();
+            let previous_keys = self.generate_keys(index, previous, &document_key, key_memory)?;
+            let Some(document) = document else {
+                // A deletion has no check that could fail later, and must need less memory than the insertion did.
                 previous_keys
                     .iter()
-                    .filter(|key| keys.binary_search(key).is_err())
-                    .map(|key| Bytes::copy_from_slice(key)),
-            );
+                    .try_for_each(|key| self.remove_index_entry(Bytes::copy_from_slice(key), &document_key))?;
+                continue;
+            };
+            let keys = self.generate_keys(index, Some(document), &document_key, key_memory)?;
+            let (mut previous_keys, mut keys) = (&previous_keys[..], &keys[..]);
+            // Both lists are sorted, so one pass finds the keys that only one of them has.
+            while let Some(lowest_key) = previous_keys.first().into_iter().chain(keys.first()).min() {
+                environment.charge_work(measure_key_comparison(lowest_key))?;
+                let was_present =
+                    previous_keys.first() == Some(lowest_key) && previous_keys.split_off_first().is_some();
+                let is_present = keys.first() == Some(lowest_key) && keys.split_off_first().is_some();
+                if is_present && !was_present {
+                    self.check_new_key(index, lowest_key, document)?;
+                }
+                if is_present != was_present {
+                    memory.grow(size_of::<Bytes>() + lowest_key.len())?;
+                    if is_present { &mut added_keys } else { &mut removed_keys }
+                        .push(Bytes::copy_from_slice(lowest_key));
+                }
+            }
         }
         let document_key = Bytes::copy_from_slice(&document_key);
-        for key in removed_keys {
-            self.statement.record_row_change(&key, &document_key, -1);
-            keyspace.delete(key)?;
-        }
+        removed_keys.into_iter().try_for_each(|key| self.remove_index_entry(key, &document_key))?;
         added_keys.into_iter().try_for_each(|key| self.add_index_entry(key, &document_key))?;
         for (version, sign) in [(previous, -1), (document, 1)] {
             version.inspect(|version| self.statement.record_row_change(&document_key, version.as_bytes(), sign));
@@ -128,6 +142,11 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             Some(stored) => keyspace.put(document_key, stored.clone()),
             None => keyspace.delete(document_key),
         }
+    }
+
+    fn remove_index_entry(&self, key: Bytes, document_key: &[u8]) -> Result<()> {
+        self.statement.record_row_change(&key, document_key, -1);
+        self.statement.keyspace.delete(key)
     }
 
     fn add_index_entry(&self, key: Bytes, document_key: &Bytes) -> Result<()> {
@@ -155,7 +174,13 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
     }
 
     /// Also records new multikey fields. That only makes plans more cautious, so it is safe if the write then fails.
-    fn generate_keys(&self, index: &Index<'_>, document: Option<Document<'_>>, document_key: &[u8]) -> Result<Keys> {
+    fn generate_keys(
+        &self,
+        index: &Index<'_>,
+        document: Option<Document<'_>>,
+        document_key: &[u8],
+        memory: &mut MemoryReservation<'_>,
+    ) -> Result<Keys> {
         let statement = self.statement;
         let mut keys = Keys::new();
         let Some(document) = document else { return Ok(keys) };
@@ -164,11 +189,10 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         }
         let suffix =
             if index.is_unique { &[] } else { &document_key[self.collection.get_primary_index().prefix.len()..] };
-        let mut memory = statement.environment.create_reservation();
         let scope = statement.create_scope(&index.collation);
         let multikey_fields = index.pattern.generate_keys(document, &index.prefix, &scope, &mut |mut key| {
             key.extend_from_slice(suffix);
-            memory.grow(size_of::<KeyBuffer>() + key.len())?;
+            memory.grow(size_of::<KeyBuffer>() + measure_heap_bytes(&key))?;
             keys.push(key);
             Ok(())
         })?;
@@ -176,9 +200,8 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             self.record_multikey_fields(index, multikey_fields)?;
         }
         if keys.len() > 1 {
-            statement.environment.charge_sort(keys.len(), 0)?;
-            keys.sort_unstable();
-            keys.dedup();
+            let distinct_count = statement.environment.sort_distinct_keys(&mut keys)?;
+            keys.truncate(distinct_count);
         }
         Ok(keys)
     }
@@ -227,7 +250,8 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         let start = index.build_position.unwrap_or_default();
         self.statement.keyspace.visit_rows_from(self.collection.record.id, start, budget, |document_key, document| {
             let (document_key, document) = (Bytes::copy_from_slice(document_key), Document::new(&document));
-            self.generate_keys(index, Some(document), &document_key)?.iter().try_for_each(|key| {
+            let memory = &mut self.statement.environment.create_reservation();
+            self.generate_keys(index, Some(document), &document_key, memory)?.iter().try_for_each(|key| {
                 self.check_new_key(index, key, document)?;
                 budget.charge_write(key.len() + document_key.len());
                 self.add_index_entry(Bytes::copy_from_slice(key), &document_key)

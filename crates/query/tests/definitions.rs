@@ -12,15 +12,7 @@ const SCHEMA: &str = "{entries: {
 fn apply_schema(database: &mut Database, collections: &str) -> Result<(), Document> {
     let collections = parse_document(collections).to_vec().unwrap();
     hearthdb_query::validate_schema(&collections).unwrap();
-    database.keyspace.begin_statement();
-    let result =
-        hearthdb_query::apply_schema(&mut database.keyspace, &mut database.cache, &database.context, &collections);
-    let output = result.unwrap();
-    if output.keeps_writes {
-        return Ok(());
-    }
-    database.keyspace.roll_back_statement();
-    Err(Document::from_reader(&output.reply[..]).unwrap())
+    database.adopt_schema(&collections).map(drop)
 }
 
 fn list_index_names(database: &mut Database) -> Vec<String> {
@@ -152,7 +144,7 @@ fn rename_and_drop_collections() {
         "{aggregate: 'c1', pipeline: [{$collStats: {count: {}}}, {$project: {count: 1}}]}",
         "[{count: 1}]",
     );
-    assert_eq!(database.run_command("{dbStats: 1}").get_i32("objects").unwrap(), 249);
+    assert_eq!(database.run_command("{dbStats: 1}").get_i64("objects").unwrap(), 249);
     (0..250).for_each(|index| drop(database.run_command(&format!("{{drop: 'c{index}'}}"))));
     assert_eq!(database.keyspace.rows.len(), 1);
 }

@@ -12,7 +12,7 @@ fn create_items() -> Database {
     for command in Generator::new(0).generate_documents("<create_index 3>, <insert_item 12>") {
         database.send_command(&command);
     }
-    database.keyspace.max_work_units = Some(20_000);
+    database.keyspace.max_work_us = Some(20_000);
     database.context.limits.max_step_bytes = 1000;
     database
 }

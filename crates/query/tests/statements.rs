@@ -109,7 +109,7 @@ fn stop_expensive_statements() {
         15,
         "depth",
     );
-    database.keyspace.max_work_units = Some(20_000);
+    database.keyspace.max_work_us = Some(20_000);
     let unwind = "{$set: {n: {$range: [0, 1000]}}}, {$unwind: '$n'}, ".repeat(4);
     for command in [
         build_evaluation("{$map: {input: {$range: [0, 50000]}, in: {$sum: {$range: [0, 50000]}}}}"),
@@ -179,7 +179,7 @@ fn answer_mutated_commands_without_panicking() {
     let seed_count = std::env::var("SEED_COUNT").map_or(30, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         let (mut database, random) = (Database::default(), &mut StdRng::seed_from_u64(seed));
-        database.keyspace.max_work_units = Some(50_000);
+        database.keyspace.max_work_us = Some(50_000);
         let template = "<create_index 2>, <expression_case 8>, <update_case 10>, <pipeline_setup>, <read 30>, <projected_read 20>, \
                         <aggregation 60>, <validator_case 10>, <collated_read 5>, <definition 10>";
         for command in Generator::new(seed).generate_documents(template) {

@@ -2,7 +2,7 @@
 
 use super::numbers::accumulate_values;
 use super::operator::{BINARY, Call, Operator, Signature, UNARY, propagate_null};
-use crate::environment::ValueSet;
+use crate::ValueSet;
 use crate::filter::{try_all, try_any};
 use crate::projection::slice_array;
 use crate::sorter::ElementOrder;
@@ -23,20 +23,16 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$indexOfArray", Signature::Positional(2, 4), find_element),
     Operator::new("$concatArrays", Signature::UntilNull, |call| {
         let arrays = call.collect_until_null(|index| call.get_array(index, 28664))?;
-        Ok(arrays.map_or(CowValue::NULL, |arrays| arrays.into_iter().flat_map(Document::iter_values).collect()))
+        arrays.map_or(Ok(CowValue::NULL), |arrays| call.build_array(arrays.into_iter().flat_map(Document::iter_values)))
     }),
-    Operator::new("$reverseArray", UNARY, |call| {
-        propagate_null!(call, [0]);
-        let elements: Vec<_> = call.get_array(0, 34435)?.iter_values().collect();
-        Ok(elements.into_iter().rev().collect())
-    }),
+    Operator::new("$reverseArray", UNARY, reverse_array),
     Operator::new("$slice", Signature::Positional(2, 3), slice_elements),
     Operator::new("$range", Signature::Positional(2, 3), generate_range),
     Operator::new("$zip", Signature::Named(&["inputs", "useLongestLength", "defaults"], 1), zip_arrays),
     Operator::new("$sortArray", Signature::Named(&["input", "sortBy"], 2), |call| {
         let order = ElementOrder::parse(call.get(1))?;
         propagate_null!(call, [0]);
-        Ok(order.sort_values(call.get_array(0, 2942504)?.iter_values(), call.scope)?.into_iter().collect())
+        call.build_array(order.sort_values(call.get_array(0, 2942504)?.iter_values(), call.scope)?)
     }),
     Operator::new("$firstN", SELECTION, select_elements),
     Operator::new("$lastN", SELECTION, select_elements),
@@ -56,12 +52,12 @@ pub(super) const OPERATORS: &[Operator] = &[
         super::build_array(elements, call.scope, |element| Ok(excluded.insert(element)?.then_some(element.into())))
     }),
     Operator::new("$setIsSubset", BINARY, |call| {
-        Ok(build_set(call, 0, 17046)?.is_subset(&build_set(call, 1, 17042)?).into())
+        Ok(build_set(call, 0, 17046)?.is_subset(&build_set(call, 1, 17042)?)?.into())
     }),
     Operator::new("$setEquals", Signature::Positional(2, usize::MAX), |call| {
         let first = build_set(call, 0, 17044)?;
-        let is_equal = |other: ValueSet<'_>| first.is_subset(&other) && other.is_subset(&first);
-        Ok(try_all(1..call.values.len(), |index| build_set(call, index, 17044).map(is_equal))?.into())
+        let is_equal = |other: ValueSet<'_>| Ok(first.is_subset(&other)? && other.is_subset(&first)?);
+        Ok(try_all(1..call.values.len(), |index| build_set(call, index, 17044).and_then(is_equal))?.into())
     }),
 ];
 
@@ -72,6 +68,20 @@ fn select_element(call: &Call<'_>, get_index: impl FnOnce() -> Result<i64>) -> R
     let index = if index < 0 { index + elements.clone().count() as i64 } else { index };
     let element = usize::try_from(index).ok().and_then(|index| elements.nth(index));
     Ok(element.map_or(CowValue::MISSING, |element| element.get_value().to_owned_value()))
+}
+
+fn reverse_array(call: &Call<'_>) -> Result<OwnedValue> {
+    /// Elements can only be read forward. Reversing them in chunks needs no list of all of them.
+    const CHUNK_LENGTH: usize = 1024;
+    propagate_null!(call, [0]);
+    let mut elements = call.get_array(0, 34435)?.iter_values();
+    let mut chunk_starts = vec![elements.clone()];
+    while elements.nth(CHUNK_LENGTH - 1).is_some() {
+        call.scope.environment.charge_work(5 * CHUNK_LENGTH)?;
+        chunk_starts.push(elements.clone());
+    }
+    let chunks = chunk_starts.into_iter().rev().map(|start| start.take(CHUNK_LENGTH).collect::<Vec<_>>());
+    call.build_array(chunks.flat_map(|chunk| chunk.into_iter().rev()))
 }
 
 fn select_elements(call: &Call<'_>) -> Result<OwnedValue> {
@@ -93,12 +103,12 @@ fn slice_elements(call: &Call<'_>) -> Result<OwnedValue> {
     propagate_null!(call, [0, 1]);
     let (array, position) = (call.get_array(0, 28724)?, call.get_int32(1, 28725, 28726)?);
     if call.get_optional(2).is_none() {
-        return Ok(slice_array(array, position.min(0), position.unsigned_abs() as usize).collect());
+        return call.build_array(slice_array(array, position.min(0), position.unsigned_abs() as usize));
     }
     propagate_null!(call, [2]);
     let count = call.get_int32(2, 28727, 28728)?;
     call.check_operand(count > 0, 2, 28729, "positive")?;
-    Ok(slice_array(array, position, count as usize).collect())
+    call.build_array(slice_array(array, position, count as usize))
 }
 
 fn generate_range(call: &Call<'_>) -> Result<OwnedValue> {
@@ -106,14 +116,15 @@ fn generate_range(call: &Call<'_>) -> Result<OwnedValue> {
     let step = call.get_optional(2).map_or(Ok(1), |_| call.get_int32(2, 34447, 34448))?;
     call.check_operand(step != 0, 2, 34449, "nonzero")?;
     let count = ((end - start + step - step.signum()) / step).max(0);
-    call.scope.environment.check_memory(16 * count as usize)?;
-    call.scope.environment.charge_work(20 * count as usize)?;
-    Ok((0..count).map(|index| Value::from_integer(start + index * step)).collect())
+    call.scope.environment.check_memory(12 * count as usize)?;
+    call.build_array((0..count).map(|index| Value::from_integer(start + index * step)))
 }
 
 fn zip_arrays(call: &Call<'_>) -> Result<OwnedValue> {
     let mut inputs = Vec::new();
     for input in call.get_array(0, 34461)?.iter_values() {
+        call.scope.environment.retain_memory(64)?;
+        call.scope.environment.charge_work(20)?;
         match input {
             Value::Array(array) => inputs.push(array.iter_values()),
             _ if input.is_nullish() => return Ok(CowValue::NULL),
@@ -121,8 +132,8 @@ fn zip_arrays(call: &Call<'_>) -> Result<OwnedValue> {
         }
     }
     let mut defaults = vec![Value::Null; inputs.len()];
-    if call.get_optional(2).is_some() {
-        defaults = call.get_array(2, 34462)?.iter_values().collect();
+    if call.get_optional(2).is_some_and(|defaults| defaults != Value::Array(Document::EMPTY)) {
+        defaults = call.scope.environment.collect_values(call.get_array(2, 34462)?.iter_values())?;
         call.check_operand(call.get(1).is_truthy(), 1, 34466, "true if there are defaults")?;
         call.check_operand(defaults.len() == inputs.len(), 2, 34467, "as long as 'inputs'")?;
     }
@@ -130,8 +141,7 @@ fn zip_arrays(call: &Call<'_>) -> Result<OwnedValue> {
     let length = if call.get(1).is_truthy() { lengths.max() } else { lengths.min() };
     super::build_array(0..length.unwrap_or(0), call.scope, |_| {
         let row = inputs.iter_mut().zip(&defaults).map(|(input, &default)| input.next().unwrap_or(default));
-        call.scope.environment.charge_work(50 + 20 * defaults.len())?;
-        Ok(Some(row.collect::<OwnedValue>()))
+        call.build_array(row).map(Some)
     })
 }
 

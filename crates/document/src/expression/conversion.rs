@@ -2,7 +2,8 @@
 
 use jiff::tz::TimeZone;
 
-use super::date_format::{ISO_FORMAT, format_date, parse_date};
+use super::date_format::{ISO_FORMAT, format_date};
+use super::date_parser::parse_date;
 use super::operator::{Call, Operator, Signature, UNARY, propagate_null};
 use super::strings::build_string;
 use crate::value::TYPE_NAMES;
@@ -11,14 +12,14 @@ use crate::{CommandError, CowValue, ErrorCode, OwnedValue, Result, Value, decima
 pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$type", UNARY, |call| Ok(call.get(0).get_type_name().into())),
     Operator::new("$isNumber", UNARY, |call| Ok(call.get(0).is_number().into())),
-    Operator::new("$toBool", UNARY, |call| convert_value(call.get(0), "bool")),
-    Operator::new("$toInt", UNARY, |call| convert_value(call.get(0), "int")),
-    Operator::new("$toLong", UNARY, |call| convert_value(call.get(0), "long")),
-    Operator::new("$toDouble", UNARY, |call| convert_value(call.get(0), "double")),
-    Operator::new("$toDecimal", UNARY, |call| convert_value(call.get(0), "decimal")),
-    Operator::new("$toString", UNARY, |call| convert_value(call.get(0), "string")),
-    Operator::new("$toDate", UNARY, |call| convert_value(call.get(0), "date")),
-    Operator::new("$toObjectId", UNARY, |call| convert_value(call.get(0), "objectId")),
+    Operator::new("$toBool", UNARY, |call| convert_operand(call, "bool")),
+    Operator::new("$toInt", UNARY, |call| convert_operand(call, "int")),
+    Operator::new("$toLong", UNARY, |call| convert_operand(call, "long")),
+    Operator::new("$toDouble", UNARY, |call| convert_operand(call, "double")),
+    Operator::new("$toDecimal", UNARY, |call| convert_operand(call, "decimal")),
+    Operator::new("$toString", UNARY, |call| convert_operand(call, "string")),
+    Operator::new("$toDate", UNARY, |call| convert_operand(call, "date")),
+    Operator::new("$toObjectId", UNARY, |call| convert_operand(call, "objectId")),
     Operator::new("$convert", Signature::Named(&["input", "to", "onError", "onNull"], 2), convert_with_fallbacks),
     Operator::new("$bsonSize", UNARY, |call| {
         propagate_null!(call, [0]);
@@ -38,22 +39,26 @@ pub(super) const OPERATORS: &[Operator] = &[
 
 fn convert_with_fallbacks(call: &Call<'_>) -> Result<OwnedValue> {
     let target = call.get(1);
-    let is_target =
-        |entry: &&(u8, &str)| target.as_str() == Some(entry.1) || target.to_exact_integer() == Some(entry.0.into());
-    let type_name = TYPE_NAMES.iter().find(is_target).map(|entry| entry.1);
+    let is_target = |entry: &&(u8, &str)| {
+        target.as_str() == Some(entry.1) || target.to_exact_integer() == Some((entry.0 as i8).into())
+    };
+    let type_name = TYPE_NAMES.iter().chain([&(0, "missing")]).find(is_target).map(|entry| entry.1);
     call.check_operand(type_name.is_some() || target.is_nullish(), 1, 2, "a type's name or number")?;
     match type_name {
-        _ if call.get(0).is_nullish() => Ok(call.get_optional(3).unwrap_or(Value::Null).to_owned_value()),
-        Some(type_name) => replace_failure(convert_value(call.get(0), type_name), call.get_optional(2)),
+        _ if call.get(0).is_nullish() => call.evaluate_fallback(3).unwrap_or(Ok(CowValue::NULL)),
+        Some(type_name) => replace_failure(convert_operand(call, type_name), call, 2),
         None => Ok(CowValue::NULL),
     }
 }
 
-/// Applies an `onError` argument.
-pub(super) fn replace_failure(result: Result<OwnedValue>, fallback: Option<Value<'_>>) -> Result<OwnedValue> {
-    match (result, fallback) {
-        (Err(error), Some(fallback)) if error.code == ErrorCode::ConversionFailure => Ok(fallback.to_owned_value()),
-        (result, _) => result,
+/// Applies the `onError` argument at `index`. A conversion that MongoDB would perform must fail with another code.
+pub(super) fn replace_failure(result: Result<OwnedValue>, call: &Call<'_>, index: usize) -> Result<OwnedValue> {
+    match result {
+        Err(error) if error.code == ErrorCode::ConversionFailure => {
+            call.scope.environment.charge_work(500)?;
+            call.evaluate_fallback(index).unwrap_or(Err(error))
+        }
+        result => result,
     }
 }
 
@@ -61,7 +66,10 @@ fn build_conversion_error(value: Value<'_>, type_name: &str) -> CommandError {
     build_error!(ConversionFailure, "cannot convert {value} from {} to {type_name}", value.get_type_name())
 }
 
-fn convert_value(value: Value<'_>, type_name: &str) -> Result<OwnedValue> {
+fn convert_operand(call: &Call<'_>, type_name: &str) -> Result<OwnedValue> {
+    let value = call.get(0);
+    let is_parsed = value.as_str().is_some() && !matches!(type_name, "string" | "bool");
+    call.scope.environment.charge_work(100 + if is_parsed { 10 * value.get_payload_bytes() } else { 0 })?;
     let numeric_value = match value {
         Value::Boolean(flag) => Value::Int32(flag.into()),
         Value::Date(time_ms) if type_name != "int" => Value::Int64(time_ms),
@@ -72,12 +80,16 @@ fn convert_value(value: Value<'_>, type_name: &str) -> Result<OwnedValue> {
         _ if value.is_nullish() => Some(Value::Null),
         ("string", _) => return format_value(value).map(build_string),
         ("bool", _) => Some(value.is_truthy().into()),
+        ("int", Value::Double(number)) if !(f64::from(i32::MIN)..=f64::from(i32::MAX)).contains(&number) => None,
         ("int", _) => to_integer().and_then(|number| number.try_into().ok()).map(Value::Int32),
         ("long", _) => to_integer().map(Value::Int64),
+        ("double", Value::String(text)) if is_c_numeral(text) => {
+            fail!(NotImplemented, "the conversion of {value} to double is not supported")
+        }
         ("double", Value::String(text)) => parse_double(to_text(text)).map(Value::Double),
         ("double", Value::Decimal(bytes)) => parse_double(&decimal::format_decimal(bytes)).map(Value::Double),
         ("double", _) => numeric_value.to_f64().map(Value::Double),
-        ("decimal", Value::String(text)) => decimal::parse_decimal(to_text(text)).map(decimal::to_value),
+        ("decimal", Value::String(text)) => decimal::parse_representable_decimal(to_text(text)).map(decimal::to_value),
         ("decimal", _) => numeric_value.is_number().then(|| decimal::to_value(decimal::from_number(numeric_value))),
         ("date", Value::String(text)) => Some(Value::Date(parse_date(to_text(text), None, &TimeZone::UTC)?)),
         ("date", Value::Int64(_) | Value::Double(_) | Value::Decimal(_)) => to_integer().map(Value::Date),
@@ -91,9 +103,18 @@ fn convert_value(value: Value<'_>, type_name: &str) -> Result<OwnedValue> {
     converted.map(CowValue::Borrowed).ok_or_else(|| build_conversion_error(value, type_name))
 }
 
-/// Refuses digits that overflow to infinity.
+/// Returns whether `text` starts like one of the forms of `strtod` that MongoDB lets pass: `-0x1p3` or `nan(1)`.
+fn is_c_numeral(text: &[u8]) -> bool {
+    let unsigned = text.strip_prefix(b"-").or(text.strip_prefix(b"+")).unwrap_or(text);
+    let has_prefix =
+        |prefix: &[u8]| unsigned.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix));
+    (has_prefix(b"0x") && !text.starts_with(b"0x")) || has_prefix(b"nan(")
+}
+
+/// Refuses digits that overflow or underflow.
 fn parse_double(text: &str) -> Option<f64> {
-    text.parse().ok().filter(|number: &f64| number.is_finite() || !text.bytes().any(|byte| byte.is_ascii_digit()))
+    let mut digits = text.bytes().take_while(|byte| !matches!(byte, b'e' | b'E'));
+    text.parse().ok().filter(|number: &f64| number.is_normal() || !digits.any(|byte| matches!(byte, b'1'..=b'9')))
 }
 
 pub(super) fn format_value(value: Value<'_>) -> Result<String> {

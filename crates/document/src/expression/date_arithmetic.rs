@@ -4,7 +4,9 @@ use jiff::Span;
 use jiff::civil::{Date, DateTime, date};
 use jiff::tz::TimeZone;
 
-use super::dates::{convert_from_local, convert_range_error, convert_to_local, find_month_start, get_offset_seconds};
+use super::dates::{
+    convert_from_local, convert_range_error, convert_to_local, find_month_start, get_offset_seconds, resolve_local_time,
+};
 use super::operator::{Call, Operator, Signature, propagate_null};
 use crate::{OwnedValue, Result, Value};
 
@@ -65,7 +67,8 @@ impl TimeUnit {
             Self::Months(size) => Span::new().try_months(size.saturating_mul(amount)),
         };
         let time = convert_to_local(time_ms, zone)?;
-        convert_from_local(span.and_then(|span| time.checked_add(span)).map_err(convert_range_error)?, zone)
+        let time = span.and_then(|span| time.checked_add(span)).map_err(convert_range_error)?;
+        Ok(resolve_local_time(time, zone, Some(get_offset_seconds(time_ms, zone))))
     }
 }
 
@@ -118,8 +121,10 @@ fn count_boundaries(call: &Call<'_>) -> Result<OwnedValue> {
         let count_units = |time_ms: i64| match calendar.unit {
             TimeUnit::Milliseconds(size @ ..=1000) => Ok(time_ms.div_euclid(size)),
             // Hours start at local boundaries, but a change of the UTC offset adds none.
-            TimeUnit::Milliseconds(size) => get_offset_seconds(time_ms, &calendar.zone)
-                .map(|offset_seconds| (time_ms + (offset_seconds * 1000).rem_euclid(size)).div_euclid(size)),
+            TimeUnit::Milliseconds(size) => {
+                let offset_ms = get_offset_seconds(time_ms, &calendar.zone) * 1000;
+                Ok(time_ms.saturating_add(offset_ms.rem_euclid(size)).div_euclid(size))
+            }
             TimeUnit::Days(size) => calendar.count_days(time_ms).map(|count| count.div_euclid(size)),
             TimeUnit::Months(size) => calendar.count_months(time_ms).map(|count| count.div_euclid(size)),
         };
@@ -136,7 +141,7 @@ fn truncate_date(call: &Call<'_>) -> Result<OwnedValue> {
         let round_down = |count: i64, size: i64| count.saturating_sub(count.rem_euclid(size * bin_size));
         let start_date = match calendar.unit {
             TimeUnit::Milliseconds(size) => {
-                let reference_ms = convert_from_local(REFERENCE_DATE.into(), &calendar.zone)?;
+                let reference_ms = convert_from_local(REFERENCE_DATE.into(), &calendar.zone);
                 return Ok(Value::Date(reference_ms + round_down(time_ms.saturating_sub(reference_ms), size)));
             }
             TimeUnit::Days(size) => {
@@ -148,6 +153,6 @@ fn truncate_date(call: &Call<'_>) -> Result<OwnedValue> {
                 i64::from(REFERENCE_DATE.year()) * 12 + round_down(calendar.count_months(time_ms)?, size),
             )?,
         };
-        convert_from_local(DateTime::from(start_date), &calendar.zone).map(Value::Date)
+        Ok(Value::Date(convert_from_local(DateTime::from(start_date), &calendar.zone)))
     })
 }

@@ -2,46 +2,49 @@
 
 use std::fmt::Write;
 
-use jiff::fmt::strtime::BrokenDownTime;
-use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 
 use super::conversion::replace_failure;
-use super::dates::{convert_from_local, convert_to_local, get_offset_seconds, get_sunday_week};
+use super::date_parser::{check_format, parse_date};
+use super::dates::{convert_to_local, get_offset_seconds, get_sunday_week};
 use super::operator::Signature::Named;
 use super::operator::{Call, Operator, propagate_null};
 use super::strings::build_string;
-use crate::{OwnedValue, Result, Value};
+use crate::{CowValue, Result, Value};
 
 pub(super) const ISO_FORMAT: &str = "%Y-%m-%dT%H:%M:%S.%LZ";
 
 pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$dateToString", Named(&["date", "format", "timezone", "onNull"], 1), |call| {
-        with_format(call, 18533, |format, zone| {
-            let format = format.unwrap_or(ISO_FORMAT);
-            call.scope.environment.charge_work(20 * format.len())?;
-            format_date(call.get_time_ms(0, 16006)?, format, &zone).map(build_string)
-        })
+        let (format, zone) = parse_format_operands(call, 18533)?;
+        if call.get(0).is_nullish() {
+            return call.evaluate_fallback(3).unwrap_or(Ok(CowValue::NULL));
+        }
+        propagate_null!(call, [1, 2]);
+        format_date(call.get_time_ms(0, 16006)?, format.unwrap_or(ISO_FORMAT), &zone).map(build_string)
     }),
     Operator::new("$dateFromString", Named(&["dateString", "format", "timezone", "onNull", "onError"], 1), |call| {
-        with_format(call, 40684, |format, zone| {
-            let time_ms = call.get_string(0, 241).and_then(|text| parse_date(text, format, &zone));
-            replace_failure(time_ms.map(|time_ms| Value::Date(time_ms).into()), call.get_optional(4))
-        })
+        let (format, zone) = parse_format_operands(call, 40684)?;
+        format.map(check_format).transpose()?;
+        if call.get(0).is_nullish() {
+            return call.evaluate_fallback(3).unwrap_or(Ok(CowValue::NULL));
+        }
+        let parse_text = |text: &str| {
+            propagate_null!(call, [1, 2]);
+            call.scope.environment.charge_work(10 * text.len())?;
+            Ok(Value::Date(parse_date(text, format, &zone)?).into())
+        };
+        replace_failure(call.get_string(0, 241).and_then(parse_text), call, 4)
     }),
 ];
 
-/// Handles null operands, and otherwise calls `function` with the operands `format` and `timezone`.
-fn with_format(
-    call: &Call<'_>,
-    format_code: i32,
-    function: impl FnOnce(Option<&str>, TimeZone) -> Result<OwnedValue>,
-) -> Result<OwnedValue> {
-    if call.get(0).is_nullish() {
-        return Ok(call.get_optional(3).unwrap_or(Value::Null).to_owned_value());
-    }
-    propagate_null!(call, [1, 2]);
-    function(call.get_optional(1).map(|_| call.get_string(1, format_code)).transpose()?, call.get_time_zone(2)?)
+/// Returns the operands `format` and `timezone`. Null counts as absent.
+fn parse_format_operands<'a>(call: &Call<'a>, format_code: i32) -> Result<(Option<&'a str>, TimeZone)> {
+    let format = (!call.get(1).is_nullish()).then(|| call.get_string(1, format_code)).transpose()?;
+    // `%B` yields up to nine bytes.
+    call.scope.environment.check_memory(5 * call.get(1).get_payload_bytes())?;
+    call.scope.environment.charge_work(300 + 30 * call.get(1).get_payload_bytes())?;
+    Ok((format, if call.get(2).is_nullish() { TimeZone::UTC } else { call.get_time_zone(2)? }))
 }
 
 pub(super) fn format_date(time_ms: i64, format: &str, zone: &TimeZone) -> Result<String> {
@@ -49,7 +52,7 @@ pub(super) fn format_date(time_ms: i64, format: &str, zone: &TimeZone) -> Result
     if time.year() < 0 {
         fail!(18537, "cannot format the year {}, which is outside 0..=9999", time.year());
     }
-    let offset_minutes = get_offset_seconds(time_ms, zone)? / 60;
+    let offset_minutes = get_offset_seconds(time_ms, zone) / 60;
     let mut output = String::with_capacity(format.len() + 8);
     let mut characters = format.chars();
     while let Some(character) = characters.next() {
@@ -78,37 +81,4 @@ pub(super) fn format_date(time_ms: i64, format: &str, zone: &TimeZone) -> Result
         };
     }
     Ok(output)
-}
-
-/// Parses `text` as ISO 8601, or with `format`. `zone` applies to a text without a UTC offset.
-pub(super) fn parse_date(text: &str, format: Option<&str>, zone: &TimeZone) -> Result<i64> {
-    let parsed = match format {
-        Some(format) => BrokenDownTime::parse(translate_format(format)?, text)
-            .and_then(|parts| Ok((parts.to_datetime()?, parts.offset()))),
-        None => Pieces::parse(text.trim())
-            .map(|parts| (parts.date().to_datetime(parts.time().unwrap_or_default()), parts.to_numeric_offset())),
-    };
-    let text = Value::from(text);
-    match parsed {
-        Ok((time, None)) => convert_from_local(time, zone),
-        Ok((time, Some(offset))) if *zone == TimeZone::UTC => convert_from_local(time, &TimeZone::fixed(offset)),
-        Ok(_) => fail!(ConversionFailure, "the date {text} has a UTC offset, so 'timezone' must be omitted"),
-        Err(_) => {
-            fail!(ConversionFailure, "cannot parse {text} as a date in the format {}", format.unwrap_or("ISO 8601"))
-        }
-    }
-}
-
-/// Converts MongoDB's format specifiers to those of `strptime`.
-fn translate_format(format: &str) -> Result<String> {
-    let mut translated = Vec::new();
-    for part in format.split("%%") {
-        if let Some(rest) =
-            part.split('%').skip(1).find(|rest| !rest.starts_with(|specifier| "YmdHMSLGVuzbB".contains(specifier)))
-        {
-            fail!(18536, "$dateFromString does not support the format specifier '%{rest:.1}'");
-        }
-        translated.push(part.replace("%L", "%3f"));
-    }
-    Ok(translated.join("%%"))
 }

@@ -1,12 +1,14 @@
 //! Time zones, and the operators that convert between dates and their calendar parts.
 
 use jiff::civil::{Date, DateTime, ISOWeekDate, Weekday};
-use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Timestamp};
 
 use super::operator::Signature::{DatePart, Named};
 use super::operator::{Call, Operator, propagate_null};
 use crate::{CommandError, OwnedValue, Result, Value, Writer};
+
+const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 const PART_NAMES: [&str; 11] = [
     "year",
@@ -43,7 +45,7 @@ pub(super) const OPERATORS: &[Operator] = &[
 ];
 
 pub(super) fn convert_range_error(error: impl std::fmt::Display) -> CommandError {
-    build_error!(Overflow, "date operators support the years -9999 to 9999: {error}")
+    build_error!(Overflow, "dates outside the years -9999 to 9999 are not supported: {error}")
 }
 
 pub(super) fn extract_time_ms(value: Value<'_>) -> Option<i64> {
@@ -60,22 +62,36 @@ fn parse_utc_offset(text: &str) -> Option<TimeZone> {
     let (sign, digits) = text.split_at_checked(1).filter(|(sign, _)| matches!(*sign, "+" | "-"))?;
     let (hours, minutes) = digits.split_at_checked(2)?;
     let minutes = if minutes.is_empty() { "00" } else { minutes.strip_prefix(':').unwrap_or(minutes) };
-    let parse_part = |part: &str| part.parse::<u8>().ok().filter(|_| part.len() == 2).map(i32::from);
+    let parse_part =
+        |part: &str| part.parse::<u8>().ok().filter(|_| part.len() == 2 && !part.starts_with('+')).map(i32::from);
     let seconds = parse_part(hours)? * 3600 + parse_part(minutes)? * 60;
     Offset::from_seconds(if sign == "-" { -seconds } else { seconds }).ok().map(TimeZone::fixed)
 }
 
 pub(super) fn convert_to_local(time_ms: i64, zone: &TimeZone) -> Result<DateTime> {
-    Ok(zone.to_datetime(Timestamp::from_millisecond(time_ms).map_err(convert_range_error)?))
+    let local_ms = time_ms.saturating_add(1000 * get_offset_seconds(time_ms, zone));
+    UNIX_EPOCH.checked_add(SignedDuration::from_millis(local_ms)).map_err(convert_range_error)
 }
 
-pub(super) fn get_offset_seconds(time_ms: i64, zone: &TimeZone) -> Result<i64> {
-    Ok(zone.to_offset(Timestamp::from_millisecond(time_ms).map_err(convert_range_error)?).seconds().into())
+pub(super) fn get_offset_seconds(time_ms: i64, zone: &TimeZone) -> i64 {
+    // A `Timestamp` ends on 9999-12-30, but the last day of that year is a common value for "never".
+    let limit = if time_ms < 0 { Timestamp::MIN } else { Timestamp::MAX };
+    zone.to_offset(Timestamp::from_second(time_ms.div_euclid(1000)).unwrap_or(limit)).seconds().into()
 }
 
-/// A skipped local time resolves to the instant after the transition, and a repeated one to its first occurrence.
-pub(super) fn convert_from_local(time: DateTime, zone: &TimeZone) -> Result<i64> {
-    Ok(zone.to_timestamp(time).map_err(convert_range_error)?.as_millisecond())
+/// A skipped local time resolves to the instant after the transition, and a repeated one to its second occurrence.
+pub(super) fn convert_from_local(time: DateTime, zone: &TimeZone) -> i64 {
+    resolve_local_time(time, zone, None)
+}
+
+/// Like `convert_from_local`, but chooses the first occurrence if that has `preferred_offset_seconds`.
+pub(super) fn resolve_local_time(time: DateTime, zone: &TimeZone, preferred_offset_seconds: Option<i64>) -> i64 {
+    let offset = match zone.to_ambiguous_timestamp(time).offset() {
+        AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => offset,
+        AmbiguousOffset::Fold { before, .. } if preferred_offset_seconds == Some(before.seconds().into()) => before,
+        AmbiguousOffset::Fold { after, .. } => after,
+    };
+    (time.duration_since(UNIX_EPOCH) - SignedDuration::from_secs(offset.seconds().into())).as_millis() as i64
 }
 
 /// Returns the first day of the month that is `month_count` months after January of the year 0.
@@ -101,6 +117,7 @@ impl Call<'_> {
         let name = self.get_string(index, 40517)?;
         self.scope.environment.charge_work(200)?;
         (parse_utc_offset(name).or_else(|| TimeZoneDatabase::bundled().get(name).ok()))
+            .filter(|zone| !zone.is_unknown())
             .ok_or_else(|| self.build_operand_error(index, 40485, "an IANA time zone or a UTC offset"))
     }
 }
@@ -171,5 +188,5 @@ fn convert_from_parts(call: &Call<'_>) -> Result<OwnedValue> {
     let offset =
         SignedDuration::from_millis((((day_offset * 24 + hour) * 60 + minute) * 60 + second) * 1000 + millisecond);
     let time = DateTime::from(start).checked_add(offset).map_err(convert_range_error)?;
-    Ok(Value::Date(convert_from_local(time, &call.get_time_zone(10)?)?).into())
+    Ok(Value::Date(convert_from_local(time, &call.get_time_zone(10)?)).into())
 }

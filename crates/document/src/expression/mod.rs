@@ -7,6 +7,7 @@ mod arrays;
 mod conversion;
 mod date_arithmetic;
 mod date_format;
+mod date_parser;
 mod dates;
 mod numbers;
 mod objects;
@@ -18,7 +19,7 @@ use smallvec::SmallVec;
 
 use crate::filter::{try_all, try_any};
 use crate::path::follow_path;
-use crate::{ArrayWriter, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
+use crate::{ArrayBuilder, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
 pub(crate) use date_arithmetic::TimeUnit;
 pub(crate) use objects::merge_fields;
 use operator::{Call, Operator, Signature};
@@ -31,6 +32,8 @@ enum Node<'a> {
     Constant(Value<'a>),
     /// An optional argument that was not specified.
     Absent,
+    /// An argument that its operator evaluates only if it needs it.
+    Fallback(Box<Node<'a>>),
     Root,
     Now,
     Field(&'a [u8]),
@@ -66,6 +69,14 @@ impl<'a> Expression<'a> {
         self.0.evaluate_transient(root, scope)
     }
 
+    pub(crate) fn from_path(path: &'a [u8]) -> Self {
+        Self(Node::Field(path))
+    }
+
+    pub(crate) fn reads_document(&self) -> bool {
+        self.0.reads_document()
+    }
+
     pub(crate) fn is_constant(&self) -> bool {
         matches!(self.0, Node::Constant(_))
     }
@@ -77,6 +88,23 @@ impl<'a> Expression<'a> {
 }
 
 impl Node<'_> {
+    fn reads_document(&self) -> bool {
+        let has_reader = |nodes: &[Self]| nodes.iter().any(Self::reads_document);
+        match self {
+            Self::Root | Self::Field(_) => true,
+            Self::Constant(_) | Self::Absent | Self::Now | Self::Variable { .. } => false,
+            Self::Fallback(node) => node.reads_document(),
+            Self::Object(fields) => fields.iter().any(|field| field.1.reads_document()),
+            Self::Array(nodes) | Self::Call(_, nodes) | Self::And(nodes) | Self::Or(nodes) | Self::IfNull(nodes) => {
+                has_reader(nodes)
+            }
+            Self::Compare(_, nodes) | Self::Map(_, nodes) => has_reader(&nodes[..]),
+            Self::Filter(_, nodes) | Self::Reduce(nodes) => has_reader(&nodes[..]),
+            Self::Switch(branches, default) => has_reader(branches.as_flattened()) || default.reads_document(),
+            Self::Let(definitions, body) => definitions.reads_document() || body.reads_document(),
+        }
+    }
+
     fn visit_equalities<'v>(&'v self, scope: &Scope<'v>, visit: &mut dyn FnMut(&'v [u8], Value<'v>)) {
         match self {
             Self::And(operands) => operands.iter().for_each(|operand| operand.visit_equalities(scope, visit)),
@@ -104,7 +132,7 @@ impl Node<'_> {
     #[inline]
     fn evaluate_transient<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
         match self {
-            Self::Constant(value) => Ok(CowValue::Borrowed(*value)),
+            Self::Constant(value) => scope.environment.charge_work(3).map(|()| CowValue::Borrowed(*value)),
             Self::Field(path) => select_path(root.into(), path, scope),
             _ => {
                 scope.environment.charge_work(25)?;
@@ -124,18 +152,22 @@ impl Node<'_> {
     fn evaluate_operator<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
         match self {
             Self::Constant(_) | Self::Field(_) => self.evaluate_transient(root, scope),
-            Self::Absent => Ok(CowValue::MISSING),
+            Self::Absent | Self::Fallback(_) => Ok(CowValue::MISSING),
             Self::Root => Ok(root.into()),
             Self::Now => Ok(Value::Date(scope.environment.now_ms).into()),
             Self::Variable { name, path } => {
-                let value = scope.find_variable(name).unwrap_or_default();
+                let value = scope.find_variable(name)?.unwrap_or_default();
                 path.map_or(Ok(value.into()), |path| select_path(value, path, scope))
             }
             Self::Object(fields) => {
-                let mut writer = Writer::default();
+                let (mut writer, mut memory) = (Writer::default(), scope.environment.create_reservation());
                 for (name, field) in fields {
-                    writer.append(name, field.evaluate_transient(root, scope)?.as_value());
-                    scope.environment.check_memory(writer.get_size_bytes())?;
+                    let value = field.evaluate_transient(root, scope)?;
+                    scope
+                        .environment
+                        .prepare_copy(name.len() + value.as_value().get_payload_bytes() + value.get_heap_bytes())?;
+                    writer.append(name, value.as_value());
+                    memory.resize(writer.get_size_bytes())?;
                 }
                 Ok(writer.into_value())
             }
@@ -183,7 +215,7 @@ impl Node<'_> {
                 })
             }),
             Self::Reduce(operands) => operands[0].with_input_array(("$reduce", 40080), root, scope, |array| {
-                let initial_value = operands[1].evaluate_transient(root, scope)?.into_owned();
+                let initial_value = scope.environment.convert_to_owned(operands[1].evaluate_transient(root, scope)?)?;
                 array.iter_values().try_fold(initial_value, |value, element| {
                     let mut memory = scope.environment.create_reservation();
                     memory.grow(value.get_heap_bytes())?;
@@ -194,7 +226,7 @@ impl Node<'_> {
     }
 
     fn evaluate_with(&self, variables: &[Variable<'_>], root: Document<'_>, scope: &Scope<'_>) -> Result<OwnedValue> {
-        Ok(self.evaluate_transient(root, &scope.with_variables(variables))?.into_owned())
+        scope.environment.convert_to_owned(self.evaluate_transient(root, &scope.with_variables(variables))?)
     }
 
     /// Evaluates the node as the input of an array operator, whose result is null if the input is.
@@ -206,7 +238,7 @@ impl Node<'_> {
         function: impl FnOnce(Document<'_>) -> Result<OwnedValue>,
     ) -> Result<OwnedValue> {
         match self.evaluate(root, scope)?.as_value() {
-            Value::Array(array) => scope.environment.charge_work(array.as_bytes().len()).and_then(|()| function(array)),
+            Value::Array(array) => function(array),
             input if input.is_nullish() => Ok(CowValue::NULL),
             input => fail!((error_code), "the input of {operator_name} must be an array, but is {input}"),
         }
@@ -229,12 +261,13 @@ fn build_array<'v, T>(
     scope: &Scope<'_>,
     mut compute_element: impl FnMut(T) -> Result<Option<CowValue<'v>>>,
 ) -> Result<OwnedValue> {
-    let mut array = ArrayWriter::default();
-    let mut memory = scope.environment.create_reservation();
+    let mut array = ArrayBuilder::new(scope.environment);
     for item in items {
+        scope.environment.charge_work(5)?;
         if let Some(element) = compute_element(item)? {
-            memory.grow(16 + element.as_value().get_payload_bytes())?;
-            array.push(element.as_value());
+            let mut memory = scope.environment.create_reservation();
+            memory.grow(element.get_heap_bytes())?;
+            array.push(element.as_value())?;
         }
     }
     Ok(array.into_value())
@@ -265,13 +298,13 @@ fn call_operator(
     // An operator whose time or result can exceed the size of its operands accounts for the excess itself.
     scope.environment.check_memory(payload_bytes)?;
     scope.environment.charge_work(payload_bytes / 2)?;
-    (operator.function)(&Call { name: operator.name, operands, values: &values, scope })
+    (operator.function)(&Call { name: operator.name, operands, values: &values, root, scope })
 }
 
 /// Returns the value at `path`. A path through an array yields the array of the values in its documents.
 #[inline]
 fn select_path<'v>(value: Value<'v>, path: &[u8], scope: &Scope<'_>) -> Result<CowValue<'v>> {
-    scope.environment.charge_work(20 + (value.get_payload_bytes() + path.len()) / 32)?;
+    scope.environment.charge_work(20 + value.get_payload_bytes() / 32 + path.len() / 2)?;
     match value.as_document().map_or((value, Some(path)), |document| follow_path(document, path)) {
         (value, None) => Ok(value.into()),
         (Value::Array(array), Some(path)) => select_from_elements(array, path, scope),

@@ -88,7 +88,17 @@ fn add_values(call: &Call<'_>) -> Result<OwnedValue> {
             _ => Arithmetic::Add.apply(total, call.get_number(index, TYPE_MISMATCH)?),
         };
     }
-    Ok(total.into())
+    Ok(narrow_result(call, total).into())
+}
+
+/// The result of ints is an int if it fits, even if an intermediate result did not.
+fn narrow_result(call: &Call<'_>, result: Value<'static>) -> Value<'static> {
+    match result {
+        Value::Int64(number) if call.iter_values().all(|value| matches!(value, Value::Int32(_))) => {
+            Value::from_integer(number)
+        }
+        _ => result,
+    }
 }
 
 fn shift_date(time_ms: i64, arithmetic: Arithmetic, offset: Value<'_>) -> Result<Value<'static>> {
@@ -119,7 +129,7 @@ fn multiply_numbers(call: &Call<'_>) -> Result<OwnedValue> {
         propagate_null!(call, [index]);
         product = Arithmetic::Multiply.apply(product, call.get_number(index, TYPE_MISMATCH)?);
     }
-    Ok(product.into())
+    Ok(narrow_result(call, product).into())
 }
 
 fn has_decimal(call: &Call<'_>) -> bool {
@@ -134,7 +144,12 @@ fn divide_numbers(call: &Call<'_>, arithmetic: Arithmetic, type_code: i32, zero_
     if let (Some(_), Value::Double(_)) = (dividend.as_integer(), divisor) {
         divisor = divisor.to_exact_integer().and_then(|integer| integer.try_into().ok()).map_or(divisor, Value::Int32);
     }
-    Ok(arithmetic.apply(dividend, divisor).into())
+    let result = arithmetic.apply(dividend, divisor);
+    let is_finite = |number: Value<'_>| decimal::from_number(number).is_finite();
+    if matches!(result, Value::Decimal(_)) && result.is_nan() && is_finite(dividend) && is_finite(divisor) {
+        fail!(NotImplemented, "{} does not support decimals whose quotient has more than 34 digits", call.name);
+    }
+    Ok(result.into())
 }
 
 fn compute_absolute_value(call: &Call<'_>) -> Result<OwnedValue> {
@@ -163,6 +178,8 @@ fn round_number(call: &Call<'_>, rounding: Rounding, type_code: i32) -> Result<O
     let places =
         call.get_optional(1).map_or(Ok(0), |_| call.get_number(1, 16004).and_then(|_| call.get_integer(1, 51082)))?;
     call.check_operand((-20..=100).contains(&places), 1, 51083, "between -20 and 100")?;
+    // Rounding a double to decimal places goes through its exact decimal expansion.
+    call.scope.environment.charge_work(if places == 0 { 0 } else { 1000 })?;
     let round = |number| decimal::to_value(round_decimal(number, places, rounding));
     Ok(CowValue::Borrowed(match (number, rounding) {
         (Value::Int32(_) | Value::Int64(_), _) if places >= 0 => return Ok(number.to_owned_value()),

@@ -28,33 +28,38 @@ pub(super) const OPERATORS: &[Operator] = &[
 
 /// Builds a document in which a repeated name has its first position and its last value.
 pub(crate) fn merge_fields<'v>(
-    fields: impl Iterator<Item = (&'v [u8], Value<'v>)>,
+    fields: impl Iterator<Item = Result<(&'v [u8], Value<'v>)>>,
     scope: &Scope<'_>,
 ) -> Result<OwnedValue> {
     let mut positions = BTreeMap::new();
     let mut merged_fields = Vec::new();
     let mut memory = scope.environment.create_reservation();
-    for (name, value) in fields {
-        scope.environment.charge_work(80)?;
+    for field in fields {
+        let (name, value) = field?;
+        scope.environment.charge_work(120 + name.len())?;
         if name.contains(&0) {
             fail!(4940400, "the field name {} contains a null byte", Value::String(name));
         }
         let position = *positions.entry(name).or_insert(merged_fields.len());
         if position == merged_fields.len() {
-            memory.grow(80)?;
+            memory.grow(96)?;
             merged_fields.push((name, value));
         }
         merged_fields[position].1 = value;
     }
     let mut writer = Writer::default();
-    merged_fields.into_iter().for_each(|(name, value)| writer.append(name, value));
+    for (name, value) in merged_fields {
+        memory.grow(name.len() + value.get_payload_bytes())?;
+        scope.environment.charge_work(15 + value.get_payload_bytes() / 8)?;
+        writer.append(name, value);
+    }
     Ok(writer.into_value())
 }
 
 fn set_field(call: &Call<'_>) -> Result<OwnedValue> {
     let name = call.get_string(0, 4161107)?;
     propagate_null!(call, [1]);
-    merge_fields(call.get_document(1, 4161105)?.iter().chain([(name.as_bytes(), call.get(2))]), call.scope)
+    merge_fields(call.get_document(1, 4161105)?.iter().chain([(name.as_bytes(), call.get(2))]).map(Ok), call.scope)
 }
 
 fn convert_array_to_object(call: &Call<'_>) -> Result<OwnedValue> {
@@ -82,5 +87,5 @@ fn convert_array_to_object(call: &Call<'_>) -> Result<OwnedValue> {
         };
         fail!((code), "$arrayToObject needs only [name, value] or only {{k: name, v: value}} entries, but got {entry}");
     });
-    merge_fields(fields.collect::<Result<Vec<_>>>()?.into_iter(), call.scope)
+    merge_fields(fields, call.scope)
 }

@@ -50,6 +50,7 @@ pub(super) struct Call<'a> {
     pub name: &'static str,
     pub operands: &'a [Node<'a>],
     pub values: &'a [CowValue<'a>],
+    pub root: Document<'a>,
     pub scope: &'a Scope<'a>,
 }
 
@@ -73,6 +74,17 @@ impl<'a> Call<'a> {
     #[inline]
     pub fn get_optional(&self, index: usize) -> Option<Value<'a>> {
         self.operands.get(index).filter(|operand| !matches!(operand, Node::Absent)).map(|_| self.get(index))
+    }
+
+    /// Evaluates `onError` or `onNull`. Returns `None` if it is not specified.
+    pub fn evaluate_fallback(&self, index: usize) -> Option<Result<OwnedValue>> {
+        let Node::Fallback(node) = &self.operands[index] else { return None };
+        let value = node.evaluate_transient(self.root, self.scope);
+        Some(value.and_then(|value| self.scope.environment.convert_to_owned(value)))
+    }
+
+    pub fn build_array<'v>(&self, values: impl IntoIterator<Item = Value<'v>>) -> Result<OwnedValue> {
+        self.scope.environment.build_array(values)
     }
 
     pub fn iter_values(&self) -> impl Iterator<Item = Value<'a>> + use<'a> {

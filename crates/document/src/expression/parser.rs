@@ -8,18 +8,41 @@ use crate::{Comparison, CowValue, Document, Result, Scope, Value, Variable, to_t
 /// Variables are found by linear search.
 const MAX_VARIABLES_PER_DEFINITION: usize = 256;
 
-/// The variables of `$let`, of `$lookup` or of a command's `let` option.
+/// The variables of `$let` or of `$lookup`.
 #[derive(Default)]
 pub struct VariableDefinitions<'a>(Vec<(&'a [u8], Node<'a>)>);
 
 impl<'a> VariableDefinitions<'a> {
     pub fn parse(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        if specification.iter_elements().nth(MAX_VARIABLES_PER_DEFINITION).is_some() {
-            fail!(BadValue, "at most {MAX_VARIABLES_PER_DEFINITION} variables can be defined at once");
-        }
+        check_variable_count(specification)?;
         let definitions =
             specification.iter().map(|(name, value)| Ok((check_variable_name(name)?, Node::parse(value, scope)?)));
         definitions.collect::<Result<_>>().map(Self)
+    }
+
+    /// Evaluates a command's `let` option, in which a variable can use the earlier ones. The values count toward the
+    /// memory limit until the enclosing `Environment::run_scoped` returns.
+    pub fn evaluate_option(specification: Document<'a>, scope: &Scope<'_>) -> Result<Vec<Variable<'a>>> {
+        check_variable_count(specification)?;
+        scope.environment.charge_work(specification.as_bytes().len() / 2)?;
+        let mut variables = Vec::new();
+        for (name, value) in specification.iter() {
+            let scope = scope.with_variables(&variables);
+            let value = match Node::parse(value, &scope)? {
+                Node::Constant(value) => value.into(),
+                node if node.reads_document() => {
+                    fail!(4890500, "variable '{}' of the command's 'let' cannot refer to a field", to_text(name))
+                }
+                node => scope.environment.convert_to_owned(node.evaluate_transient(Document::EMPTY, &scope)?)?,
+            };
+            scope.environment.retain_memory(value.get_heap_bytes())?;
+            variables.push((check_variable_name(name)?, value));
+        }
+        Ok(variables)
+    }
+
+    pub(super) fn reads_document(&self) -> bool {
+        self.0.iter().any(|(_, node)| node.reads_document())
     }
 
     /// Returns the variables without values, for parsing the expressions that refer to them.
@@ -33,11 +56,18 @@ impl<'a> VariableDefinitions<'a> {
     }
 }
 
+fn check_variable_count(specification: Document<'_>) -> Result<()> {
+    if specification.iter_elements().nth(MAX_VARIABLES_PER_DEFINITION).is_some() {
+        fail!(BadValue, "at most {MAX_VARIABLES_PER_DEFINITION} variables can be defined at once");
+    }
+    Ok(())
+}
+
 fn check_variable_name(name: &[u8]) -> Result<&[u8]> {
     let is_valid = matches!(name, [b'a'..=b'z' | 0x80.., ..])
         && name.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'_' || byte >= 0x80);
     if !is_valid {
-        fail!(FailedToParse, "'{}' is not a valid variable name", to_text(name));
+        fail!(FailedToParse, "the variable name '{}' is invalid or not supported", to_text(name));
     }
     Ok(name)
 }
@@ -111,7 +141,10 @@ impl<'a> Node<'a> {
                 Self::Now
             }
             (b"REMOVE" | b"NOW", _) => Self::Constant(Value::Missing),
-            _ if scope.find_variable(name).is_some() => Self::Variable { name, path },
+            _ if scope.find_variable(name)?.is_some() => Self::Variable { name, path },
+            (b"CLUSTER_TIME" | b"USER_ROLES" | b"SEARCH_META", _) => {
+                fail!(17276, "the variable $${} is not supported", to_text(name))
+            }
             _ => fail!(17276, "Use of undefined variable: {}", to_text(name)),
         })
     }
@@ -209,6 +242,7 @@ impl<'a> Node<'a> {
 
     #[inline(never)]
     fn parse_call(name: &str, operand: Value<'a>, scope: &Scope<'_>) -> Result<Self> {
+        scope.environment.charge_work(300)?;
         let Some(operator) = Operator::find_by_name(name) else {
             fail!(InvalidPipelineOperator, "expression operator '{name}' is unknown or not supported");
         };
@@ -216,6 +250,9 @@ impl<'a> Node<'a> {
             let arguments = check_named_arguments(name, operand, names, required_count)?;
             let operands = names.iter().map(|&name| match name {
                 "sortBy" => Ok(Self::Constant(arguments.get(name))),
+                "onError" | "onNull" if !arguments.get(name).is_missing() => {
+                    Ok(Self::Fallback(Box::new(Self::parse(arguments.get(name), scope)?)))
+                }
                 _ => Self::parse(arguments.get(name), scope),
             });
             operands.collect::<Result<Vec<_>>>()

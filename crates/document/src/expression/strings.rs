@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use super::conversion::{format_double, format_value};
 use super::operator::{BINARY, Call, Operator, Signature, UNARY, propagate_null};
 use crate::regex::split_regex;
-use crate::{ArrayWriter, CowValue, OwnedValue, Regex, Result, Value, build_document, to_text};
+use crate::{ArrayBuilder, CowValue, OwnedValue, Regex, Result, Value, build_document, to_text};
 
 const TERNARY: Signature = Signature::Positional(3, 3);
 const TRIM: Signature = Signature::Named(&["input", "chars"], 1);
@@ -64,6 +64,7 @@ fn coerce_to_string<'a>(call: &Call<'a>, index: usize) -> Result<Cow<'a, str>> {
         }
         value if value.is_nullish() => Ok("".into()),
         value if value.is_number() || matches!(value, Value::Date(_)) => Ok(format_value(value)?.into()),
+        Value::Timestamp(_) => fail!(NotImplemented, "{} does not support timestamps", call.name),
         _ => Err(call.build_operand_error(index, 16007, "convertible to a string")),
     }
 }
@@ -77,6 +78,7 @@ fn slice_bytes(call: &Call<'_>) -> Result<OwnedValue> {
     let text = coerce_to_string(call, 0)?;
     let get_bound = |index, code| Ok(call.get_number(index, code)?.to_f64().unwrap_or_default() as i64) as Result<i64>;
     let (start, length) = (get_bound(1, 16034)?, get_bound(2, 16035)?);
+    (1..=2).try_for_each(|index| call.check_operand(!call.get(index).is_nan(), index, 31109, "a number"))?;
     call.check_operand(start >= 0, 1, 50752, "non-negative")?;
     let start = text.len().min(start as usize);
     let end = usize::try_from(length).map_or(text.len(), |length| text.len().min(start + length));
@@ -119,6 +121,10 @@ fn trim_string(call: &Call<'_>) -> Result<OwnedValue> {
     let text = call.get_string(0, 50699)?;
     propagate_null!(call, [1]);
     let characters = call.get_optional(1).map(|_| call.get_string(1, 50700)).transpose()?;
+    if let Some(characters) = characters {
+        call.scope.environment.check_memory(8 * characters.len())?;
+        call.scope.environment.charge_work(30 * characters.len() + 4 * text.len())?;
+    }
     let characters = characters.map(|characters| characters.chars().collect::<std::collections::BTreeSet<_>>());
     let is_trimmed = |character: char| match &characters {
         Some(characters) => characters.contains(&character),
@@ -139,8 +145,14 @@ fn replace_matches(call: &Call<'_>, limit: usize) -> Result<OwnedValue> {
     else {
         return Ok(CowValue::NULL);
     };
-    call.scope.environment.check_memory(text.matches(pattern).take(limit).count().saturating_mul(replacement.len()))?;
-    Ok(build_string(text.replacen(pattern, replacement, limit)))
+    let (mut output, mut copied_bytes) = (String::new(), 0);
+    for (offset, _) in text.match_indices(pattern).take(limit) {
+        call.scope.environment.check_memory(output.len() + replacement.len() + text.len() - copied_bytes)?;
+        call.scope.environment.charge_work(20 + replacement.len() / 8)?;
+        output.extend([&text[copied_bytes..offset], replacement]);
+        copied_bytes = offset + pattern.len();
+    }
+    Ok(build_string(output + &text[copied_bytes..]))
 }
 
 /// Returns `None` if the input or the pattern is null.
@@ -160,7 +172,7 @@ fn parse_regex_operands<'a>(call: &Call<'a>) -> Result<Option<(&'a str, Regex)>>
 }
 
 fn find_regex_matches(call: &Call<'_>, limit: usize) -> Result<OwnedValue> {
-    let mut matches = ArrayWriter::default();
+    let mut matches = ArrayBuilder::new(call.scope.environment);
     let Some((text, regex)) = parse_regex_operands(call)? else { return Ok(matches.into_value()) };
     // `index` is the number of code points before the byte offset `counted_bytes`.
     let (mut offset, mut counted_bytes, mut index) = (0, 0, 0);
@@ -172,10 +184,10 @@ fn find_regex_matches(call: &Call<'_>, limit: usize) -> Result<OwnedValue> {
         let get_group = |range: Option<_>| {
             range.and_then(|range| text.get(range)).map_or(Value::Null, <Value<'_> as From<&str>>::from)
         };
-        let captures: OwnedValue = captures.iter().cloned().map(get_group).collect();
+        let captures = call.build_array(captures.iter().cloned().map(get_group))?;
+        call.scope.environment.prepare_copy(3 * captures.get_heap_bytes() + 2 * range.len())?;
         let entry = build_document! { "match" => get_group(Some(range.clone())), "idx" => index, "captures" => captures.as_value() };
-        matches.push(entry.as_value());
-        call.scope.environment.check_memory(matches.get_size_bytes())?;
+        matches.push(entry.as_value())?;
         offset = if range.is_empty() { text.ceil_char_boundary(range.end + 1) } else { range.end };
         if offset >= text.len() {
             break;

@@ -25,7 +25,9 @@ impl Filter<'_> {
             (Self::Or(filters), _) => try_all(filters, |filter| implies(filter, other)),
             (_, Filter::Or(others)) if try_any(others, |other| implies(self, other))? => Ok(true),
             (Self::And(filters), _) => try_any(filters, |filter| implies(filter, other)),
-            (Self::Field(path, predicate), Filter::Field(other_path, other)) if path == other_path => {
+            (Self::Field(path, predicate), Filter::Field(other_path, other))
+                if scope.environment.charge_work(path.len() / 16).map(|()| path == other_path)? =>
+            {
                 predicate.implies_predicate(other, has_same_collation, scope)
             }
             _ => Ok(false),
@@ -35,6 +37,7 @@ impl Filter<'_> {
 
 impl Predicate<'_> {
     fn implies_predicate(&self, other: &Predicate<'_>, has_same_collation: bool, scope: &Scope<'_>) -> Result<bool> {
+        scope.environment.charge_work(10)?;
         Ok(match (self, other) {
             (Self::In(values), _) => try_all(values, |&value| {
                 Predicate::Compare(Comparison::Equal, value).implies_predicate(other, has_same_collation, scope)

@@ -9,7 +9,7 @@ mod parser;
 use std::sync::Arc;
 
 use crate::path::split_path;
-use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value, compare_values};
+use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value};
 pub(crate) use parser::{TypeSet, is_path_operator};
 
 pub enum Filter<'a> {
@@ -88,6 +88,7 @@ impl<'a> Filter<'a> {
         scope: &Scope<'_>,
         position: &mut Option<usize>,
     ) -> Result<bool> {
+        scope.environment.charge_work(3)?;
         match self {
             Self::Field(path, predicate) => predicate.match_path(document, path, scope, position),
             Self::And(filters) => try_all(filters, |filter| filter.match_with_position(document, scope, position)),
@@ -107,6 +108,7 @@ impl<'a> Filter<'a> {
 
     /// Applies the predicates to `value` itself, whatever their paths.
     pub(crate) fn matches_value(&self, value: Value<'_>, scope: &Scope<'_>) -> Result<bool> {
+        scope.environment.charge_work(3)?;
         match self {
             Self::Field(_, predicate) => predicate.matches_value(value, scope),
             Self::And(filters) => try_all(filters, |filter| filter.matches_value(value, scope)),
@@ -140,7 +142,7 @@ impl Predicate<'_> {
         scope: &Scope<'_>,
         position: &mut Option<usize>,
     ) -> Result<bool> {
-        scope.environment.charge_work(20 + (document.as_bytes().len() + path.len()) / 32)?;
+        scope.environment.charge_work(20 + document.as_bytes().len() / 32 + path.len() / 2)?;
         let (name, remaining_path) = split_path(path);
         match (document.get(name), remaining_path) {
             (Value::Array(array), None) => {
@@ -165,9 +167,10 @@ impl Predicate<'_> {
         scope: &Scope<'_>,
         position: &mut Option<usize>,
     ) -> Result<bool> {
+        scope.environment.charge_work(path.len() / 2)?;
         let (name, remaining_path) = split_path(path);
         for (index, (index_name, element)) in array.iter().enumerate() {
-            scope.environment.charge_work(10)?;
+            scope.environment.charge_work(10 + index_name.len() / 8)?;
             if let Value::Document(child) = element
                 && self.match_path(child, path, scope, position)?
             {
@@ -222,8 +225,8 @@ impl Predicate<'_> {
         Ok(match (self, value) {
             (Self::In(values), _) => {
                 let value = if value.is_nullish() { Value::Null } else { value };
-                scope.charge_comparison((20 + value.get_payload_bytes()) * (values.len() + 1).ilog2() as usize)?;
-                values.binary_search_by(|&candidate| compare_values(candidate, value, scope.collation)).is_ok()
+                let candidate = values.get(scope.count_preceding(values, value, false)?);
+                try_any(candidate, |&candidate| Ok(scope.compare_values(candidate, value)?.is_eq()))?
             }
             (Self::Regex(regex), Value::String(text) | Value::Symbol(text)) => {
                 regex.is_match(text, scope.environment)?

@@ -4,7 +4,7 @@ use super::{Filter, Predicate};
 use crate::path::is_reference_field;
 use crate::regex::split_regex;
 use crate::value::TYPE_NAMES;
-use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value, compare_values, to_text};
+use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value, to_text};
 
 /// A set of BSON element types.
 #[derive(Clone, Copy)]
@@ -19,9 +19,10 @@ impl TypeSet {
     }
 
     /// Parses type names and numbers.
-    pub(crate) fn parse<'a>(types: impl Iterator<Item = Value<'a>>) -> Result<Self> {
+    pub(crate) fn parse<'a>(types: impl Iterator<Item = Value<'a>>, scope: &Scope<'_>) -> Result<Self> {
         let mut mask = 0;
         for value in types {
+            scope.environment.charge_work(100)?;
             let (name, number) = (value.as_str(), value.to_exact_integer());
             let entry = TYPE_NAMES.iter().find(|entry| name == Some(entry.1) || number == Some((entry.0 as i8).into()));
             mask |= match entry {
@@ -59,7 +60,18 @@ pub(crate) fn is_path_operator(document: Document<'_>) -> bool {
     is_operator_document(document)
         && !matches!(
             document.iter().next(),
-            Some((b"$and" | b"$or" | b"$nor" | b"$expr" | b"$jsonSchema" | b"$where", _))
+            Some((
+                b"$and"
+                    | b"$or"
+                    | b"$nor"
+                    | b"$expr"
+                    | b"$jsonSchema"
+                    | b"$where"
+                    | b"$comment"
+                    | b"$alwaysTrue"
+                    | b"$alwaysFalse",
+                _
+            ))
         )
 }
 
@@ -111,13 +123,17 @@ impl<'a> Filter<'a> {
     }
 
     fn parse_pathless(operator: &str, operand: Value<'a>, is_top_level: bool, scope: &Scope<'_>) -> Result<Self> {
+        scope.environment.charge_work(30)?;
         Ok(match operator {
             "$and" | "$or" | "$nor" => {
                 let mut filters = Vec::new();
                 for branch in operand.as_array().unwrap_or_default().iter_values() {
                     let Value::Document(branch) = branch else { fail!(BadValue, "{operator} entries must be objects") };
                     scope.environment.charge_syntax_node()?;
-                    filters.push(Self::parse_document(branch, is_top_level, scope)?);
+                    let filter = Self::parse_document(branch, is_top_level, scope)?;
+                    // Each enclosing `$and` moves the conjuncts again.
+                    scope.environment.charge_work(10 * filter.get_conjuncts().len())?;
+                    filters.push(filter);
                 }
                 match operator {
                     _ if filters.is_empty() => fail!(BadValue, "{operator} must be a nonempty array"),
@@ -132,6 +148,11 @@ impl<'a> Filter<'a> {
             "$expr" if is_top_level => Self::Expression(Box::new(Expression::parse(operand, scope)?)),
             "$expr" => fail!(BadValue, "$expr can only be applied to the top-level document"),
             "$jsonSchema" => Self::Schema(Box::new(JsonSchema::parse(operand.require_document(operator)?, scope)?)),
+            "$alwaysTrue" | "$alwaysFalse"
+                if operand.to_exact_integer() != Some(1) && !scope.environment.is_parsing_stored_definitions() =>
+            {
+                fail!(FailedToParse, "{operator} must be 1, but is {operand}")
+            }
             "$comment" | "$alwaysTrue" => Self::default(),
             "$alwaysFalse" => Self::Or(Vec::new()),
             "$text" | "$where" | "$sampleRate" => fail!(NotImplemented, "query operator {operator} is not supported"),
@@ -186,7 +207,7 @@ impl<'a> Filter<'a> {
             ("$exists", _) if operand.is_truthy() => Predicate::Exists,
             ("$exists", _) => return Ok(Self::Field(path, Predicate::Exists).negate()),
             ("$type", Value::Array(Document::EMPTY)) => fail!(FailedToParse, "$type must match at least one type"),
-            ("$type", _) => Predicate::Type(TypeSet::parse(operand.iter_flattened())?),
+            ("$type", _) => Predicate::Type(TypeSet::parse(operand.iter_flattened(), scope)?),
             ("$size", _) => match operand.to_exact_integer() {
                 Some(size @ 0..=0x7FFF_FFFF) => Predicate::Size(size as usize),
                 _ => return Err(build_operand_error("a non-negative 32-bit integer")),
@@ -204,12 +225,15 @@ impl<'a> Filter<'a> {
                 Predicate::ElementFields(Box::new(Self::parse_nested(filter, scope)?))
             }
             ("$elemMatch", _) => return Err(build_operand_error("an object")),
-            ("$bitsAllSet" | "$bitsAllClear" | "$bitsAnySet" | "$bitsAnyClear", _) => Predicate::Bits {
-                positions: parse_bit_positions(operand)
-                    .ok_or_else(|| build_operand_error("a bit mask or bit positions"))?,
-                expected_bit: operator.ends_with("Set"),
-                needs_all: operator.starts_with("$bitsAll"),
-            },
+            ("$bitsAllSet" | "$bitsAllClear" | "$bitsAnySet" | "$bitsAnyClear", _) => {
+                scope.environment.prepare_copy(8 * operand.get_payload_bytes())?;
+                let positions =
+                    parse_bit_positions(operand).ok_or_else(|| build_operand_error("a bit mask or bit positions"))?;
+                scope.environment.retain_memory(size_of_val(&positions[..]))?;
+                scope.environment.charge_work(2 * positions.len())?;
+                let (expected_bit, needs_all) = (operator.ends_with("Set"), operator.starts_with("$bitsAll"));
+                Predicate::Bits { positions, expected_bit, needs_all }
+            }
             ("$near" | "$nearSphere" | "$geoWithin" | "$geoIntersects" | "$within", _) => {
                 fail!(NotImplemented, "query operator {operator} is not supported")
             }
@@ -221,7 +245,7 @@ impl<'a> Filter<'a> {
     fn parse_membership(path: &'a [u8], candidates: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
         let (mut values, mut branches) = (Vec::new(), Vec::new());
         for candidate in candidates.iter_values() {
-            scope.environment.charge_work(20)?;
+            scope.environment.charge_retained_value()?;
             match candidate {
                 Value::Regex(_) => branches.push(Self::parse_field(path, candidate, scope)?),
                 Value::Document(document) if is_operator_document(document) => {
@@ -239,10 +263,17 @@ impl<'a> Filter<'a> {
 
     /// Builds a filter that matches if `path` equals any of `values`.
     pub(crate) fn build_membership(path: &'a [u8], mut values: Vec<Value<'a>>, scope: &Scope<'_>) -> Result<Self> {
-        let payload_bytes = values.iter().map(|value| 30 + value.get_payload_bytes()).sum::<usize>();
-        scope.charge_comparison(payload_bytes * values.len().max(1).ilog2() as usize)?;
-        values.sort_by(|&left, &right| compare_values(left, right, scope.collation));
-        values.dedup_by(|left, right| compare_values(*left, *right, scope.collation).is_eq());
+        if values.len() > 1 {
+            scope.environment.merge_runs(&mut values, 1, |&left, &right| scope.compare_values(left, right))?;
+            let mut distinct_count = 1;
+            for index in 1..values.len() {
+                if scope.compare_values(values[index], values[distinct_count - 1])?.is_ne() {
+                    values[distinct_count] = values[index];
+                    distinct_count += 1;
+                }
+            }
+            values.truncate(distinct_count);
+        }
         Ok(match values[..] {
             [value] => Self::Field(path, Predicate::Compare(Comparison::Equal, value)),
             _ => Self::Field(path, Predicate::In(values)),

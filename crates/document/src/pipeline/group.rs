@@ -7,11 +7,33 @@
 
 use std::collections::HashMap;
 
-use super::{DocumentSink, DocumentSource, finish_document};
-use crate::accumulator::Accumulator;
+use super::{DocumentSink, finish_document};
+use crate::accumulator::{Accumulator, AccumulatorState};
 use crate::expression::parse_named_arguments;
-use crate::key_encoding::KeyBuffer;
-use crate::{CowValue, Document, Expression, OwnedValue, Result, Scope, Value, Writer, build_document, compare_values};
+use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
+use crate::{
+    CowValue, Document, Expression, MemoryReservation, OwnedValue, Result, Scope, Value, Writer, build_document,
+};
+
+/// A group's entries in `Groups::indexes` and `Groups::keys`, with the spare capacity of both.
+const GROUP_OVERHEAD_BYTES: usize = 160;
+
+/// The state of one execution of a `Group`.
+pub(super) struct Groups<'s> {
+    indexes: HashMap<KeyBuffer, usize>,
+    keys: Vec<OwnedValue>,
+    /// The states of each group's fields are adjacent.
+    states: Vec<AccumulatorState<'s>>,
+    memory: MemoryReservation<'s>,
+    scope: &'s Scope<'s>,
+}
+
+impl<'s> Groups<'s> {
+    pub fn new(scope: &'s Scope<'s>) -> Self {
+        let memory = scope.environment.create_reservation();
+        Self { indexes: HashMap::new(), keys: Vec::new(), states: Vec::new(), memory, scope }
+    }
+}
 
 pub(super) struct Group<'a> {
     key: Expression<'a>,
@@ -52,15 +74,14 @@ impl<'a> Group<'a> {
         let [key, boundaries, default, output] =
             parse_named_arguments("$bucket", operand, ["groupBy", "boundaries", "default", "output"], 2)?;
         let mut group = Self::parse_count_by(key, scope)?;
-        let values: Vec<_> = boundaries.require_array("boundaries")?.iter_values().collect();
+        let values = scope.environment.collect_values(boundaries.require_array("boundaries")?.iter_values())?;
         let [first, .., last] = values[..] else {
             fail!(40192, "$bucket needs at least two boundaries, but got {boundaries}")
         };
-        if values.iter().chain([&default]).any(|value| matches!(value, Value::String([b'$', ..]) | Value::Document(_)))
-        {
+        if values.iter().chain([&default]).any(|&value| !is_literal(value)) {
             fail!(
                 40191,
-                "the boundaries and the default of $bucket must be literals, but are {boundaries} and {default}"
+                "$bucket does not support expressions in its boundaries or its default: {boundaries} and {default}"
             );
         }
         for pair in values.windows(2) {
@@ -96,7 +117,7 @@ impl<'a> Group<'a> {
         let KeyMapping::Bucket(boundaries, default) = &self.key_mapping else {
             return Ok(if value.is_missing() { CowValue::NULL } else { key });
         };
-        match boundaries.partition_point(|&boundary| compare_values(boundary, value, scope.collation).is_le()) {
+        match scope.count_preceding(boundaries, value, true)? {
             index if (1..boundaries.len()).contains(&index) => Ok(boundaries[index - 1].into()),
             _ if default.is_missing() => {
                 fail!(7158303, "the value {value} is in no bucket, and $bucket has no default")
@@ -105,39 +126,42 @@ impl<'a> Group<'a> {
         }
     }
 
-    pub fn run(&self, input: &mut DocumentSource<'_>, scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        let mut group_indexes: HashMap<KeyBuffer, usize> = HashMap::new();
-        let mut keys: Vec<OwnedValue> = Vec::new();
-        // The states of each group's fields are adjacent.
-        let mut states = Vec::new();
-        let mut memory = scope.environment.create_reservation();
-        input(&mut |document| {
-            let document = Document::new(&document);
-            let mut index = 0;
-            if keys.is_empty() || !self.key.is_constant() {
-                let key = self.evaluate_key(document, scope)?;
-                scope.environment.charge_work(100)?;
-                index = *group_indexes.entry(scope.encode_key(key.as_value())?).or_insert(keys.len());
-                if index == keys.len() {
-                    memory.grow(128 + 2 * key.as_value().get_payload_bytes())?;
-                    for (_, accumulator) in &self.fields {
-                        states.push(accumulator.create_state(self.build_id(key.as_value()).as_value(), scope)?);
-                    }
-                    keys.push(key.into_owned());
+    pub fn add_document(&self, groups: &mut Groups<'_>, document: Document<'_>) -> Result<()> {
+        let Groups { indexes, keys, states, memory, scope } = groups;
+        let mut index = 0;
+        if keys.is_empty() || !self.key.is_constant() {
+            let key = self.evaluate_key(document, scope)?;
+            let encoded_key = scope.encode_key(key.as_value())?;
+            scope.environment.charge_work(70 + encoded_key.len() / 2)?;
+            let key_bytes = measure_heap_bytes(&encoded_key) + key.as_value().get_payload_bytes();
+            index = *indexes.entry(encoded_key).or_insert(keys.len());
+            if index == keys.len() {
+                memory.grow(GROUP_OVERHEAD_BYTES + key_bytes)?;
+                scope.environment.prepare_copy(key_bytes)?;
+                let id = self.build_id(key.as_value());
+                for (_, accumulator) in &self.fields {
+                    states.push(accumulator.create_state(id.as_value(), scope)?);
                 }
+                keys.push(key.into_owned());
             }
-            for ((_, accumulator), state) in self.fields.iter().zip(&mut states[index * self.fields.len()..]) {
-                accumulator.add_document(state, document)?;
-            }
-            Ok(true)
-        })?;
-        let mut states = states.into_iter();
-        for key in keys {
-            let mut writer = Writer::default();
+        }
+        let mut fields = self.fields.iter().zip(&mut states[index * self.fields.len()..]);
+        fields.try_for_each(|((_, accumulator), state)| accumulator.add_document(state, document))
+    }
+
+    pub fn emit_groups(&self, groups: Groups<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
+        let (scope, mut states) = (groups.scope, groups.states.into_iter());
+        for key in groups.keys {
+            let (mut writer, mut memory) = (Writer::default(), scope.environment.create_reservation());
+            scope.environment.prepare_copy(2 * key.get_heap_bytes())?;
             writer.append("_id", self.build_id(key.as_value()).as_value());
             for ((name, _), state) in self.fields.iter().zip(states.by_ref()) {
-                writer.append(name, state.get_result()?.as_value());
+                let result = { state }.get_result()?;
+                memory.grow(name.len() + result.get_heap_bytes())?;
+                scope.environment.prepare_copy(name.len() + result.get_heap_bytes())?;
+                writer.append(name, result.as_value());
             }
+            drop(memory);
             if !sink(finish_document(writer.into_bytes(), scope)?)? {
                 break;
             }
@@ -153,6 +177,13 @@ impl<'a> Group<'a> {
     }
 }
 
+fn is_literal(value: Value<'_>) -> bool {
+    match value {
+        Value::Array(array) => array.iter_values().all(is_literal),
+        _ => !matches!(value, Value::String([b'$', ..]) | Value::Document(_)),
+    }
+}
+
 fn parse_fields<'a>(
     fields: impl Iterator<Item = (&'a str, Value<'a>)>,
     scope: &Scope<'_>,
@@ -162,6 +193,7 @@ fn parse_fields<'a>(
             fail!(40234, "the field '{name}' must be an accumulator object, but is {specification}");
         };
         match specification.get_only_field() {
+            _ if name == "_id" => fail!(15948, "a group's _id may only be specified once"),
             _ if name.contains('.') => fail!(40235, "the field name '{name}' cannot contain '.'"),
             _ if name.starts_with('$') => fail!(40236, "the field name '{name}' cannot start with '$'"),
             Some((operator, operand)) => Ok((name, Accumulator::parse(operator, operand, scope)?)),

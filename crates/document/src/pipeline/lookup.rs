@@ -7,13 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+use super::execution::append_result;
 use super::parser::parse_path;
-use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, collect_array, finish_document};
+use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, finish_document};
 use crate::expression::parse_named_arguments;
 use crate::filter::try_all;
 use crate::key_encoding::KeyBuffer;
 use crate::path::{iter_components, parse_array_index, set_nested_field, visit_values};
-use crate::{Document, Filter, KeyField, KeyPattern, MemoryReservation, Result, Scope, Value, VariableDefinitions};
+use crate::{
+    ArrayBuilder, Document, Filter, KeyField, KeyPattern, MemoryReservation, Result, Scope, Value, VariableDefinitions,
+};
 
 const MAX_JOIN_TABLE_BYTES: usize = 32 << 20;
 
@@ -27,8 +30,12 @@ pub(super) struct Subquery<'a> {
 impl<'a> Subquery<'a> {
     pub fn parse(collection_name: Value<'a>, stages: Value<'a>, scope: &Scope<'_>) -> Result<Self> {
         let stages = stages.replace_missing(Value::Array(Document::EMPTY)).require_array("pipeline")?;
+        let collection_name = collection_name.require_str("from")?;
+        if collection_name.is_empty() || collection_name.contains('\0') {
+            fail!(InvalidNamespace, "{collection_name:?} is not a valid collection name");
+        }
         Ok(Self {
-            collection_name: collection_name.require_str("from")?,
+            collection_name,
             selection: Selection::from_filter(Filter::default()),
             pipeline: Pipeline::parse(stages.iter_values(), scope)?,
         })
@@ -57,7 +64,7 @@ pub(super) struct Lookup<'a> {
     output_path: &'a [u8],
 }
 
-enum JoinStrategy<'s> {
+pub(super) enum JoinStrategy<'s> {
     /// No input document has needed a full scan yet.
     Undecided,
     Table(JoinTable<'s>),
@@ -81,20 +88,12 @@ impl<'a> Lookup<'a> {
         Ok(Self { subquery, join_paths, variables, output_path: parse_path(output_path, "as")? })
     }
 
-    pub fn run(&self, input: &mut DocumentSource<'_>, context: Context<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        let mut strategy = JoinStrategy::Undecided;
-        input(&mut |document| {
-            let joined = self.join_document(Document::new(&{ document }), &mut strategy, context)?;
-            sink(finish_document(joined, context.scope)?)
-        })
-    }
-
-    fn join_document<'s>(
+    pub fn join_document<'s>(
         &self,
         document: Document<'_>,
         strategy: &mut JoinStrategy<'s>,
         context: Context<'s>,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<Bytes> {
         let Context { reader, scope } = context;
         scope.environment.charge_work(500)?;
         let variables = scope.environment.run_scoped(|| self.variables.evaluate_retained(document, scope))?;
@@ -111,7 +110,11 @@ impl<'a> Lookup<'a> {
             }
             None => self.subquery.run(Context { reader, scope: inner_scope }, sink),
         };
-        Ok(set_nested_field(document, self.output_path, collect_array(source, scope)?.as_value()))
+        let mut results = ArrayBuilder::new(scope.environment);
+        scope.environment.run_scoped(|| source(&mut |result| append_result(&mut results, &result)))?;
+        let results = results.into_value();
+        scope.environment.prepare_copy(document.as_bytes().len() + 2 * results.get_heap_bytes())?;
+        finish_document(set_nested_field(document, self.output_path, results.as_value()), scope)
     }
 
     fn read_matches<'s>(
@@ -125,6 +128,8 @@ impl<'a> Lookup<'a> {
         let (Context { reader, scope }, collection_name) = (context, self.subquery.collection_name);
         let mut values = Vec::new();
         visit_values(document.into(), Some(local_path), &mut |value| {
+            // The filter has a copy of the list.
+            (0..2).try_for_each(|_| scope.environment.charge_retained_value())?;
             values.push(if value.is_nullish() { Value::Null } else { value });
             Ok(())
         })?;
@@ -147,7 +152,7 @@ impl<'a> Lookup<'a> {
 }
 
 /// A collection in memory, indexed by the foreign field.
-struct JoinTable<'s> {
+pub(super) struct JoinTable<'s> {
     documents: Vec<Bytes>,
     document_indexes: BTreeMap<KeyBuffer, Vec<usize>>,
     memory: MemoryReservation<'s>,
@@ -164,26 +169,23 @@ impl<'s> JoinTable<'s> {
         let mut table = Self { documents: Vec::new(), document_indexes: BTreeMap::new(), memory };
         let mut size_bytes = 0;
         // At least as much memory as the table takes must remain for the rest of the statement.
-        let fits = |size_bytes: usize| {
-            size_bytes <= MAX_JOIN_TABLE_BYTES && scope.environment.check_memory(2 * size_bytes).is_ok()
-        };
+        let max_bytes = MAX_JOIN_TABLE_BYTES.min(scope.environment.get_available_memory_bytes() / 2);
         reader.read_documents(collection_name, &Selection::from_filter(Filter::default()), scope, &mut |document| {
             pattern.generate_keys(Document::new(&document), &[], scope, &mut |key| {
-                size_bytes += 128 + key.len();
-                if size_bytes <= MAX_JOIN_TABLE_BYTES {
+                size_bytes += 160 + key.len();
+                scope.environment.charge_work(100)?;
+                if size_bytes <= max_bytes {
+                    table.memory.resize(size_bytes)?;
                     table.document_indexes.entry(key).or_default().push(table.documents.len());
                 }
                 Ok(())
             })?;
             size_bytes += document.len();
             table.documents.push(document);
-            Ok(fits(size_bytes))
+            table.memory.resize(size_bytes.min(max_bytes))?;
+            Ok(size_bytes <= max_bytes)
         })?;
-        if !fits(size_bytes) {
-            return Ok(None);
-        }
-        table.memory.grow(size_bytes)?;
-        Ok(Some(table))
+        Ok((size_bytes <= max_bytes).then_some(table))
     }
 
     fn read_matches(
@@ -196,8 +198,12 @@ impl<'s> JoinTable<'s> {
         let mut candidates = BTreeSet::<usize>::new();
         for &value in values.iter().chain(values.contains(&Value::Null).then_some(&Value::Undefined)) {
             let indexes = self.document_indexes.get(&scope.encode_key(value)?).map_or(&[][..], Vec::as_slice);
-            scope.environment.charge_work(30 * indexes.len())?;
-            candidates.extend(indexes);
+            for &index in indexes {
+                scope.environment.charge_work(30)?;
+                if candidates.insert(index) {
+                    scope.environment.retain_memory(16)?;
+                }
+            }
         }
         let documents = candidates.into_iter().map(|index| &self.documents[index]);
         try_all(documents, |document| {

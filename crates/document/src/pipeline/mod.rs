@@ -3,6 +3,7 @@
 //! Documents are pushed from a source through the stages into a sink, one at a time. Only stages that need all
 //! their input, such as `$group` and `$sort`, hold documents, and they reserve memory for them.
 
+mod execution;
 mod group;
 mod lookup;
 mod parser;
@@ -10,11 +11,8 @@ mod window;
 
 use bytes::Bytes;
 
-use crate::key_encoding::KeyBuffer;
 use crate::path::{get_nested_field, set_nested_field};
-use crate::{
-    ArrayWriter, Document, Expression, Filter, KeyPattern, OwnedValue, Projection, Result, Scope, Sorter, Value, Writer,
-};
+use crate::{Document, Expression, Filter, KeyPattern, Projection, Result, Scope, Value, Writer};
 
 /// Receives documents, and returns whether it accepts more.
 pub type DocumentSink<'s> = dyn FnMut(Bytes) -> Result<bool> + 's;
@@ -137,7 +135,9 @@ impl<'a> Pipeline<'a> {
         scope: &Scope<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
-        run_stages(&self.stages, usize::MAX, source, Context { reader, scope }, sink)
+        let mut execution = execution::Execution::new(self, Context { reader, scope })?;
+        source(&mut |document| execution.push_document(document, sink))?;
+        execution.finish(sink)
     }
 
     /// Runs an update's pipeline.
@@ -149,142 +149,24 @@ impl<'a> Pipeline<'a> {
     }
 }
 
-/// `sink` accepts at most `demand` documents.
-fn run_stages(
-    stages: &[Stage<'_>],
-    demand: usize,
-    source: &mut DocumentSource<'_>,
-    context: Context<'_>,
-    sink: &mut DocumentSink<'_>,
-) -> Result<()> {
-    let Some((stage, earlier_stages)) = stages.split_last() else { return source(sink) };
-    let input_demand = match *stage {
-        Stage::Limit(count) => count.min(demand),
-        Stage::Skip(count) => count.saturating_add(demand),
-        Stage::Transform(_) | Stage::Lookup(_) => demand,
-        _ => usize::MAX,
-    };
-    let scope = context.scope;
-    let input: &mut DocumentSource<'_> = &mut |sink| run_stages(earlier_stages, input_demand, source, context, sink);
-    match stage {
-        Stage::Match(filter) => {
-            input(&mut |document| Ok(!filter.matches_document(Document::new(&document), scope)? || sink(document)?))
-        }
-        Stage::Transform(transform) => {
-            input(&mut |document| sink(transform.apply(Document::new(&{ document }), scope)?))
-        }
-        Stage::Sort(sort) => {
-            sort_documents(input, demand, scope, &|document| sort.build_sort_key(document, scope), sink)
-        }
-        Stage::Sample(count) => {
-            let build_key =
-                |_: Document<'_>| Ok(KeyBuffer::from_slice(&scope.environment.generate_random().to_be_bytes()));
-            sort_documents(input, *count, scope, &build_key, sink)
-        }
-        Stage::Skip(count) => {
-            let mut skipped = 0..*count;
-            input(&mut |document| Ok(skipped.next().is_some() || sink(document)?))
-        }
-        Stage::Limit(count) => {
-            let mut remaining = 1..*count;
-            input(&mut |document| Ok(sink(document)? && remaining.next().is_some()))
-        }
-        Stage::Count(name) => count_documents(name, input, sink),
-        Stage::Unwind(unwind) => input(&mut |document| unwind.apply(Document::new(&document), scope, sink)),
-        Stage::Group(group) => group.run(input, scope, sink),
-        Stage::Lookup(lookup) => lookup.run(input, context, sink),
-        Stage::UnionWith(subquery) => {
-            let mut accepts_more = true;
-            input(&mut |document| sink(document).inspect(|&result| accepts_more = result))?;
-            if accepts_more { subquery.run(context, sink) } else { Ok(()) }
-        }
-        Stage::Facet(facets) => run_facets(facets, input, context, sink),
-        Stage::Window(window) => window.run(input, scope, sink),
-    }
-}
-
 /// Checks the size and depth of a stage's output.
 fn finish_document(bytes: Vec<u8>, scope: &Scope<'_>) -> Result<Bytes> {
     scope.environment.check_computed_value(Document::new(&bytes).into())?;
-    // Later stages account for a document by its length, so it must not keep much more capacity.
-    Ok(if bytes.capacity() > 2 * bytes.len() { Bytes::copy_from_slice(&bytes) } else { bytes.into() })
-}
-
-/// Pushes `documents` into `sink` until it declines.
-fn emit_documents(documents: impl IntoIterator<Item = Bytes>, sink: &mut DocumentSink<'_>) -> Result<()> {
-    crate::filter::try_all(documents, sink).map(|_| ())
-}
-
-fn collect_array(source: &mut DocumentSource<'_>, scope: &Scope<'_>) -> Result<OwnedValue> {
-    let mut array = ArrayWriter::default();
-    let mut memory = scope.environment.create_reservation();
-    source(&mut |document| {
-        memory.grow(document.len() + 8)?;
-        array.push(Document::new(&document).into());
-        Ok(true)
-    })?;
-    Ok(array.into_value())
-}
-
-fn sort_documents(
-    input: &mut DocumentSource<'_>,
-    limit: usize,
-    scope: &Scope<'_>,
-    build_key: &dyn Fn(Document<'_>) -> Result<KeyBuffer>,
-    sink: &mut DocumentSink<'_>,
-) -> Result<()> {
-    let mut sorter = Sorter::new(scope.environment, limit);
-    input(&mut |document| {
-        let (key, size_bytes) = (build_key(Document::new(&document))?, document.len());
-        sorter.push(key, document, size_bytes).map(|()| true)
-    })?;
-    emit_documents(sorter.into_sorted()?, sink)
-}
-
-fn count_documents(name: &str, input: &mut DocumentSource<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-    let mut count = 0usize;
-    input(&mut |_| {
-        count += 1;
-        Ok(true)
-    })?;
-    let mut writer = Writer::default();
-    writer.append(name, count);
-    emit_documents((count > 0).then(|| writer.into_bytes().into()), sink)
-}
-
-fn run_facets(
-    facets: &[(&[u8], Pipeline<'_>)],
-    input: &mut DocumentSource<'_>,
-    context: Context<'_>,
-    sink: &mut DocumentSink<'_>,
-) -> Result<()> {
-    let Context { reader, scope } = context;
-    let mut documents = Vec::new();
-    let mut memory = scope.environment.create_reservation();
-    input(&mut |document| {
-        memory.grow(size_of::<Bytes>() + document.len())?;
-        documents.push(document);
-        Ok(true)
-    })?;
-    let mut writer = Writer::default();
-    for (name, pipeline) in facets {
-        scope.environment.charge_work(20 * documents.len())?;
-        let source: &mut DocumentSource<'_> = &mut |sink| emit_documents(documents.iter().cloned(), sink);
-        let results = collect_array(&mut |sink| pipeline.run(source, reader, scope, sink), scope)?;
-        memory.grow(results.get_heap_bytes())?;
-        writer.append(name, results.as_value());
-    }
-    drop((documents, memory));
-    emit_documents([finish_document(writer.into_bytes(), scope)?], sink)
+    Ok(crate::writer::trim_capacity(bytes).into())
 }
 
 impl Transform<'_> {
     fn apply(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<Bytes> {
+        let mut memory = scope.environment.create_reservation();
+        memory.grow(document.as_bytes().len())?;
         let mut writer = Writer::with_capacity(document.as_bytes().len().min(512) + 64);
         match self {
             Self::Project(projection) => projection.write_fields(&mut writer, document, &Filter::default(), scope)?,
             Self::ReplaceRoot(expression) => match expression.evaluate(document, scope)?.as_value() {
-                Value::Document(root) => writer.append_fields(root),
+                Value::Document(root) => {
+                    scope.environment.prepare_copy(2 * root.as_bytes().len())?;
+                    writer.append_fields(root)
+                }
                 value => fail!(40228, "the replacement root must be an object, but is {value}"),
             },
         }
@@ -296,7 +178,13 @@ impl Unwind<'_> {
     fn apply(&self, document: Document<'_>, scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<bool> {
         let mut memory = scope.environment.create_reservation();
         memory.grow(document.as_bytes().len())?;
+        scope.environment.charge_work(document.as_bytes().len() / 32)?;
+        let value = get_nested_field(document, self.path);
+        let other_bytes = document.as_bytes().len() - value.get_payload_bytes();
         let mut emit_document = |element: Option<Value<'_>>, index: Value<'_>| {
+            let output_bytes =
+                element.map_or(document.as_bytes().len(), |element| other_bytes + element.get_payload_bytes());
+            scope.environment.prepare_copy(output_bytes + self.path.len())?;
             let mut bytes = element
                 .map_or_else(|| document.as_bytes().to_vec(), |element| set_nested_field(document, self.path, element));
             if let Some(index_path) = self.index_path {
@@ -304,7 +192,7 @@ impl Unwind<'_> {
             }
             sink(finish_document(bytes, scope)?)
         };
-        match get_nested_field(document, self.path) {
+        match value {
             Value::Array(Document::EMPTY) if self.preserves_empty => emit_document(Some(Value::Missing), Value::Null),
             Value::Array(array) => crate::filter::try_all(array.iter_values().zip(0i64..), |(element, index)| {
                 emit_document(Some(element), index.into())

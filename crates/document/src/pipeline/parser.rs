@@ -13,11 +13,13 @@ const MAX_STAGE_COUNT: usize = 200;
 
 impl<'a> Pipeline<'a> {
     pub fn parse(specifications: impl Iterator<Item = Value<'a>>, scope: &Scope<'_>) -> Result<Self> {
-        let mut pipeline = Self::default();
+        let (mut pipeline, mut stage_count) = (Self::default(), 0);
         for specification in specifications {
+            let previous_length = pipeline.stages.len();
             let Some((name, operand)) = specification.require_document("pipeline")?.get_only_field() else {
                 fail!(40323, "a pipeline stage must have exactly one field, but is {specification}");
             };
+            scope.environment.charge_syntax_node()?;
             pipeline.stages.push(Stage::parse(name, operand, scope)?);
             let implied_sort = match name {
                 "$sortByCount" => Some(KeyField { path: b"count", is_descending: true }),
@@ -25,7 +27,8 @@ impl<'a> Pipeline<'a> {
                 _ => None,
             };
             pipeline.stages.extend(implied_sort.map(|field| Stage::Sort(KeyPattern::from_field(field))));
-            if pipeline.count_stages() > MAX_STAGE_COUNT {
+            stage_count += pipeline.stages[previous_length..].iter().map(Stage::count_stages).sum::<usize>();
+            if stage_count > MAX_STAGE_COUNT {
                 fail!(7749501, "a pipeline and its nested pipelines can have at most {MAX_STAGE_COUNT} stages");
             }
         }
@@ -46,17 +49,20 @@ impl<'a> Pipeline<'a> {
     }
 
     fn count_stages(&self) -> usize {
-        let count_nested_stages = |stage: &Stage<'_>| match stage {
-            Stage::Lookup(lookup) => lookup.subquery.pipeline.count_stages(),
-            Stage::UnionWith(subquery) => subquery.pipeline.count_stages(),
-            Stage::Facet(facets) => facets.iter().map(|facet| facet.1.count_stages()).sum(),
-            _ => 0,
-        };
-        self.stages.len() + self.stages.iter().map(count_nested_stages).sum::<usize>()
+        self.stages.iter().map(Stage::count_stages).sum()
     }
 }
 
 impl<'a> Stage<'a> {
+    fn count_stages(&self) -> usize {
+        1 + match self {
+            Self::Lookup(lookup) => lookup.subquery.pipeline.count_stages(),
+            Self::UnionWith(subquery) => subquery.pipeline.count_stages(),
+            Self::Facet(facets) => facets.iter().map(|facet| facet.1.count_stages()).sum(),
+            _ => 0,
+        }
+    }
+
     fn parse(name: &str, operand: Value<'a>, scope: &Scope<'_>) -> Result<Self> {
         let build_operand_error =
             |code: i32, expected: &str| build_error!((code), "{name} needs {expected}, but got {operand}");
@@ -77,11 +83,13 @@ impl<'a> Stage<'a> {
             "$project" => project(Projection::parse_stage(get_nonempty_document(15969, 51272)?.iter(), scope)?),
             "$addFields" | "$set" => project(Projection::parse_added_fields(get_document(40272)?, scope)?),
             "$unset" => {
-                let fields =
-                    operand.iter_flattened().map(|path| Some((path.as_str()?.as_bytes(), Value::Boolean(false))));
-                let fields = fields.collect::<Option<Vec<_>>>().filter(|fields| !fields.is_empty());
-                let fields = fields.ok_or_else(|| build_operand_error(31002, "a path or a nonempty array of paths"))?;
-                project(Projection::parse_stage(fields.into_iter(), scope)?)
+                if operand == Value::Array(Document::EMPTY)
+                    || operand.iter_flattened().any(|path| path.as_str().is_none())
+                {
+                    return Err(build_operand_error(31002, "a path or a nonempty array of paths"));
+                }
+                let paths = operand.iter_flattened().filter_map(Value::as_str);
+                project(Projection::parse_stage(paths.map(|path| (path.as_bytes(), false.into())), scope)?)
             }
             "$replaceRoot" => replace_root(parse_named_arguments(name, operand, ["newRoot"], 1)?[0])?,
             "$replaceWith" => replace_root(operand)?,
@@ -91,7 +99,10 @@ impl<'a> Stage<'a> {
                 0 => return Err(build_operand_error(15958, "a positive integer")),
                 count => Self::Limit(count),
             },
-            "$sample" => Self::Sample(get_count(parse_named_arguments(name, operand, ["size"], 1)?[0], 28747)?),
+            "$sample" => {
+                let [size] = parse_named_arguments(name, operand, ["size"], 1)?;
+                Self::Sample(get_count(size.to_truncated_integer().map_or(size, Value::Int64), 28747)?)
+            }
             "$count" => match operand.as_str() {
                 Some(field) if !field.is_empty() && !field.starts_with('$') && !field.contains(['.', '\0']) => {
                     Self::Count(field)
@@ -112,7 +123,8 @@ impl<'a> Stage<'a> {
             }
             "$facet" => {
                 let facets = get_nonempty_document(40169, 40169)?.iter().map(|(name, stages)| {
-                    scope.environment.charge_syntax_node()?;
+                    // The pipeline, and the state of its execution.
+                    (0..3).try_for_each(|_| scope.environment.charge_syntax_node())?;
                     validate_field_path(name)?;
                     Ok((name, Pipeline::parse(stages.require_array(name)?.iter_values(), scope)?))
                 });

@@ -4,14 +4,18 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{DocumentSink, DocumentSource, finish_document};
+use super::{DocumentSink, finish_document};
 use crate::accumulator::{Accumulator, AccumulatorState, Function};
 use crate::arithmetic::Arithmetic;
 use crate::expression::{TimeUnit, parse_named_arguments};
-use crate::path::{get_nested_field, set_nested_field, validate_field_path};
+use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
+use crate::path::{follow_path, get_nested_field, set_nested_field, validate_field_path};
 use crate::{
     CowValue, Document, Expression, KeyPattern, OwnedValue, Result, Scope, Sorter, Value, compare_values, to_text,
 };
+
+/// A document's entries in the lists of a partition: its bytes, its view, its window and its sort value.
+const DOCUMENT_OVERHEAD_BYTES: usize = 96;
 
 pub(super) struct WindowFields<'a> {
     partition_key: Expression<'a>,
@@ -30,7 +34,12 @@ enum WindowFunction<'a> {
 enum Window<'a> {
     Documents([Option<i64>; 2]),
     /// Offsets in the value of the sort field: numbers, or amounts of a time unit.
-    Range([Option<Value<'a>>; 2], Option<TimeUnit>),
+    Range {
+        offsets: [Option<Value<'a>>; 2],
+        /// `current` is the document itself, whereas the offset 0 includes all documents with its value.
+        is_current: [bool; 2],
+        unit: Option<TimeUnit>,
+    },
 }
 
 impl<'a> WindowFields<'a> {
@@ -50,22 +59,37 @@ impl<'a> WindowFields<'a> {
         })
     }
 
-    pub fn run(&self, input: &mut DocumentSource<'_>, scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        let mut sorter = Sorter::new(scope.environment, usize::MAX);
-        input(&mut |document| {
-            let partition_key = match self.partition_key.evaluate(Document::new(&document), scope)?.as_value() {
-                value @ Value::Array(_) => fail!(TypeMismatch, "partitionBy must not be an array, but is {value}"),
-                value => scope.encode_key(value.replace_missing(Value::Null))?,
-            };
-            let mut key = partition_key.clone();
-            key.extend_from_slice(&self.sort.build_sort_key(Document::new(&document), scope)?);
-            let size_bytes = document.len() + partition_key.len();
-            sorter.push(key, (partition_key, document), size_bytes).map(|()| true)
-        })?;
+    pub fn add_document(
+        &self,
+        sorter: &mut Sorter<'_, (KeyBuffer, Bytes)>,
+        document: Bytes,
+        scope: &Scope<'_>,
+    ) -> Result<()> {
+        let partition_key = match self.partition_key.evaluate(Document::new(&document), scope)?.as_value() {
+            value @ Value::Array(_) => fail!(TypeMismatch, "partitionBy must not be an array, but is {value}"),
+            value => scope.encode_key(value.replace_missing(Value::Null))?,
+        };
+        let mut key = partition_key.clone();
+        key.extend_from_slice(&self.sort.build_sort_key(Document::new(&document), scope)?);
+        let size_bytes = document.len() + measure_heap_bytes(&partition_key);
+        sorter.push(key, (partition_key, document), size_bytes)
+    }
+
+    pub fn emit_partitions(
+        &self,
+        sorter: Sorter<'_, (KeyBuffer, Bytes)>,
+        scope: &Scope<'_>,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
         let mut sorted = sorter.into_sorted()?.peekable();
         while let Some((partition_key, first_document)) = sorted.next() {
             let others = std::iter::from_fn(|| sorted.next_if(|entry| entry.0 == partition_key).map(|entry| entry.1));
-            let partition: Vec<_> = std::iter::once(first_document).chain(others).collect();
+            let (mut partition, mut memory) = (Vec::new(), scope.environment.create_reservation());
+            for document in std::iter::once(first_document).chain(others) {
+                memory.grow(DOCUMENT_OVERHEAD_BYTES + document.len())?;
+                scope.environment.charge_work(40)?;
+                partition.push(document);
+            }
             if !self.emit_partition(&partition, scope, sink)? {
                 break;
             }
@@ -76,12 +100,12 @@ impl<'a> WindowFields<'a> {
     fn emit_partition(&self, partition: &[Bytes], scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<bool> {
         let documents: Vec<_> = partition.iter().map(|document| Document::new(document)).collect();
         let mut memory = scope.environment.create_reservation();
-        memory.grow(partition.iter().map(Bytes::len).sum())?;
         // The values of each field are adjacent.
         let mut values = Vec::new();
         for (_, function) in &self.fields {
             function.compute_values(&documents, &self.sort, scope, &mut |value| {
                 memory.grow(size_of::<OwnedValue>() + value.get_heap_bytes())?;
+                scope.environment.charge_work(15 + value.get_heap_bytes() / 8)?;
                 values.push(value);
                 Ok(())
             })?;
@@ -89,6 +113,14 @@ impl<'a> WindowFields<'a> {
         crate::filter::try_all(partition.iter().enumerate(), |(index, document)| {
             let mut document = document.clone();
             for ((path, _), value) in self.fields.iter().zip(values.iter().skip(index).step_by(partition.len())) {
+                scope.environment.prepare_copy(2 * document.len() + path.len() + value.get_heap_bytes())?;
+                if follow_path(Document::new(&document), path).1.is_some() {
+                    fail!(
+                        NotImplemented,
+                        "the window field '{}' leads through an array, which is not supported",
+                        to_text(path)
+                    );
+                }
                 document = finish_document(set_nested_field(Document::new(&document), path, value.as_value()), scope)?;
             }
             sink(document)
@@ -128,6 +160,9 @@ impl<'a> WindowFunction<'a> {
                     fail!(FailedToParse, "$shift needs a sortBy and an integer 'by', but 'by' is {offset}");
                 };
                 let default = Expression::parse(default.replace_missing(Value::Null), scope)?;
+                if default.reads_document() {
+                    fail!(FailedToParse, "the default of $shift cannot refer to a field");
+                }
                 Ok(Self::Shift { output: Expression::parse(output, scope)?, offset: offset as isize, default })
             }
             _ => fail!(FailedToParse, "window function '{name}' is unknown or not supported"),
@@ -145,9 +180,10 @@ impl<'a> WindowFunction<'a> {
         match self {
             Self::DocumentNumber => (1..=documents.len()).try_for_each(|number| emit_value(number.into())),
             Self::Rank { is_dense } => {
-                let (mut rank, mut previous_key) = (0, None);
+                // MongoDB 7.0 compares the values, not the sort keys: null differs from a missing field.
+                let (mut rank, mut previous_key, field) = (0, None, Expression::from_path(sort.fields[0].path));
                 documents.iter().enumerate().try_for_each(|(index, &document)| {
-                    let key = Some(sort.build_sort_key(document, scope)?);
+                    let key = Some(scope.encode_key(field.evaluate(document, scope)?.as_value())?);
                     if key != previous_key {
                         (rank, previous_key) = (if *is_dense { rank + 1 } else { index + 1 }, key);
                     }
@@ -238,21 +274,21 @@ impl<'a> Window<'a> {
         let [Some(lower), Some(upper)] = offsets.collect::<Vec<_>>()[..] else {
             fail!(
                 FailedToParse,
-                "a window needs two bounds, each 'unbounded', 'current' or an offset, but is {specification}"
+                "the window {specification} is not supported: it needs two bounds, each 'unbounded', 'current' or a number"
             );
         };
         if lower.zip(upper).is_some_and(|(lower, upper)| compare_values(lower, upper, None).is_gt()) {
             fail!(5339900, "the lower bound exceeds the upper bound in the window {specification}");
         }
-        // Like MongoDB, treat a range between 'unbounded' and 'current' as a window of documents.
         let has_offset = bounds.iter_values().any(Value::is_number);
-        let counts_documents = range.is_missing() || (!has_offset && lower.and(upper).is_none() && unit.is_missing());
+        let counts_documents = range.is_missing() || (!has_offset && unit.is_missing());
         match &sort.fields[..] {
             [] if counts_documents && lower.or(upper).is_some() => fail!(5339901, "a bounded window needs a sortBy"),
             _ if counts_documents => Ok(Self::Documents([lower, upper].map(|offset| offset?.to_exact_integer()))),
             [field] if !field.is_descending => {
                 let unit = (!unit.is_missing()).then(|| TimeUnit::parse(unit.require_str("unit")?)).transpose()?;
-                Ok(Self::Range([lower, upper], unit))
+                let is_current = ["0", "1"].map(|index| bounds.get(index).as_str() == Some("current"));
+                Ok(Self::Range { offsets: [lower, upper], is_current, unit })
             }
             _ => fail!(5339902, "a range window needs a sortBy with exactly one ascending field"),
         }
@@ -266,9 +302,9 @@ impl<'a> Window<'a> {
         scope: &Scope<'_>,
     ) -> Result<Vec<Range<usize>>> {
         let count = documents.len();
-        scope.environment.charge_sort(count, 0)?;
-        let (lower, upper, unit) = match *self {
-            Self::Range([lower, upper], unit) => (lower, upper, unit),
+        scope.environment.charge_work(5 * count)?;
+        let ([lower, upper], is_current, unit) = match *self {
+            Self::Range { offsets, is_current, unit } => (offsets, is_current, unit),
             Self::Documents([lower, upper]) => {
                 let shift_index = |index: usize, offset: i64| index.saturating_add_signed(offset as isize).min(count);
                 let (lower, upper) = (lower.unwrap_or(i64::MIN), upper.unwrap_or(i64::MAX));
@@ -276,8 +312,15 @@ impl<'a> Window<'a> {
             }
         };
         let path = sort.fields[0].path;
-        let values: Vec<_> = documents.iter().map(|&document| get_nested_field(document, path)).collect();
-        let ranges = values.iter().map(|&value| {
+        let values = documents.iter().map(|&document| {
+            scope
+                .environment
+                .charge_work(10 + document.as_bytes().len() / 32)
+                .map(|()| get_nested_field(document, path))
+        });
+        let values = values.collect::<Result<Vec<_>>>()?;
+        let ranges = values.iter().enumerate().map(|(index, &value)| {
+            scope.environment.charge_work(100)?;
             let shift_value = |offset: Value<'_>| match (unit, value) {
                 (None, _) if value.is_number() => Ok(Arithmetic::Add.apply(value, offset)),
                 (Some(unit), Value::Date(time_ms)) => unit
@@ -288,8 +331,9 @@ impl<'a> Window<'a> {
             };
             let (lowest, highest) =
                 (lower.map_or(Ok(Value::MinKey), shift_value)?, upper.map_or(Ok(Value::MaxKey), shift_value)?);
-            let start = values.partition_point(|&other| compare_values(other, lowest, None).is_lt());
-            Ok(start..start.max(values.partition_point(|&other| compare_values(other, highest, None).is_le())))
+            let start = if is_current[0] { index } else { scope.count_preceding(&values, lowest, false)? };
+            let end = if is_current[1] { index + 1 } else { scope.count_preceding(&values, highest, true)? };
+            Ok(start..start.max(end))
         });
         ranges.collect()
     }

@@ -1,5 +1,6 @@
 //! Regular expressions, on PCRE2 with the options that MongoDB uses.
 
+mod memoization;
 mod pcre;
 mod program;
 

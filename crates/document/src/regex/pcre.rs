@@ -14,7 +14,27 @@ use pcre2_sys::*;
 /// PCRE2's default, which MongoDB keeps. It limits both the steps and their depth at each start position.
 pub(super) const MATCH_LIMIT: u32 = 10_000_000;
 
-type CalloutFunction = unsafe extern "C" fn(block: *mut c_void, data: *mut c_void) -> c_int;
+/// The start of `pcre2_callout_block`, which `pcre2-sys` does not declare either.
+#[repr(C)]
+struct CalloutBlock {
+    _numbers: [u32; 4],
+    _pointers: [*const c_void; 3],
+    _subject_length: usize,
+    _start_match: usize,
+    current_position: usize,
+    pattern_position: usize,
+}
+
+/// How a match proceeds after a callout.
+#[repr(i32)]
+pub(super) enum Verdict {
+    Continue = 0,
+    Backtrack = 1,
+    /// The match fails with `PCRE2_ERROR_CALLOUT`.
+    Stop = PCRE2_ERROR_CALLOUT,
+}
+
+type CalloutFunction = unsafe extern "C" fn(block: *const CalloutBlock, data: *mut c_void) -> c_int;
 
 // `pcre2-sys` links this function, but does not declare it.
 unsafe extern "C" {
@@ -132,29 +152,31 @@ impl Matcher {
         Self { data, context, group_capacity }
     }
 
-    /// Returns whether `code` matches. Each callout calls `should_continue`, and fails with `PCRE2_ERROR_CALLOUT`
-    /// if it returns false.
-    pub fn run_search<F: FnMut() -> bool>(
+    /// Returns whether `code` matches. `callout` receives the offsets of the next item and of the next character.
+    pub fn run_search<F: FnMut(usize, usize) -> Verdict>(
         &mut self,
         code: &Code,
         search: Search<'_>,
-        should_continue: &mut F,
+        callout: &mut F,
     ) -> Result<bool, PcreError> {
-        unsafe extern "C" fn run_callout<F: FnMut() -> bool>(_block: *mut c_void, data: *mut c_void) -> c_int {
-            // SAFETY: `data` is `should_continue`, which is borrowed for the duration of the match.
-            if unsafe { (*data.cast::<F>())() } { 0 } else { PCRE2_ERROR_CALLOUT }
+        unsafe extern "C" fn run_callout<F: FnMut(usize, usize) -> Verdict>(
+            block: *const CalloutBlock,
+            data: *mut c_void,
+        ) -> c_int {
+            // SAFETY: PCRE2 passes a valid block, and `data` is `callout`, which is borrowed for the whole match.
+            unsafe { (*data.cast::<F>())((*block).pattern_position, (*block).current_position) as c_int }
         }
         let Search { text, offset, is_anchored, match_limit, max_heap_bytes } = search;
         assert!(text.is_char_boundary(offset) && code.group_count <= self.group_capacity);
         let options = PCRE2_NO_UTF_CHECK | if is_anchored { PCRE2_ANCHORED } else { 0 };
         let (data, context) = (self.data.as_ptr(), self.context.as_ptr());
         // SAFETY: `text` is valid UTF-8 and `offset` starts a character, as `PCRE2_NO_UTF_CHECK` requires. Every
-        // match sets the callout first, so the pointer to `should_continue` is never used after this call.
+        // match sets the callout first, so the pointer to `callout` is never used after this call.
         let status = unsafe {
             pcre2_set_match_limit_8(context, match_limit);
             pcre2_set_depth_limit_8(context, match_limit);
             pcre2_set_heap_limit_8(context, u32::try_from(max_heap_bytes >> 10).unwrap_or(u32::MAX));
-            pcre2_set_callout_8(context, Some(run_callout::<F>), std::ptr::from_mut(should_continue).cast());
+            pcre2_set_callout_8(context, Some(run_callout::<F>), std::ptr::from_mut(callout).cast());
             pcre2_match_8(code.pointer.as_ptr(), get_pointer(text), text.len(), offset, options, data, context)
         };
         match status {

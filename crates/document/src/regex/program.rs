@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use pcre2_sys::*;
 
-use super::pcre::{Code, MATCH_LIMIT, Matcher, PcreError, Search};
+use super::memoization::{VisitedStates, is_memoizable};
+use super::pcre::{Code, MATCH_LIMIT, Matcher, PcreError, Search, Verdict};
 use crate::{CommandError, Environment, Result, Value};
 
 /// Compiling a longer pattern, or to larger code, is a blocking call.
@@ -19,6 +20,8 @@ const MAX_UNINTERRUPTIBLE_NS: usize = 1 << 30;
 /// A match starts with this heap limit, and starts again with a larger reservation each time that it reaches one.
 const INITIAL_HEAP_BYTES: usize = 64 << 10;
 const HEAP_GROWTH_FACTOR: usize = 4;
+/// A match that backtracks more starts again with `VisitedStates`, if it can.
+const MATCH_LIMIT_BEFORE_MEMOIZATION: u32 = 100_000;
 const MIN_GROUP_CAPACITY: u32 = 16;
 
 pub(super) struct Program {
@@ -29,6 +32,8 @@ pub(super) struct Program {
     scan_ns_per_byte: usize,
     /// `\X` counts all preceding regional indicators at each one.
     has_grapheme_item: bool,
+    /// The length of the pattern, if `VisitedStates` applies to it.
+    memoizable_length: Option<usize>,
 }
 
 fn convert_options(options: &[u8]) -> Result<u32> {
@@ -96,7 +101,9 @@ impl Program {
         let property_count = [r"\p", r"\P", "[:"].iter().map(|marker| pattern.matches(marker).count()).sum::<usize>();
         let has_grapheme_item = pattern.contains(r"\X");
         let scan_ns_per_byte = 2 + 2 * property_count + if has_grapheme_item { 16 } else { 0 };
-        Ok(Self { code, has_callouts, scan_ns_per_byte, has_grapheme_item })
+        let memoizable_length =
+            (has_callouts && flags & PCRE2_EXTENDED == 0 && is_memoizable(pattern)).then_some(pattern.len());
+        Ok(Self { code, has_callouts, scan_ns_per_byte, has_grapheme_item, memoizable_length })
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -129,7 +136,12 @@ impl Program {
             .filter(|matcher| matcher.group_capacity >= self.code.group_count)
             .unwrap_or_else(|| Matcher::new(self.code.group_count.max(MIN_GROUP_CAPACITY)));
         let step_ns = 10 + self.code.frame_bytes / 16;
+        let fits = |&length: &usize| {
+            VisitedStates::measure(length, text.len()) <= environment.get_available_memory_bytes() / 4
+        };
+        let memoizable_length = self.memoizable_length.filter(|_| !needs_groups).filter(fits);
         let match_limit = match self.has_callouts {
+            true if memoizable_length.is_some() => MATCH_LIMIT_BEFORE_MEMOIZATION,
             true => MATCH_LIMIT,
             false => MATCH_LIMIT.min((MAX_UNINTERRUPTIBLE_NS / (step_ns + scan_ns + self.code.size_bytes / 64)) as u32),
         };
@@ -138,19 +150,31 @@ impl Program {
         // Few steps scan the whole text, but if all do, a report is still due within a millisecond.
         let callout_ns = step_ns + (scan_ns / 32).min(crate::environment::WORK_REPORT_INTERVAL_NS);
         let mut meter_result = Ok(());
-        let mut should_continue =
-            || environment.charge_work(callout_ns).map_err(|error| meter_result = Err(error)).is_ok();
         let is_match = loop {
-            match matcher.run_search(&self.code, search, &mut should_continue) {
+            let memoized_length = memoizable_length.filter(|_| search.match_limit == u32::MAX);
+            let visited_states = memoized_length.map(|length| VisitedStates::new(length, text.len(), environment));
+            let mut visited_states = visited_states.transpose()?;
+            // The frames are copied to a block of twice the size when they grow. The cache owns the initial block.
+            environment.check_memory((search.max_heap_bytes - INITIAL_HEAP_BYTES) / 2 * 3)?;
+            let mut callout = |pattern_offset, text_offset| {
+                if let Err(error) = environment.charge_work(callout_ns) {
+                    meter_result = Err(error);
+                    return Verdict::Stop;
+                }
+                let is_new = visited_states.as_mut().is_none_or(|states| states.insert(pattern_offset, text_offset));
+                if is_new { Verdict::Continue } else { Verdict::Backtrack }
+            };
+            match matcher.run_search(&self.code, search, &mut callout) {
                 Ok(false) if is_anchored && search.offset < text.len() => {
                     environment.charge_work(crate::environment::WORK_REPORT_INTERVAL_NS)?;
                     search.offset = text.ceil_char_boundary(search.offset + 1);
                 }
                 Ok(is_match) => break is_match,
-                Err(PcreError(PCRE2_ERROR_HEAPLIMIT)) => {
-                    search.max_heap_bytes *= HEAP_GROWTH_FACTOR;
-                    // The frames are copied to a block of twice the size when they grow.
-                    environment.check_memory(search.max_heap_bytes / 2 * 3)?;
+                Err(PcreError(PCRE2_ERROR_HEAPLIMIT)) => search.max_heap_bytes *= HEAP_GROWTH_FACTOR,
+                Err(PcreError(PCRE2_ERROR_MATCHLIMIT))
+                    if memoizable_length.is_some() && search.match_limit != u32::MAX =>
+                {
+                    search.match_limit = u32::MAX;
                 }
                 Err(error) => return meter_result.and(Err(convert_match_error(error))),
             }

@@ -7,7 +7,7 @@ mod rewrite;
 use bytes::Bytes;
 
 use crate::path::{are_overlapping, check_path_depth, strip_ancestor};
-use crate::{Comparison, Document, Filter, Pipeline, Predicate, Result, Scope, Value, compare_values, to_text};
+use crate::{Comparison, Document, Filter, Pipeline, Predicate, Result, Scope, Value, to_text};
 use operation::Operation;
 use parser::Modifications;
 
@@ -34,7 +34,7 @@ impl<'a> Update<'a> {
         }))
     }
 
-    pub fn has_operators(&self) -> bool {
+    fn has_operators(&self) -> bool {
         matches!(self.0, UpdateKind::Operators(_))
     }
 
@@ -50,7 +50,11 @@ impl<'a> Update<'a> {
     /// Returns the document that an upsert inserts. It has no `_id` unless `filter` or the update specifies one.
     pub fn build_upserted_document(&self, filter: &Filter<'_>, scope: &Scope<'_>) -> Result<Vec<u8>> {
         let mut equalities = Vec::new();
-        for conjunct in filter.get_conjuncts() {
+        // Like MongoDB, copy nothing from a filter with `$alwaysFalse` or `$all: []`.
+        let is_false = |conjunct: &Filter<'_>| matches!(conjunct, Filter::Or(branches) if branches.is_empty());
+        let conjuncts = filter.get_conjuncts();
+        for conjunct in if conjuncts.iter().any(is_false) { &[] } else { conjuncts } {
+            scope.environment.charge_syntax_node()?;
             let &Filter::Field(path, Predicate::Compare(Comparison::Equal, value)) = conjunct else { continue };
             if self.is_replacement() && strip_ancestor(path, b"_id").is_some() {
                 fail!(NotExactValueField, "an upsert must specify all of '_id', but specifies '{}'", to_text(path));
@@ -60,7 +64,7 @@ impl<'a> Update<'a> {
                 equalities.push((path, Operation::Set(value)));
             }
         }
-        equalities.sort_by(|left, right| rewrite::compare_paths(left.0, right.0));
+        rewrite::sort_by_path(&mut equalities, scope)?;
         if let Some(pair) = equalities.windows(2).find(|pair| are_overlapping(pair[0].0, pair[1].0)) {
             let (first, second) = (to_text(pair[0].0), to_text(pair[1].0));
             fail!(NotSingleValueField, "cannot infer the fields to set: the filter has both '{first}' and '{second}'");
@@ -78,23 +82,34 @@ impl<'a> Update<'a> {
         scope: &Scope<'_>,
     ) -> Result<Vec<u8>> {
         let id = document.get("_id");
+        scope.environment.prepare_copy(document.as_bytes().len())?;
         let result = match &self.0 {
             UpdateKind::Operators(modifications) => modifications.apply(document, filter, scope)?,
-            UpdateKind::Replacement(replacement) => build_replacement(*replacement, id, filter.is_none())?,
+            UpdateKind::Replacement(replacement) => build_replacement(*replacement, id, filter.is_none(), scope)?,
             UpdateKind::Pipeline(pipeline) => {
                 let replacement = pipeline.transform_document(Bytes::copy_from_slice(document.as_bytes()), scope)?;
-                build_replacement(Document::new(&replacement), id, true)?
+                build_replacement(Document::new(&replacement), id, true, scope)?
             }
         };
         let new_id = Document::new(&result).get("_id");
-        if !id.is_missing() && compare_values(id, new_id, None).is_ne() {
+        let has_new_type = self.has_operators() && id.get_element_type() != new_id.get_element_type();
+        if !id.is_missing()
+            && (has_new_type || Scope::new(scope.environment, None, &[]).compare_values(id, new_id)?.is_ne())
+        {
             fail!(ImmutableField, "the update would change the immutable field '_id' from {id} to {new_id}");
         }
         Ok(result)
     }
 }
 
-fn build_replacement(replacement: Document<'_>, id: Value<'_>, allows_dollar_prefix: bool) -> Result<Vec<u8>> {
+fn build_replacement(
+    replacement: Document<'_>,
+    id: Value<'_>,
+    allows_dollar_prefix: bool,
+    scope: &Scope<'_>,
+) -> Result<Vec<u8>> {
+    scope.environment.check_memory(2 * replacement.as_bytes().len())?;
+    scope.environment.charge_work(replacement.as_bytes().len() / 2)?;
     if !allows_dollar_prefix {
         replacement.iter_elements().try_for_each(|element| check_top_level_name(element.name))?;
     }

@@ -2,11 +2,11 @@
 
 use std::cmp::Ordering;
 
+use crate::ValueSet;
 use crate::arithmetic::Arithmetic;
-use crate::environment::ValueSet;
 use crate::filter::{is_path_operator, try_any};
 use crate::sorter::ElementOrder;
-use crate::{ArrayWriter, CowValue, Document, Filter, OwnedValue, Result, Scope, Value, build_document, to_text};
+use crate::{ArrayBuilder, CowValue, Document, Filter, OwnedValue, Result, Scope, Value, build_document, to_text};
 
 pub(super) enum Operation<'a> {
     Set(Value<'a>),
@@ -63,10 +63,10 @@ pub(super) fn find_operand_parser(operator: &[u8]) -> Option<OperandParser> {
         b"$max" => |operand, _| Ok(Operation::SetIfOrdered(Ordering::Greater, operand)),
         b"$currentDate" => parse_current_date,
         b"$bit" => |operand, _| parse_bitwise(operand),
-        b"$push" => |operand, _| parse_push(operand),
-        b"$addToSet" => |operand, _| match operand.as_document().and_then(|clauses| clauses.iter().next()) {
+        b"$push" => parse_push,
+        b"$addToSet" => |operand, scope| match operand.as_document().and_then(|clauses| clauses.iter().next()) {
             Some((b"$each", values)) if operand.as_document().and_then(Document::get_only_field).is_some() => {
-                Ok(Operation::AddToSet(values.require_array("$each")?.iter_values().collect()))
+                Ok(Operation::AddToSet(scope.environment.collect_values(values.require_array("$each")?.iter_values())?))
             }
             Some((b"$each", _)) => fail!(BadValue, "$addToSet has unexpected fields after $each: {operand}"),
             _ => Ok(Operation::AddToSet(vec![operand])),
@@ -124,7 +124,7 @@ fn parse_bitwise(operand: Value<'_>) -> Result<Operation<'_>> {
     Ok(Operation::Bitwise(steps))
 }
 
-fn parse_push(operand: Value<'_>) -> Result<Operation<'_>> {
+fn parse_push<'a>(operand: Value<'a>, scope: &Scope<'_>) -> Result<Operation<'a>> {
     let mut push = Box::<Push<'_>>::default();
     let Some(clauses) = operand.as_document().filter(|clauses| !clauses.get("$each").is_missing()) else {
         push.values.push(operand);
@@ -132,7 +132,9 @@ fn parse_push(operand: Value<'_>) -> Result<Operation<'_>> {
     };
     for (name, value) in clauses.iter_named() {
         match (name, value, value.to_exact_integer()) {
-            ("$each", Value::Array(values), _) => push.values = values.iter_values().collect(),
+            ("$each", Value::Array(values), _) => {
+                push.values = scope.environment.collect_values(values.iter_values())?
+            }
             ("$position", _, position @ Some(_)) => push.position = position,
             ("$slice", _, slice @ Some(_)) => push.slice = slice,
             ("$sort", ..) => push.order = Some(ElementOrder::parse(value)?),
@@ -166,14 +168,17 @@ impl Operation<'_> {
         };
         let get_array = |code: i32| match current {
             Value::Missing => Ok(Document::EMPTY),
-            Value::Array(array) => scope.environment.charge_work(array.as_bytes().len()).map(|()| array),
+            Value::Array(array) => scope.environment.charge_work(array.as_bytes().len() / 4).map(|()| array),
             _ => Err(build_type_error(code, "an array")),
         };
         Ok(CowValue::Borrowed(match *self {
             Self::Set(value) | Self::SetOnInsert(value) => value,
             Self::SetTimestamp => scope.environment.generate_timestamp()?,
             Self::Unset | Self::RenameSource => Value::Missing,
-            Self::RenameDestination(source) => crate::path::get_nested_field(root, source),
+            Self::RenameDestination(source) => {
+                scope.environment.charge_work(root.as_bytes().len() / 32)?;
+                crate::path::get_nested_field(root, source)
+            }
             Self::Arithmetic(Arithmetic::Add, operand) | Self::SetIfOrdered(_, operand) if current.is_missing() => {
                 operand
             }
@@ -183,6 +188,7 @@ impl Operation<'_> {
                     return Err(build_type_error(14, "a number"));
                 }
                 let result = arithmetic.apply(current, operand);
+                scope.environment.charge_work(if matches!(result, Value::Decimal(_)) { 1000 } else { 5 })?;
                 if let (Some(_), Some(_), None) = (current.as_integer(), operand.as_integer(), result.as_integer()) {
                     fail!(BadValue, "the update of '{}' from {current} by {operand} overflows", to_text(path));
                 }
@@ -199,7 +205,7 @@ impl Operation<'_> {
             Self::Pop { is_first } => {
                 let elements = get_array(14)?.iter_values();
                 let kept_count = elements.clone().count().saturating_sub(1);
-                return Ok(elements.skip(is_first.into()).take(kept_count).collect::<OwnedValue>());
+                return scope.environment.build_array(elements.skip(is_first.into()).take(kept_count));
             }
             Self::Pull(ref condition) => return condition.remove_matches(get_array(2)?, scope),
             Self::Push(ref push) => return push.apply(get_array(2)?, scope),
@@ -223,17 +229,17 @@ fn apply_bitwise_step<'v>(current: Value<'v>, (name, mask): (&[u8], Value<'_>)) 
 }
 
 fn add_to_set(array: Document<'_>, values: &[Value<'_>], scope: &Scope<'_>) -> Result<OwnedValue> {
-    let mut result = ArrayWriter::from_array(array);
+    let mut result = ArrayBuilder::from_array(array, scope.environment)?;
     if let [value] = *values {
         if !try_any(array.iter_values(), |element| Ok(scope.compare_values(element, value)?.is_eq()))? {
-            result.push(value);
+            result.push(value)?;
         }
         return Ok(result.into_value());
     }
     let mut set = ValueSet::from_array(array, scope)?;
     for &value in values {
         if set.insert(value)? {
-            result.push(value);
+            result.push(value)?;
         }
     }
     Ok(result.into_value())
@@ -241,10 +247,9 @@ fn add_to_set(array: Document<'_>, values: &[Value<'_>], scope: &Scope<'_>) -> R
 
 impl Push<'_> {
     fn apply(&self, array: Document<'_>, scope: &Scope<'_>) -> Result<OwnedValue> {
-        scope.environment.charge_work(20 * self.values.len())?;
         if let (None, None, None) = (self.position, &self.order, self.slice) {
-            let mut result = ArrayWriter::from_array(array);
-            self.values.iter().for_each(|&value| result.push(value));
+            let mut result = ArrayBuilder::from_array(array, scope.environment)?;
+            self.values.iter().try_for_each(|&value| result.push(value))?;
             return Ok(result.into_value());
         }
         // A negative offset counts from the end.
@@ -252,23 +257,27 @@ impl Push<'_> {
             Ok(offset) => offset.min(length),
             Err(_) => length.saturating_sub(offset.unsigned_abs() as usize),
         };
-        let mut elements: Vec<_> = array.iter_values().collect();
-        let position = resolve_offset(self.position.unwrap_or(i64::MAX), elements.len());
-        elements.splice(position..position, self.values.iter().copied());
-        if let Some(order) = &self.order {
-            elements = order.sort_values(elements.into_iter(), scope)?;
-        }
+        let previous_length = array.iter_elements().count();
+        let position = resolve_offset(self.position.unwrap_or(i64::MAX), previous_length);
+        let elements = array.iter_values().take(position).chain(self.values.iter().copied());
+        let elements = elements.chain(array.iter_values().skip(position));
         let slice = self.slice.unwrap_or(i64::MAX);
-        let (head, tail) = elements.split_at(resolve_offset(slice, elements.len()));
-        Ok(if slice < 0 { tail } else { head }.iter().copied().collect())
+        let boundary = resolve_offset(slice, previous_length + self.values.len());
+        let (skip, limit) = if slice < 0 { (boundary, usize::MAX) } else { (0, boundary) };
+        scope.environment.charge_work(self.values.len())?;
+        match &self.order {
+            Some(order) => scope.environment.build_array(order.sort_values(elements, scope)?.skip(skip).take(limit)),
+            None => scope.environment.build_array(elements.skip(skip).take(limit)),
+        }
     }
 }
 
 impl PullCondition<'_> {
     fn remove_matches(&self, array: Document<'_>, scope: &Scope<'_>) -> Result<OwnedValue> {
         let set = ValueSet::from_array(if let Self::AnyOf(values) = self { *values } else { Document::EMPTY }, scope)?;
-        let mut result = ArrayWriter::default();
+        let mut result = ArrayBuilder::new(scope.environment);
         for element in array.iter_values() {
+            scope.environment.charge_work(5)?;
             let is_match = match self {
                 Self::Fields(filter) => {
                     try_any(element.as_document(), |document| filter.matches_document(document, scope))?
@@ -278,7 +287,7 @@ impl PullCondition<'_> {
                 Self::AnyOf(_) => set.contains(element)?,
             };
             if !is_match {
-                result.push(element);
+                result.push(element)?;
             }
         }
         Ok(result.into_value())
@@ -287,7 +296,7 @@ impl PullCondition<'_> {
 
 /// Returns whether `{name: value}` matches `filter`.
 pub(super) fn matches_as_field(filter: &Filter<'_>, name: &[u8], value: Value<'_>, scope: &Scope<'_>) -> Result<bool> {
-    scope.environment.charge_work(30 + value.get_payload_bytes() / 16)?;
+    scope.environment.prepare_copy(200 + name.len() + value.get_payload_bytes())?;
     let wrapper = build_document! { name => value };
     filter.matches_document(wrapper.as_document(), scope)
 }

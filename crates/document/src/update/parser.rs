@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::operation::{Operation, find_operand_parser, matches_as_field};
-use super::rewrite::{Target, compare_paths, rewrite_document};
+use super::rewrite::{Target, rewrite_document, sort_by_path};
 use crate::path::{check_path_depth, follow_path, iter_components, split_path};
 use crate::{Document, Filter, IndexName, MemoryReservation, Result, Scope, Value, to_text};
 
 pub(super) struct Modifications<'a> {
-    /// Sorted by `compare_paths`, and free of conflicts.
+    /// Sorted by `sort_by_path`, and free of conflicts.
     entries: Vec<(&'a [u8], Operation<'a>)>,
     /// By identifier, with whether a path uses it.
     array_filters: BTreeMap<&'a [u8], (Filter<'a>, bool)>,
@@ -41,7 +41,7 @@ impl<'a> Modifications<'a> {
         }
         let result = modifications.add_operators(operators, scope);
         // A conflict among the paths before an invalid operand precedes that operand's error.
-        modifications.entries.sort_by(|left, right| compare_paths(left.0, right.0));
+        sort_by_path(&mut modifications.entries, scope)?;
         check_conflicts(&modifications.entries).and(result)?;
         if let Some((identifier, _)) = modifications.array_filters.iter().find(|(_, (_, is_used))| !is_used) {
             fail!(FailedToParse, "the array filter for identifier '{}' is not used in the update", to_text(identifier));
@@ -135,6 +135,7 @@ impl<'a> Modifications<'a> {
 
     /// `filter` is `None` for an upsert's insertion.
     pub fn apply(&self, document: Document<'_>, filter: Option<&Filter<'_>>, scope: &Scope<'_>) -> Result<Vec<u8>> {
+        scope.environment.charge_work(10 * self.entries.len())?;
         let is_applied = |target: &Target<'_>| filter.is_none() || !matches!(target.1, Operation::SetOnInsert(_));
         let targets = self.entries.iter().map(|(path, operation)| (*path, operation));
         for (path, _) in
@@ -149,6 +150,7 @@ impl<'a> Modifications<'a> {
         let memory = scope.environment.create_reservation();
         let mut resolver = Resolver { modifications: self, document, filter, scope, memory, resolved: Vec::new() };
         for (path, operation) in targets {
+            scope.environment.charge_work(document.as_bytes().len() / 32)?;
             if let Operation::RenameDestination(source) = operation
                 && !check_rename(document, source, path)?
             {
@@ -157,8 +159,7 @@ impl<'a> Modifications<'a> {
             resolver.resolve_path(document.into(), &[], path, operation)?;
         }
         let mut targets: Vec<_> = resolver.resolved.iter().map(|(path, operation)| (&path[..], *operation)).collect();
-        scope.environment.charge_sort(targets.len() * 4, 0)?;
-        targets.sort_by(|left, right| compare_paths(left.0, right.0));
+        sort_by_path(&mut targets, scope)?;
         check_conflicts(&targets)?;
         targets.retain(is_applied);
         rewrite_document(document, &targets, self.specification_bytes, scope)
@@ -223,13 +224,14 @@ impl<'a> Resolver<'a> {
         let (modifications, document, filter, scope) = (self.modifications, self.document, self.filter, self.scope);
         let (component, remaining_path) = split_path(path);
         let container = parent.as_container().unwrap_or_default();
-        scope.environment.charge_work(100 + container.as_bytes().len() / 32)?;
+        scope.environment.charge_work(100 + container.as_bytes().len() / 32 + component.len())?;
         let mut resolve_child = |name: &[u8], child: Value<'_>| {
+            scope.environment.charge_work(60 + (prefix.len() + name.len()) / 8)?;
             let child_path = [prefix, if prefix.is_empty() { b"" } else { b"." }, name].concat();
             if let Some(remaining_path) = remaining_path {
                 return self.resolve_path(child, &child_path, remaining_path, operation);
             }
-            self.memory.grow(64 + child_path.len())?;
+            self.memory.grow(80 + child_path.len())?;
             self.resolved.push((child_path, operation));
             Ok(())
         };

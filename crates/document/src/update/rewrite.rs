@@ -19,28 +19,39 @@ fn get_name_order(name: &[u8]) -> (&[u8], Option<usize>) {
     parse_array_index(name).map_or((name, None), |index| (b"0", Some(index)))
 }
 
-pub(super) fn compare_paths(left: &[u8], right: &[u8]) -> Ordering {
+fn compare_paths(left: &[u8], right: &[u8]) -> Ordering {
     iter_components(left).map(get_name_order).cmp(iter_components(right).map(get_name_order))
 }
 
-/// `targets` must be sorted by `compare_paths`, and must not overlap.
+pub(super) fn sort_by_path<T>(entries: &mut [(&[u8], T)], scope: &Scope<'_>) -> Result<()> {
+    let measure_entry = |entry: &(&[u8], T)| 30 + 4 * entry.0.len();
+    scope.environment.sort_items(entries, measure_entry, |left, right| compare_paths(left.0, right.0))?;
+    // The caller's check for conflicts.
+    entries.iter().try_for_each(|entry| scope.environment.charge_work(measure_entry(entry)))
+}
+
+/// `targets` must be sorted by `sort_by_path`, and must not overlap.
 pub(super) fn rewrite_document(
     root: Document<'_>,
     targets: &[Target<'_>],
     expected_growth_bytes: usize,
     scope: &Scope<'_>,
 ) -> Result<Vec<u8>> {
-    let writer = Writer::with_capacity(root.as_bytes().len() + expected_growth_bytes);
-    let mut rewriter = Rewriter { root, scope, writer };
+    let capacity_bytes = root.as_bytes().len() + expected_growth_bytes;
+    let mut memory = scope.environment.create_reservation();
+    memory.grow(capacity_bytes + 32 * targets.len())?;
+    scope.environment.charge_work(30 * targets.len() + root.as_bytes().len() / 8)?;
+    let writer = Writer::with_capacity(capacity_bytes);
+    let mut rewriter = Rewriter { root, scope, writer, capacity_bytes };
     if let Err(error) = rewriter.write_fields(root, targets, 0) {
+        drop((rewriter, memory));
         // Of several errors MongoDB reports the first in path order, whereas this pass is in document order.
         for target in targets.chunks(1).filter(|_| targets.len() > 1) {
             rewrite_document(root, target, 0, scope)?;
         }
         return Err(error);
     }
-    scope.environment.charge_work(60 * targets.len() + rewriter.writer.get_size_bytes() / 8)?;
-    Ok(rewriter.writer.into_bytes())
+    Ok(crate::writer::trim_capacity(rewriter.writer.into_bytes()))
 }
 
 /// Groups targets by the component at byte `offset` of their paths, which are equal up to that offset.
@@ -56,12 +67,20 @@ struct Rewriter<'a> {
     root: Document<'a>,
     scope: &'a Scope<'a>,
     writer: Writer,
+    /// The part of the writer that is reserved.
+    capacity_bytes: usize,
 }
 
 impl Rewriter<'_> {
+    fn get_excess_bytes(&self) -> usize {
+        self.writer.get_size_bytes().saturating_sub(self.capacity_bytes)
+    }
+
     fn write_fields(&mut self, document: Document<'_>, targets: &[Target<'_>], offset: usize) -> Result<()> {
+        self.scope.environment.charge_work(10 * targets.len())?;
         let mut groups: SmallVec<[_; 8]> = group_targets(targets, offset).collect();
         for element in document.iter_elements() {
+            self.scope.environment.charge_work(if groups.spilled() { 100 } else { 5 })?;
             let index = match groups.spilled() {
                 true => {
                     groups.binary_search_by_key(&get_name_order(element.name), |group| get_name_order(group.0)).ok()
@@ -82,6 +101,7 @@ impl Rewriter<'_> {
     }
 
     fn write_elements(&mut self, array: Document<'_>, targets: &[Target<'_>], offset: usize) -> Result<()> {
+        self.scope.environment.charge_work(10 * targets.len() + array.as_bytes().len() / 4)?;
         let mut elements = array.iter_elements();
         let mut written_count = 0;
         for (name, group) in group_targets(targets, offset) {
@@ -100,8 +120,11 @@ impl Rewriter<'_> {
             if index - written_count > MAX_ARRAY_PADDING {
                 fail!(CannotBackfillArray, "setting element {index} would insert more than {MAX_ARRAY_PADDING} nulls");
             }
-            self.scope.environment.charge_work(10 * (index - written_count))?;
-            (written_count..index).for_each(|index| self.writer.append(IndexName::new(index), Value::Null));
+            self.scope.environment.check_memory(self.get_excess_bytes() + 10 * (index - written_count))?;
+            for index in written_count..index {
+                self.scope.environment.charge_work(15)?;
+                self.writer.append(IndexName::new(index), Value::Null);
+            }
             self.write_field(name, current, Value::Null, group, offset)?;
             written_count = index + 1;
         }
@@ -122,7 +145,12 @@ impl Rewriter<'_> {
         let (path, operation) = group[0];
         match current {
             _ if path.len() < child_offset => {
+                let mut memory = self.scope.environment.create_reservation();
+                memory.grow(self.get_excess_bytes())?;
                 let value = operation.apply(current, path, self.root, self.scope)?;
+                self.scope
+                    .environment
+                    .prepare_copy(path.len() + value.as_value().get_payload_bytes() + value.get_heap_bytes())?;
                 self.writer.append(name, value.as_value().replace_missing(removed));
             }
             Value::Array(array) => {
@@ -140,7 +168,7 @@ impl Rewriter<'_> {
                 self.writer.append(name, current);
             }
         }
-        self.scope.environment.check_memory(self.writer.get_size_bytes())
+        self.scope.environment.check_memory(self.get_excess_bytes())
     }
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix, append_key};
-use hearthdb_document::path::visit_values;
+use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix, measure_heap_bytes};
+use hearthdb_document::path::{validate_field_path, visit_values};
 use hearthdb_document::{CowValue, Document, Result, Value, Writer};
 
 use super::iter_options;
@@ -52,11 +52,14 @@ pub(super) fn count_documents(statement: &Statement<'_>, command: Document<'_>) 
 pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let (query, path) = (parse_query(command)?, command.get("key").require_str("key")?);
     let mut values = BTreeMap::new();
-    let mut size_bytes = 0;
+    let (mut size_bytes, mut memory) = (0, statement.environment.create_reservation());
+    validate_field_path(path.as_bytes())?;
     query.with_source(statement, |source| {
         let mut add_value = |value: Value<'_>| {
             statement.environment.charge_work(100)?;
             if let Entry::Vacant(entry) = values.entry(source.scope.encode_key(value)?) {
+                // The entry of a B-tree whose nodes are two thirds full, and the value's two copies.
+                memory.grow(144 + measure_heap_bytes(entry.key()) + 2 * value.get_payload_bytes())?;
                 entry.insert(value.to_owned_value());
                 // An element's header and fixed-size part take at most this many bytes.
                 size_bytes += 25 + value.get_payload_bytes();
@@ -70,9 +73,11 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
             return visit_distinct_keys(source, index, add_value);
         }
         source.read_documents(&query.parse_selection(&source.scope)?, &mut |document| {
+            statement.environment.charge_work(document.len() / 16 + path.len())?;
             visit_values(Document::new(&document).into(), Some(path.as_bytes()), &mut add_value).map(|()| true)
         })
     })?;
+    statement.environment.charge_work(100 * values.len() + size_bytes / 8)?;
     let mut reply = Writer::with_capacity(size_bytes + 64);
     reply.append_array("values", values.values().map(CowValue::as_value));
     Ok(StatementOutput::from_reply(reply))
@@ -104,8 +109,7 @@ fn visit_distinct_keys(
             let Some(document) = keyspace.get(&document_key)? else { return Ok(true) };
             visit_values(Document::new(&document).into(), Some(field.path), &mut |value| {
                 let mut prefix = index.prefix.clone();
-                source.scope.charge_encoding(value)?;
-                append_key(&mut prefix, value, field.is_descending, source.scope.collation);
+                source.scope.append_key(&mut prefix, value, field.is_descending)?;
                 if key.starts_with(&prefix) {
                     advance_past_prefix(&mut prefix);
                     next_start = prefix;

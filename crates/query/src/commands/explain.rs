@@ -34,6 +34,8 @@ pub(super) fn explain_selection(
     command: Document<'_>,
     is_executed: bool,
 ) -> Result<StatementOutput> {
+    // The stripped command and the reply each have a copy.
+    statement.environment.retain_memory(2 * command.as_bytes().len())?;
     let mut stripped = Writer::default();
     command
         .iter_elements()
@@ -47,6 +49,11 @@ pub(super) fn explain_selection(
             None => query.parse_selection(&source.scope)?,
         };
         let mut scan = source.start_scan(&selection)?;
+        let index_count = source.collection.map_or(0, |collection| collection.indexes.len());
+        // Each range can name another index than the previous one.
+        let range_count = if scan.plan.has_duplicates { scan.plan.ranges.len() } else { 1 };
+        statement.environment.check_memory(1024 * range_count)?;
+        statement.environment.charge_work(5 * index_count * scan.plan.ranges.len() + 500 * range_count)?;
         let winning_plan = describe_plan(source.collection, &scan.plan, &selection);
         let namespace = statement.format_namespace(query.collection_name);
         let planner = build_document! {

@@ -6,10 +6,7 @@ use super::read::open_list_cursor;
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
 use crate::definition::check_index_count;
-use crate::index_build::BuildStatus;
-use crate::metadata::{
-    Collection, Index, IndexRecord, UNASSIGNED_ID, check_index_options, normalize_index_specification,
-};
+use crate::metadata::{Collection, Index, IndexRecord, check_index_options, normalize_index_specification};
 use crate::statement::Statement;
 
 /// Writes nothing if all the indexes exist.
@@ -39,17 +36,10 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
             check_index_count(&record)?;
         }
     }
-    let can_use_steps = !statement.context.in_transaction && record.id != UNASSIGNED_ID;
-    if can_use_steps && record.indexes.len() > previous_count && statement.keyspace.has_rows(record.id)? {
-        match statement.advance_index_builds(&mut record)? {
-            BuildStatus::Finished => {}
-            BuildStatus::Unfinished => {
-                return Ok(StatementOutput { is_unfinished: true, ..StatementOutput::from_reply(Writer::default()) });
-            }
-            BuildStatus::Failed(error) => {
-                return Ok(StatementOutput { keeps_writes: true, ..StatementOutput::from_error(&error) });
-            }
-        }
+    if !statement.context.in_transaction
+        && let Some(output) = statement.advance_index_builds(std::slice::from_mut(&mut record))?
+    {
+        return Ok(output);
     }
     let mut reply = Writer::default();
     reply.append("numIndexesBefore", previous_count + 1);

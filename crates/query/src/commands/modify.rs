@@ -58,17 +58,18 @@ impl<'a> Modification<'a> {
             match (name, is_update) {
                 (b"q", _) => filter = value,
                 (b"u", true) => self.update = value,
-                (b"multi", true) => limit = i32::from(!value.require_flag(name)?).into(),
                 (b"limit", false) => {}
                 _ if value == Value::Null => {}
+                (b"multi", true) => limit = i32::from(!value.require_flag(name)?).into(),
                 (_, true) => self.set_update_option(command, name, value)?,
                 (_, false) => self.query.set_common_option(command, name, value)?,
             }
         }
         self.query.filter = filter.require_document("q")?;
-        self.query.limit = if is_update { limit } else { entry.get("limit") }.require_count("limit")?;
-        if self.query.limit > 1 {
-            fail!(FailedToParse, "the limit of a delete must be 0 or 1, but is {}", self.query.limit);
+        let limit = if is_update { limit } else { entry.get("limit") };
+        self.query.limit = limit.require_count("limit")?;
+        if !matches!(limit.to_exact_integer(), Some(0 | 1)) {
+            fail!(FailedToParse, "the limit of a delete must be 0 or 1, but is {limit}");
         }
         self.query.ignores_order = self.query.limit == 0;
         if is_update && self.update.is_missing() {
@@ -138,7 +139,7 @@ impl<'a> Modification<'a> {
             scan.run(source, selection, usize::MAX, &mut |previous| {
                 if let Some(update) = &update {
                     let mut current = Bytes::from(update.apply(Document::new(&previous), &selection.filter, scope)?);
-                    if !update.has_operators() {
+                    if update.is_replacement() {
                         current = writer.replace_empty_timestamps(current)?;
                     }
                     if current != previous {
@@ -156,7 +157,7 @@ impl<'a> Modification<'a> {
         }
         if let Some(update) = update.as_ref().filter(|_| self.is_upsert && outcome.matched_count == 0) {
             let document = update.build_upserted_document(&selection.filter, scope)?;
-            let timestamp_replacement = self.bypasses.timestamp_replacement || update.has_operators();
+            let timestamp_replacement = self.bypasses.timestamp_replacement || !update.is_replacement();
             let bypasses = Bypasses { timestamp_replacement, ..self.bypasses };
             let insert_document = |writer: &CollectionWriter<'_, '_>| writer.insert_document(Document::new(&document));
             outcome.current = Some(statement.with_writer(self.query.collection_name, bypasses, insert_document)?);

@@ -56,16 +56,16 @@ pub(super) fn report_database_statistics(statement: &Statement<'_>, command: Doc
     let scale_size = |size_bytes: usize| size_bytes as f64 / scale as f64;
     Ok(StatementOutput::from_fields(&build_document! {
         "db" => statement.context.database_name,
-        "collections" => metadata.get_collections().len(),
-        "views" => 0,
-        "objects" => totals.document_count,
+        "collections" => metadata.get_collections().len() as i64,
+        "views" => 0i64,
+        "objects" => totals.document_count as i64,
         "avgObjSize" => totals.document_bytes as f64 / totals.document_count.max(1) as f64,
         "dataSize" => scale_size(totals.document_bytes),
         "storageSize" => scale_size(totals.document_bytes),
-        "indexes" => totals.indexes.len(),
+        "indexes" => totals.indexes.len() as i64,
         "indexSize" => scale_size(totals.get_index_bytes()),
         "totalSize" => scale_size(totals.document_bytes + totals.get_index_bytes()),
-        "scaleFactor" => scale,
+        "scaleFactor" => scale as i64,
     }))
 }
 

@@ -53,6 +53,7 @@ impl<'a> WriteBatch<'a> {
         mut run_entry: impl FnMut(usize, Value<'a>) -> Result<Result<()>>,
     ) -> Result<Vec<(usize, CommandError)>> {
         let (mut errors, mut error_bytes) = (Vec::new(), 0);
+        let mut memory = statement.environment.create_reservation();
         for (index, entry) in self.entries.iter_values().enumerate() {
             let Err(error) = run_entry(index, entry)? else { continue };
             if statement.keyspace.is_interrupted() {
@@ -62,6 +63,8 @@ impl<'a> WriteBatch<'a> {
             error_bytes +=
                 error.message.len() + error.extra_fields.as_ref().map_or(0, |fields| fields.as_bytes().len());
             let is_detailed = errors.is_empty() || error_bytes <= MAX_DETAILED_ERROR_BYTES;
+            // The list and the reply each have a copy.
+            memory.resize(2 * (64 * errors.len() + error_bytes.min(MAX_DETAILED_ERROR_BYTES)))?;
             errors.push((index, if is_detailed { error } else { CommandError::new(error.code, "") }));
             if self.is_ordered || statement.context.in_transaction {
                 break;
@@ -77,7 +80,7 @@ impl<'a> WriteBatch<'a> {
         statement: &Statement<'_>,
         command: Document<'_>,
         is_update: bool,
-        mut record_outcome: impl FnMut(usize, &Outcome),
+        mut record_outcome: impl FnMut(usize, &Outcome) -> Result<()>,
     ) -> Result<Vec<(usize, CommandError)>> {
         self.run_entries(statement, |index, entry| {
             statement.environment.charge_work(300)?;
@@ -87,11 +90,12 @@ impl<'a> WriteBatch<'a> {
             if query.limit == 0 && statement.context.is_retryable_write {
                 fail!(InvalidOptions, "a retryable write cannot have 'multi: true' or 'limit: 0'");
             }
-            Ok(query.with_source(statement, |source| {
-                modification
-                    .run(source, &query.parse_selection(&source.scope)?)
-                    .map(|outcome| record_outcome(index, &outcome))
-            }))
+            match query
+                .with_source(statement, |source| modification.run(source, &query.parse_selection(&source.scope)?))
+            {
+                Ok(outcome) => record_outcome(index, &outcome).map(Ok),
+                Err(error) => Ok(Err(error)),
+            }
         })
     }
 }
@@ -135,20 +139,25 @@ pub(super) fn insert_documents(statement: &Statement<'_>, command: Document<'_>)
 pub(super) fn delete_documents(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let batch = WriteBatch::parse(command, "deletes")?;
     let mut deleted_count = 0;
-    let errors =
-        batch.run_modifications(statement, command, false, |_, outcome| deleted_count += outcome.matched_count)?;
+    let errors = batch.run_modifications(statement, command, false, |_, outcome| {
+        deleted_count += outcome.matched_count;
+        Ok(())
+    })?;
     Ok(build_output(start_reply(deleted_count), &errors))
 }
 
 pub(super) fn update_documents(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let (mut affected_count, mut modified_count, mut upserts) = (0, 0, Vec::new());
+    let mut memory = statement.environment.create_reservation();
     let errors =
         WriteBatch::parse(command, "updates")?.run_modifications(statement, command, true, |index, outcome| {
             affected_count += outcome.get_affected_count();
             modified_count += outcome.modified_count;
             if !outcome.get_upserted_id().is_missing() {
+                memory.grow(128 + 2 * outcome.get_upserted_id().get_payload_bytes())?;
                 upserts.push(build_document! { "index" => index, "_id" => outcome.get_upserted_id() });
             }
+            Ok(())
         })?;
     let mut reply = start_reply(affected_count);
     if !upserts.is_empty() {
@@ -165,6 +174,8 @@ pub(super) fn find_and_modify(statement: &Statement<'_>, command: Document<'_>) 
         let projection = Projection::parse_find(projection, &source.scope)?;
         let outcome = modification.run(source, &selection)?;
         let result = if returns_new { &outcome.current } else { &outcome.previous }.as_deref().map(Document::new);
+        // The previous document, the current one and the reply.
+        statement.environment.check_memory(result.map_or(0, |result| 3 * result.as_bytes().len()))?;
         let mut reply = Writer::with_capacity(128 + result.map_or(0, |result| result.as_bytes().len()));
         let start = reply.begin_document("lastErrorObject");
         reply.append("n", outcome.get_affected_count());

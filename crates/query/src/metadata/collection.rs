@@ -63,6 +63,9 @@ impl<'a> Collection<'a> {
         builds: &'a [IndexBuild],
         environment: &Environment<'_>,
     ) -> Result<Self> {
+        let index_count = 1 + record.indexes.len();
+        environment.retain_memory(size_of::<Self>() + 2 * index_count * size_of::<Index<'_>>())?;
+        environment.charge_work(1000 * index_count + builds.len())?;
         let collation =
             Document::new(&record.options).get("collation").as_document().map_or(Ok(None), Collation::parse_stored)?;
         let scope = Scope::new(environment, collation.as_deref(), &[]);

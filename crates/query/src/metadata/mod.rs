@@ -24,6 +24,8 @@ const FORMAT_VERSION: u8 = 1;
 /// Every statement reads the definitions.
 const MAX_METADATA_BYTES: usize = 1 << 20;
 const MAX_CACHE_BYTES: usize = 32 << 20;
+/// Testing a few names for equality is faster than ordering them.
+const MAX_LINEAR_SEARCH_LENGTH: usize = 16;
 /// The id of a record that has not been stored yet.
 pub(crate) const UNASSIGNED_ID: u16 = 0;
 
@@ -158,7 +160,14 @@ impl Metadata {
 
     #[inline]
     pub fn find_collection(&self, name: &str) -> Option<&Collection<'_>> {
-        self.get_collections().iter().find(|collection| collection.record.name == name)
+        let collections = self.get_collections();
+        if collections.len() <= MAX_LINEAR_SEARCH_LENGTH {
+            return collections.iter().find(|collection| collection.record.name == name);
+        }
+        collections
+            .binary_search_by_key(&name, |collection| &collection.record.name)
+            .ok()
+            .map(|index| &collections[index])
     }
 
     pub fn require_collection(&self, name: &str) -> Result<&Collection<'_>> {
@@ -197,8 +206,8 @@ impl MetadataCache {
 
     fn insert_entry(&mut self, encoded: &[u8], environment: &Environment<'_>) -> Result<(Arc<[u8]>, Arc<Metadata>)> {
         let previous_bytes = environment.get_used_memory_bytes();
-        environment.charge_work(10 * encoded.len())?;
-        environment.retain_memory(1024 + 16 * encoded.len())?;
+        environment.charge_work(encoded.len())?;
+        environment.retain_memory(1024 + 3 * encoded.len())?;
         let metadata =
             Arc::new(Metadata::try_new(Definitions::decode(encoded)?, |Definitions { collections, progress }| {
                 collections

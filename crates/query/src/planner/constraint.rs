@@ -22,6 +22,21 @@ enum Condition<'a> {
     Exists,
 }
 
+impl Constraint<'_> {
+    /// Bounds the time that `choose_field_access` spends on the constraint.
+    #[inline]
+    pub fn estimate_work_ns(&self) -> usize {
+        10 + match self.condition {
+            Condition::In(values) => 3 * values.len(),
+            // It is compared with another bound, and a decimal takes 24 bytes and a microsecond.
+            Condition::Range(_, Value::Decimal(_)) => 1000,
+            Condition::Range(_, Value::Document(bound)) => 40 * bound.as_bytes().len(),
+            Condition::Range(_, value) => value.get_payload_bytes() / 16,
+            _ => 0,
+        }
+    }
+}
+
 pub(super) type Constraints<'a> = SmallVec<[Constraint<'a>; 4]>;
 
 #[inline]

@@ -79,12 +79,13 @@ pub(crate) fn plan_selection(
 ) -> Result<Plan> {
     let conjuncts = selection.filter.get_conjuncts();
     let mut constraints = Constraints::new();
+    scope.environment.charge_work(20 * conjuncts.len())?;
     collect_constraints(conjuncts, scope, &mut constraints);
     let planner = Planner { collection, selection, scope };
     let candidate = match hint {
         Hint::None => planner.choose_candidate(&selection.filter, &constraints)?,
-        Hint::Index(index) => planner.build_candidate(index, &constraints),
-        Hint::CollectionScan => planner.build_candidate(collection.get_primary_index(), &[]),
+        Hint::Index(index) => planner.build_candidate(index, &constraints)?,
+        Hint::CollectionScan => planner.build_candidate(collection.get_primary_index(), &[])?,
     };
     for conjunct in conjuncts {
         if let (Filter::Or(branches), Hint::None) = (conjunct, hint)
@@ -139,13 +140,12 @@ impl<'a> Planner<'a> {
 
     #[inline]
     fn choose_candidate(&self, filter: &Filter<'_>, constraints: &'a [Constraint<'a>]) -> Result<Candidate<'a>> {
-        let mut best = self.build_candidate(self.collection.get_primary_index(), constraints);
+        let mut best = self.build_candidate(self.collection.get_primary_index(), constraints)?;
         for index in self.collection.get_secondary_indexes() {
             if best.cost <= UNIQUE_SELECTIVITY {
                 break;
             }
-            self.scope.environment.charge_work(30 + 10 * constraints.len())?;
-            let candidate = self.build_candidate(index, constraints);
+            let candidate = self.build_candidate(index, constraints)?;
             if candidate.cost < best.cost && self.contains_all_matches(index, filter, constraints)? {
                 best = candidate;
             }
@@ -169,7 +169,9 @@ impl<'a> Planner<'a> {
         Ok(!index.pattern.is_sparse || (index.ambiguous_fields == 0 && (0..index.pattern.fields.len()).any(is_present)))
     }
 
-    fn build_candidate(&self, index: &'a Index<'a>, constraints: &'a [Constraint<'a>]) -> Candidate<'a> {
+    fn build_candidate(&self, index: &'a Index<'a>, constraints: &'a [Constraint<'a>]) -> Result<Candidate<'a>> {
+        let field_ns: usize = constraints.iter().map(Constraint::estimate_work_ns).sum();
+        self.scope.environment.charge_work(30 + index.pattern.fields.len() * field_ns)?;
         let mut candidate = Candidate {
             index,
             bounds: SmallVec::new(),
@@ -221,7 +223,7 @@ impl<'a> Planner<'a> {
         ] {
             candidate.cost *= if applies { factor } else { 1.0 };
         }
-        candidate
+        Ok(candidate)
     }
 
     /// Plans each branch of an `$or` by itself. Returns `None` unless that costs less than `max_cost`.
@@ -260,6 +262,7 @@ impl Candidate<'_> {
 
     #[inline]
     fn append_ranges(&self, ranges: &mut KeyRanges, scope: &Scope<'_>) -> Result<()> {
+        let scope = &Scope::new(scope.environment, self.index.collation.as_deref(), &[]);
         ranges::append_ranges(ranges, KeyBuffer::from_slice(&self.index.prefix), (self.index, &self.bounds), 0, scope)
     }
 

@@ -2,7 +2,9 @@
 
 use std::cmp::Ordering;
 
-use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix, append_key, get_type_bounds};
+use hearthdb_document::key_encoding::{
+    KeyBuffer, advance_past_prefix, append_key, get_type_bounds, measure_heap_bytes,
+};
 use hearthdb_document::{Comparison, Result, Scope, Value};
 
 use super::KeyRanges;
@@ -10,14 +12,8 @@ use super::constraint::{FieldBounds, find_alternative_key};
 use crate::keyspace::KeyRange;
 use crate::metadata::Index;
 
-#[inline]
-fn extend_key(prefix: &[u8], value: Value<'_>, index: &Index<'_>, position: usize) -> KeyBuffer {
-    let mut key = KeyBuffer::from_slice(prefix);
-    append_key(&mut key, value, index.pattern.fields[position].is_descending, index.collation.as_deref());
-    key
-}
-
 /// Appends the ranges, in key order, of the keys that start with `prefix` and are within `bounds[position..]`.
+/// `scope` has the collation of `index`.
 pub(super) fn append_ranges(
     ranges: &mut KeyRanges,
     prefix: KeyBuffer,
@@ -26,7 +22,12 @@ pub(super) fn append_ranges(
     scope: &Scope<'_>,
 ) -> Result<()> {
     scope.environment.retain_memory(size_of::<KeyRange>() + 2 * prefix.len())?;
-    let encode_point = |value| scope.charge_encoding(value).map(|()| extend_key(&prefix, value, index, position));
+    scope.environment.charge_work(20)?;
+    let encode_point = |value| {
+        let mut key = KeyBuffer::from_slice(&prefix);
+        scope.environment.charge_work(prefix.len() / 8)?;
+        scope.append_key(&mut key, value, index.pattern.fields[position].is_descending).map(|()| key)
+    };
     match bounds.get(position).copied().unwrap_or(FieldBounds::Unbounded) {
         FieldBounds::Unbounded if index.is_unique && position == index.pattern.fields.len() => {
             ranges.push(KeyRange { start: prefix, end: None })
@@ -36,23 +37,29 @@ pub(super) fn append_ranges(
             append_ranges(ranges, encode_point(value)?, (index, bounds), position + 1, scope)?
         }
         FieldBounds::Points(values) => {
-            scope.environment.check_memory(values.len() * (size_of::<KeyBuffer>() + prefix.len()))?;
             let alternatives = values
                 .iter()
                 .filter(|_| index.is_multikey_field(position))
                 .filter_map(|&value| find_alternative_key(value));
-            let mut keys = values.iter().copied().chain(alternatives).map(encode_point).collect::<Result<Vec<_>>>()?;
-            keys.sort();
-            keys.dedup();
+            let (mut keys, mut memory) = (Vec::new(), scope.environment.create_reservation());
+            for value in values.iter().copied().chain(alternatives) {
+                let key = encode_point(value)?;
+                memory.grow(size_of::<KeyBuffer>() + measure_heap_bytes(&key))?;
+                keys.push(key);
+            }
+            let distinct_count = scope.environment.sort_distinct_keys(&mut keys)?;
+            keys.truncate(distinct_count);
             keys.into_iter().try_for_each(|key| append_ranges(ranges, key, (index, bounds), position + 1, scope))?;
         }
         FieldBounds::Range(comparisons) => {
-            comparisons.iter().flatten().try_for_each(|comparison| scope.charge_encoding(*comparison.1))?;
-            let sides = comparisons.into_iter().flatten();
-            let sides =
-                sides.map(|(comparison, &value)| build_comparison_range(&prefix, (comparison, value), index, position));
-            let range = sides
-                .reduce(|left, right| KeyRange { start: left.start.max(right.start), end: left.end.min(right.end) });
+            let mut range: Option<KeyRange> = None;
+            for (comparison, &value) in comparisons.into_iter().flatten() {
+                let side = build_side(&prefix, encode_point(value)?, (comparison, value), index, position);
+                range = Some(match range {
+                    Some(other) => KeyRange { start: other.start.max(side.start), end: other.end.min(side.end) },
+                    None => side,
+                });
+            }
             scope.environment.retain_memory(range.as_ref().map_or(0, KeyRange::get_key_bytes))?;
             ranges.extend(range);
         }
@@ -76,11 +83,23 @@ pub(crate) fn build_comparison_range(
     index: &Index<'_>,
     position: usize,
 ) -> KeyRange {
+    let mut value_key = KeyBuffer::from_slice(prefix);
+    append_key(&mut value_key, value, index.pattern.fields[position].is_descending, index.collation.as_deref());
+    build_side(prefix, value_key, (comparison, value), index, position)
+}
+
+/// Like `build_comparison_range`. `value_bound` is `prefix` followed by the key of `value`.
+fn build_side(
+    prefix: &[u8],
+    mut value_bound: KeyBuffer,
+    (comparison, value): (Comparison, Value<'_>),
+    index: &Index<'_>,
+    position: usize,
+) -> KeyRange {
     let is_descending = index.pattern.fields[position].is_descending;
     let (lowest_tag, highest_tag) = get_type_bounds(value);
     let (first_tag, last_tag) = if is_descending { (!highest_tag, !lowest_tag) } else { (lowest_tag, highest_tag) };
     let is_start = comparison.accepts_ordering(Ordering::Greater) != is_descending;
-    let mut value_bound = extend_key(prefix, value, index, position);
     if comparison.accepts_ordering(Ordering::Equal) != is_start {
         advance_past_prefix(&mut value_bound);
     }

@@ -7,6 +7,7 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod listed;
 mod mongod;
 mod normalization;
 
@@ -112,4 +113,23 @@ define_tests! {
     compare_validators => "validators",
     compare_collations => "collations",
     compare_definitions => "definitions",
+}
+
+macro_rules! define_listed_tests {
+    ($($name:ident => $file:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            listed::check_listed_cases($file);
+        }
+    )*};
+}
+
+define_listed_tests! {
+    compare_listed_definitions => "definitions",
+    compare_listed_collations => "collations",
+    compare_listed_commands => "commands",
+    compare_listed_expressions => "expressions",
+    compare_listed_dates => "dates",
+    compare_listed_stages => "stages",
+    compare_listed_patterns => "patterns",
 }

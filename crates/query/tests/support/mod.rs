@@ -29,8 +29,9 @@ pub struct MemoryKeyspace {
     pub read_count: usize,
     /// The latest statement's writes, each with the value that it replaced.
     pub undo_log: Vec<(Bytes, Option<Bytes>)>,
-    pub work_units: u64,
-    pub max_work_units: Option<u64>,
+    pub work_us: u64,
+    pub max_work_us: Option<u64>,
+    pub refuses_blocking_calls: bool,
 }
 
 impl KeyValueAccess for MemoryKeyspace {
@@ -67,15 +68,19 @@ impl KeyValueAccess for MemoryKeyspace {
         Ok(())
     }
 
-    fn charge_work(&mut self, units: u64) -> Result<(), Interrupt> {
-        self.work_units += units;
-        if self.max_work_units.is_some_and(|limit| self.work_units > limit) { Err(Interrupt) } else { Ok(()) }
+    fn begin_blocking_call(&mut self) -> Result<(), Interrupt> {
+        if self.refuses_blocking_calls { Err(Interrupt) } else { Ok(()) }
+    }
+
+    fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
+        self.work_us += duration_ns / 1000;
+        if self.max_work_us.is_some_and(|limit| self.work_us > limit) { Err(Interrupt) } else { Ok(()) }
     }
 }
 
 impl MemoryKeyspace {
     pub fn begin_statement(&mut self) {
-        (self.read_count, self.work_units) = (0, 0);
+        (self.read_count, self.work_us) = (0, 0);
         self.undo_log.clear();
     }
 
@@ -160,6 +165,25 @@ impl Database {
         assert!(!output.failed);
         self.maintenance = output.maintenance;
         true
+    }
+
+    /// Runs one step of a schema's adoption.
+    pub fn run_schema_step(&mut self, collections: &[u8]) -> StatementOutput {
+        self.keyspace.begin_statement();
+        let output =
+            hearthdb_query::apply_schema(&mut self.keyspace, &mut self.cache, &self.context, collections).unwrap();
+        if !output.keeps_writes {
+            self.keyspace.roll_back_statement();
+        }
+        self.maintenance = self.maintenance.max(output.maintenance);
+        output
+    }
+
+    /// Runs all steps of a schema's adoption. Returns their number, or the error.
+    pub fn adopt_schema(&mut self, collections: &[u8]) -> Result<usize, Document> {
+        let mut steps = std::iter::repeat_with(|| self.run_schema_step(collections)).zip(1..);
+        let (output, step_count) = steps.find(|(output, _)| !output.is_unfinished).unwrap();
+        if output.failed { Err(Document::from_reader(&output.reply[..]).unwrap()) } else { Ok(step_count) }
     }
 
     pub fn finish_maintenance(&mut self) {

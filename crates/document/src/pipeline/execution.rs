@@ -1,0 +1,197 @@
+//! Runs a pipeline: each document is pushed through the stages into a sink, and `finish` then flushes the stages that
+//! hold documents. No stage pulls its input, so `$facet` can feed several pipelines without storing it.
+
+use bytes::Bytes;
+
+use super::group::Groups;
+use super::lookup::JoinStrategy;
+use super::{Context, DocumentSink, Pipeline, Stage, finish_document};
+use crate::filter::try_all;
+use crate::key_encoding::KeyBuffer;
+use crate::{ArrayBuilder, Document, Result, Sorter, Writer};
+
+pub(super) struct Execution<'s> {
+    steps: Vec<Step<'s>>,
+    context: Context<'s>,
+}
+
+struct Step<'s> {
+    stage: &'s Stage<'s>,
+    state: State<'s>,
+    /// It has declined further input.
+    is_closed: bool,
+}
+
+enum State<'s> {
+    Empty,
+    /// The number of input documents so far.
+    Count(usize),
+    Sort(Sorter<'s, Bytes>),
+    Group(Box<Groups<'s>>),
+    Join(JoinStrategy<'s>),
+    /// The documents with their partition keys.
+    Window(Sorter<'s, (KeyBuffer, Bytes)>),
+    Facets(Vec<Facet<'s>>),
+}
+
+struct Facet<'s> {
+    execution: Execution<'s>,
+    results: ArrayBuilder<'s>,
+    accepts_more: bool,
+}
+
+impl<'s> Execution<'s> {
+    pub fn new(pipeline: &'s Pipeline<'s>, context: Context<'s>) -> Result<Self> {
+        let environment = context.scope.environment;
+        environment.charge_work(30 + 30 * pipeline.stages.len())?;
+        let mut steps = Vec::with_capacity(pipeline.stages.len());
+        // The number of documents that the later stages accept at most.
+        let mut demand = usize::MAX;
+        for stage in pipeline.stages.iter().rev() {
+            let state = match stage {
+                Stage::Skip(_) | Stage::Limit(_) | Stage::Count(_) => State::Count(0),
+                Stage::Sort(_) => State::Sort(Sorter::new(environment, demand)),
+                Stage::Sample(count) => State::Sort(Sorter::new(environment, *count)),
+                Stage::Group(_) => State::Group(Box::new(Groups::new(context.scope))),
+                Stage::Lookup(_) => State::Join(JoinStrategy::Undecided),
+                Stage::Window(_) => State::Window(Sorter::new(environment, usize::MAX)),
+                Stage::Facet(facets) => {
+                    let facets = facets.iter().map(|(_, pipeline)| {
+                        let execution = Self::new(pipeline, context)?;
+                        Ok(Facet { execution, results: ArrayBuilder::new(environment), accepts_more: true })
+                    });
+                    State::Facets(facets.collect::<Result<_>>()?)
+                }
+                _ => State::Empty,
+            };
+            steps.push(Step { stage, state, is_closed: false });
+            demand = match *stage {
+                Stage::Limit(count) => count.min(demand),
+                Stage::Skip(count) => count.saturating_add(demand),
+                Stage::Transform(_) | Stage::Lookup(_) => demand,
+                _ => usize::MAX,
+            };
+        }
+        steps.reverse();
+        Ok(Self { steps, context })
+    }
+
+    /// Returns whether the pipeline accepts more input.
+    #[inline]
+    pub fn push_document(&mut self, document: Bytes, sink: &mut DocumentSink<'_>) -> Result<bool> {
+        push_document(&mut self.steps, document, self.context, sink)
+    }
+
+    pub fn finish(mut self, sink: &mut DocumentSink<'_>) -> Result<()> {
+        let (context, mut steps) = (self.context, &mut self.steps[..]);
+        while let Some((step, later_steps)) = steps.split_first_mut() {
+            step.flush(context, &mut |document| push_document(later_steps, document, context, sink))?;
+            steps = later_steps;
+        }
+        Ok(())
+    }
+}
+
+fn push_document<'s>(
+    steps: &mut [Step<'s>],
+    document: Bytes,
+    context: Context<'s>,
+    sink: &mut DocumentSink<'_>,
+) -> Result<bool> {
+    let Some((step, later_steps)) = steps.split_first_mut() else { return sink(document) };
+    let scope = context.scope;
+    scope.environment.charge_work(10)?;
+    let mut emit = |document| push_document(later_steps, document, context, sink);
+    let accepts_more = match (step.stage, &mut step.state) {
+        (Stage::Match(filter), _) => !filter.matches_document(Document::new(&document), scope)? || emit(document)?,
+        (Stage::Transform(transform), _) => {
+            // The input is dropped first. Otherwise each stage would hold a document that no reservation covers.
+            let output = transform.apply(Document::new(&{ document }), scope)?;
+            emit(output)?
+        }
+        (Stage::Lookup(lookup), State::Join(strategy)) => {
+            let output = lookup.join_document(Document::new(&{ document }), strategy, context)?;
+            emit(output)?
+        }
+        (Stage::Unwind(unwind), _) => unwind.apply(Document::new(&document), scope, &mut emit)?,
+        (stage, State::Count(count)) => {
+            *count += 1;
+            match *stage {
+                Stage::Skip(skipped_count) => *count <= skipped_count || emit(document)?,
+                Stage::Limit(limit) => emit(document)? && *count < limit,
+                _ => true,
+            }
+        }
+        (_, State::Empty) => emit(document)?,
+        _ => step.store_document(document, context)?,
+    };
+    step.is_closed = !accepts_more;
+    Ok(accepts_more)
+}
+
+impl<'s> Step<'s> {
+    /// Handles the input of a stage that has no output before `flush`. Its locals stay out of the recursion's frames.
+    #[inline(never)]
+    fn store_document(&mut self, document: Bytes, Context { scope, .. }: Context<'s>) -> Result<bool> {
+        match (self.stage, &mut self.state) {
+            (stage, State::Sort(sorter)) => {
+                let key = match stage {
+                    Stage::Sort(sort) => sort.build_sort_key(Document::new(&document), scope)?,
+                    _ => KeyBuffer::from_slice(&scope.environment.generate_random().to_be_bytes()),
+                };
+                let size_bytes = document.len();
+                sorter.push(key, document, size_bytes)?;
+            }
+            (Stage::Group(group), State::Group(groups)) => group.add_document(groups, Document::new(&document))?,
+            (Stage::Window(window), State::Window(sorter)) => window.add_document(sorter, document, scope)?,
+            (_, State::Facets(facets)) => {
+                let mut memory = scope.environment.create_reservation();
+                memory.grow(document.len())?;
+                scope.environment.charge_work(facets.len())?;
+                for Facet { execution, results, accepts_more } in facets.iter_mut().filter(|facet| facet.accepts_more) {
+                    *accepts_more =
+                        execution.push_document(document.clone(), &mut |result| append_result(results, &result))?;
+                }
+                return Ok(facets.iter().any(|facet| facet.accepts_more));
+            }
+            _ => unreachable!("`Execution::new` gives each stage its own kind of state"),
+        }
+        Ok(true)
+    }
+
+    /// Emits what the stage has held back until the end of its input.
+    fn flush(&mut self, context: Context<'s>, emit: &mut DocumentSink<'_>) -> Result<()> {
+        let scope = context.scope;
+        match (self.stage, std::mem::replace(&mut self.state, State::Empty)) {
+            (Stage::Count(name), State::Count(count @ 1..)) => {
+                let mut writer = Writer::default();
+                writer.append(name, count);
+                emit(writer.into_bytes().into()).map(drop)
+            }
+            (_, State::Sort(sorter)) => try_all(sorter.into_sorted()?, |document| {
+                scope.environment.charge_work(10).and_then(|()| emit(document))
+            })
+            .map(drop),
+            (Stage::Group(group), State::Group(groups)) => group.emit_groups(*groups, emit),
+            (Stage::Window(window), State::Window(sorter)) => window.emit_partitions(sorter, scope, emit),
+            (Stage::UnionWith(subquery), _) if !self.is_closed => subquery.run(context, emit),
+            (Stage::Facet(pipelines), State::Facets(facets)) => {
+                let (mut writer, mut memory) = (Writer::default(), scope.environment.create_reservation());
+                for ((name, _), Facet { execution, mut results, .. }) in pipelines.iter().zip(facets) {
+                    execution.finish(&mut |result| append_result(&mut results, &result))?;
+                    let results = results.into_value();
+                    scope.environment.check_memory(2 * results.get_heap_bytes())?;
+                    memory.grow(name.len() + results.get_heap_bytes())?;
+                    writer.append(name, results.as_value());
+                }
+                drop(memory);
+                emit(finish_document(writer.into_bytes(), scope)?).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) fn append_result(results: &mut ArrayBuilder<'_>, result: &[u8]) -> Result<bool> {
+    results.push(Document::new(result).into()).map(|()| true)
+}
