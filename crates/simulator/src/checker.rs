@@ -4,7 +4,10 @@
 //! what the other read, did not see what the other wrote, or ended before the other began. The history is strictly
 //! serializable if the graph has no cycle. An aborted attempt takes part as a reader, which checks its snapshot.
 
-use crate::history::{Attempt, Key, Lists, Operation, Outcome, Predicate, Value};
+mod expiry;
+mod late_writes;
+
+use crate::history::{Attempt, History, Key, Lists, Operation, Outcome, Predicate, Value};
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
 use rustc_hash::FxHashMap;
@@ -15,7 +18,23 @@ struct Dependencies<'a> {
     edges: Vec<(usize, usize)>,
 }
 
-pub fn check_history(attempts: &[Attempt], final_lists: &Lists) -> Result<(), String> {
+/// Checks the attempts on database `name`. `outcome_retention` and `end_time` are in microseconds.
+pub fn check_database(
+    history: &History,
+    name: &str,
+    mut final_lists: Lists,
+    outcome_retention: u64,
+    end_time: u64,
+) -> Result<(), String> {
+    let database = &history.databases[name];
+    let mut attempts = database.attempts.clone();
+    late_writes::add_late_writes(&mut attempts, &mut final_lists, outcome_retention, end_time);
+    let get_expiry_time = |value| history.find_earliest_time(database.expiry_dates_ms[&value]);
+    expiry::add_expiries(&mut attempts, &mut final_lists, get_expiry_time);
+    check_history(&attempts, &final_lists)
+}
+
+fn check_history(attempts: &[Attempt], final_lists: &Lists) -> Result<(), String> {
     let mut graph = Dependencies { final_lists, writers: FxHashMap::default(), edges: Vec::new() };
     let mut end_times = Vec::new();
     for (index, attempt) in attempts.iter().enumerate() {
@@ -61,11 +80,9 @@ impl Dependencies<'_> {
     /// Returns whether the attempt's appends are in the final state.
     fn add_writer(&mut self, index: usize, attempt: &Attempt) -> Result<bool, &'static str> {
         let mut counts = Vec::new();
-        for operation in &attempt.operations {
-            if let Operation::Append(key, value) = operation {
-                self.writers.insert((*key, *value), index);
-                counts.push(self.final_lists.get(key).into_iter().flatten().filter(|item| *item == value).count());
-            }
+        for (key, value) in attempt.list_appends() {
+            self.writers.insert((key, value), index);
+            counts.push(self.final_lists.get(&key).into_iter().flatten().filter(|item| **item == value).count());
         }
         match (attempt.outcome, counts.contains(&1), counts.contains(&0)) {
             _ if counts.iter().any(|count| *count > 1) => Err("a write was applied twice"),
@@ -123,6 +140,7 @@ mod tests {
             end_time: start_time + 5,
             operations: operations.to_vec(),
             outcome,
+            is_single_write: false,
         });
         check_history(&attempts.collect::<Vec<_>>(), &Lists::from([(1, vec![10]), (2, vec![20])]))
     }

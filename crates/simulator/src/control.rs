@@ -4,7 +4,7 @@ use crate::driver::{Driver, Failure, get_integer};
 use crate::executor::Simulation;
 use crate::layout::{PASSWORD, REGION_NAMES, ROOT_USER};
 use crate::network::{MILLISECOND, SECOND};
-use crate::workload::COLLECTION;
+use crate::workload::{COLLECTION, EXPIRING_COLLECTION};
 use bson::{Document, doc};
 use std::rc::Rc;
 
@@ -26,7 +26,12 @@ pub fn create_root_driver(simulation: &Rc<Simulation>) -> Driver {
 pub fn build_apply_schema(simulation: &Simulation) -> Document {
     let direction = simulation.choose_value(&[1, -1]);
     let index = doc! {"key": {"key": 1, "length": direction}, "name": format!("by_key_{direction}")};
-    doc! {"applySchema": SCHEMA_NAME, "collections": {COLLECTION: {"indexes": [index]}}}
+    let mut collections = doc! {COLLECTION: {"indexes": [index]}};
+    if simulation.get_world().layout.has_ttl_index {
+        let index = doc! {"key": {"expiresAt": 1}, "name": "by_expiry", "expireAfterSeconds": 0};
+        collections.insert(EXPIRING_COLLECTION, doc! {"indexes": [index]});
+    }
+    doc! {"applySchema": SCHEMA_NAME, "collections": collections}
 }
 
 /// Moves one of the workload's databases, cancels moves and changes the schema.

@@ -65,6 +65,13 @@ impl Driver {
         }
     }
 
+    /// Returns a driver with the same settings and no connection.
+    pub fn clone_settings(&self) -> Self {
+        let (simulation, fronts, credentials) =
+            (self.simulation.clone(), self.fronts.clone(), self.credentials.clone());
+        Self { simulation, socket_timeout: self.socket_timeout, fronts, credentials, connection: None }
+    }
+
     /// Makes the next command choose a front again.
     pub fn close_connection(&mut self) {
         if let Some(id) = self.connection.take() {

@@ -2,9 +2,10 @@
 
 use crate::history::History;
 use crate::layout::choose_value;
-use crate::network::SimulationEvent;
+use crate::network::{NodeIndex, SimulationEvent};
 use crate::world::World;
 use hearthdb_client::scram::KeyCache;
+use hearthdb_protocol::topology::NodeRole;
 use rand::Rng;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -84,6 +85,14 @@ impl Simulation {
 
     pub fn count_event(&self, name: impl Into<String>) {
         *self.history.borrow_mut().counts.entry(name.into()).or_default() += 1;
+    }
+
+    pub fn shift_clock(&self, node: NodeIndex, shift_ms: i64) {
+        let (time, node) = (self.get_time(), &mut self.get_world().nodes[node]);
+        node.machine.clock_offset_ms += shift_ms;
+        if node.descriptor.role == NodeRole::Store {
+            self.history.borrow_mut().clock_changes.push((time, node.machine.clock_offset_ms));
+        }
     }
 
     pub fn draw_number(&self, range: Range<u64>) -> u64 {

@@ -35,6 +35,7 @@ pub enum Fault {
     LoadSpike,
     SlowDisk,
     FullDisk,
+    DuplicateRejectedWrites,
     EmptyDisk,
     RolledBackDisk,
     FlippedBit,
@@ -151,7 +152,7 @@ impl Injector {
             }
             Fault::ClockJump => {
                 let jump_ms = simulation.choose_value(&[1_000, 60_000, 86_400_000]) * simulation.choose_value(&[1, -1]);
-                simulation.get_world().nodes[node].machine.clock_offset_ms += jump_ms;
+                simulation.shift_clock(node, jump_ms);
             }
             Fault::SlowCpu => self.slow_down_cpus(&[node]).await,
             Fault::LoadSpike => self.run_load_spike().await,
@@ -163,6 +164,7 @@ impl Injector {
             Fault::FullDisk => {
                 self.fill_disks(&if simulation.draw_bool(0.7) { vec![node] } else { group.nodes.clone() }).await
             }
+            Fault::DuplicateRejectedWrites => self.duplicate_rejected_writes(group).await,
             Fault::EmptyDisk => self.replace_disk(bad_disk_node, self.create_empty_disk()),
             Fault::RolledBackDisk => {
                 let old_disk = self.get_disk(bad_disk_node).copy_disk();
@@ -247,7 +249,12 @@ impl Injector {
     async fn run_load_spike(&self) {
         let (simulation, region) = (&self.simulation, REGION_NAMES[0]);
         let end_time = simulation.get_time() + simulation.draw_number(200 * MILLISECOND..SECOND);
-        let profile = Profile { max_idle_time: 20 * MILLISECOND, max_think_time: MILLISECOND, max_padding_bytes: 10 };
+        let profile = Profile {
+            max_idle_time: 20 * MILLISECOND,
+            max_think_time: MILLISECOND,
+            max_padding_bytes: 10,
+            ..Profile::default()
+        };
         // Admission control has separate queues for databases with one client and for those with many.
         let database_count = simulation.choose_value(&[2, SPIKE_DATABASE_COUNT, SPIKE_DATABASE_COUNT]);
         for name in list_spike_databases().take(database_count).cycle().take(SPIKE_DATABASE_COUNT) {
@@ -265,6 +272,18 @@ impl Injector {
         }
         self.wait_for_fault_duration().await;
         nodes.iter().for_each(|node| self.get_disk(*node).set_capacity_bytes(u64::MAX));
+    }
+
+    /// Full disks reject writes, which they cannot record. Duplicates of them arrive after the group has restarted.
+    async fn duplicate_rejected_writes(&self, group: &Group) {
+        self.simulation.get_world().network.link_faults.duplication = 0.5;
+        self.fill_disks(&group.nodes).await;
+        let mut world = self.simulation.get_world();
+        world.network.link_faults.duplication = 0.0;
+        for node in &group.nodes {
+            world.kill_process(*node, false);
+            world.start_process(*node);
+        }
     }
 
     fn replace_disk(&self, node: NodeIndex, disk: MemoryFileSystem) {

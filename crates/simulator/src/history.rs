@@ -3,12 +3,19 @@
 //! Each key holds a list to which transactions append unique values. The final list therefore gives the order of the
 //! key's versions, and each read names the version that it saw.
 
+use crate::network::MILLISECOND;
+use crate::node::compute_unix_time_ms;
 use std::collections::BTreeMap;
 
 pub type Key = i64;
 pub type Value = i64;
 /// A missing key holds the empty list.
 pub type Lists = BTreeMap<Key, Vec<Value>>;
+
+/// Returns whether `key` is in the collection with a TTL index. A range read starts one below a permanent key, at -1.
+pub fn is_expiring_key(key: Key) -> bool {
+    key < -1
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -25,6 +32,12 @@ pub struct Predicate {
     pub min_length: usize,
 }
 
+impl Predicate {
+    pub fn for_key(key: Key) -> Self {
+        Self { first_key: key, last_key: key, min_length: 1 }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Operation {
     Append(Key, Value),
@@ -39,12 +52,37 @@ pub struct Attempt {
     pub end_time: u64,
     pub operations: Vec<Operation>,
     pub outcome: Outcome,
+    /// A write outside a transaction. Its first operation is its only append.
+    pub is_single_write: bool,
+}
+
+impl Attempt {
+    /// Returns an append that no client waits for, and that takes effect at `start_time` or later.
+    pub fn from_background_write(start_time: u64, key: Key, value: Value) -> Self {
+        let operations = vec![Operation::Append(key, value)];
+        Self { start_time, end_time: start_time, operations, outcome: Outcome::Unknown, is_single_write: false }
+    }
+
+    pub fn list_appends(&self) -> impl Iterator<Item = (Key, Value)> {
+        self.operations.iter().filter_map(|operation| match operation {
+            Operation::Append(key, value) => Some((*key, *value)),
+            Operation::Read(..) => None,
+        })
+    }
+
+    pub fn is_applied(&self, final_lists: &Lists) -> bool {
+        self.list_appends().any(|(key, value)| final_lists.get(&key).is_some_and(|values| values.contains(&value)))
+    }
 }
 
 #[derive(Default)]
 pub struct DatabaseHistory {
     pub attempts: Vec<Attempt>,
     pub last_value: Value,
+    /// The expiring keys whose inserts have been acknowledged.
+    pub expiring_keys: Vec<Key>,
+    /// The expiry date that was written together with each value of an expiring key.
+    pub expiry_dates_ms: BTreeMap<Value, i64>,
 }
 
 #[derive(Default)]
@@ -52,4 +90,16 @@ pub struct History {
     pub databases: BTreeMap<String, DatabaseHistory>,
     /// How often each fault and each kind of result has occurred.
     pub counts: BTreeMap<String, u64>,
+    /// Each time at which a store's wall clock was set, with its new offset in milliseconds.
+    pub clock_changes: Vec<(u64, i64)>,
+}
+
+impl History {
+    /// Returns the earliest time at which some store's wall clock may have read `date_ms`.
+    pub fn find_earliest_time(&self, date_ms: i64) -> u64 {
+        let times = self.clock_changes.iter().map(|(change_time, offset_ms)| {
+            ((date_ms - offset_ms - compute_unix_time_ms(0)).max(0) as u64 * MILLISECOND).max(*change_time)
+        });
+        times.min().expect("every store's clock is set at the start")
+    }
 }

@@ -14,6 +14,7 @@ use rand::seq::IndexedRandom;
 pub const REGION_NAMES: [&str; 3] = ["east", "west", "south"];
 pub const ROOT_USER: &str = "root";
 pub const PASSWORD: &str = "password";
+pub const SHORT_OUTCOME_RETENTION_MS: u64 = 1_500;
 const SCRAM_ITERATION_COUNT: u32 = 4096;
 
 pub struct Layout {
@@ -27,8 +28,10 @@ pub struct Layout {
     pub cache_miss_probability: f64,
     /// The `Machine::work_unit` of a healthy node.
     pub work_unit: u64,
+    /// Whether the schema has a TTL index.
+    pub has_ttl_index: bool,
     thread_count: u8,
-    limits: Limits,
+    pub limits: Limits,
     storage: StorageSettings,
     placement: PlacementSettings,
     log: LogSettings,
@@ -67,16 +70,21 @@ impl Layout {
             may_change_replica_count: random.random_bool(0.3),
             cache_miss_probability: choose_value(random, &[0.0, 0.1, 0.7]),
             work_unit: choose_value(random, &[0, 2, 20]),
+            has_ttl_index: random.random_bool(0.4),
             thread_count: choose_value(random, &[1, 1, 2]),
             limits: Limits {
                 enable_repair: random.random_bool(0.85),
                 enable_retry_scheduling: random.random_bool(0.85),
                 max_database_version_bytes: choose_value(random, &[16 << 10, 256 << 20]),
+                max_inline_write_set_bytes: choose_value(random, &[100, 2_000, 1 << 20]),
+                outcome_retention_ms: choose_value(random, &[SHORT_OUTCOME_RETENTION_MS, 600_000, 600_000]),
                 ..Limits::default()
             },
             storage: StorageSettings {
                 memory_budget_bytes: choose_value(random, &[512 << 10, 2 << 20, 64 << 20]),
                 min_free_disk_bytes: 256 << 10,
+                erasure_deadline_seconds: choose_value(random, &[4, 300, 300]),
+                purge_period_seconds: choose_value(random, &[16, 86_400, 86_400, 86_400]),
                 ..StorageSettings::default()
             },
             placement: PlacementSettings {

@@ -2,9 +2,11 @@
 
 use crate::network::{MILLISECOND, Network, NodeIndex, SimulationEvent, WorkerEvent};
 use hearthdb_base::{Address, Instant, Job, JobClass, JobId, JobOutput, MemoryFileSystem, NodeId};
+use hearthdb_front::FrontWorker;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Worker};
+use hearthdb_store::StoreWorker;
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::cell::Cell;
@@ -16,6 +18,11 @@ pub const CLIENT_DELAY: u64 = 200;
 const UNIX_START_TIME_MS: i64 = 1_800_000_000_000;
 /// Handling an event costs as much CPU time as this many readings of the clock.
 const WORK_UNITS_PER_EVENT: u64 = 4;
+
+/// Returns the reading of a correct wall clock at `time`.
+pub fn compute_unix_time_ms(time: u64) -> i64 {
+    UNIX_START_TIME_MS + (time / MILLISECOND) as i64
+}
 
 pub struct Node {
     pub descriptor: NodeDescriptor,
@@ -42,8 +49,22 @@ pub struct Machine {
     pub busy_until: Cell<u64>,
 }
 
+pub trait InspectableWorker: Worker {
+    fn get_store(&mut self) -> Option<&mut StoreWorker> {
+        None
+    }
+}
+
+impl InspectableWorker for FrontWorker {}
+
+impl InspectableWorker for StoreWorker {
+    fn get_store(&mut self) -> Option<&mut StoreWorker> {
+        Some(self)
+    }
+}
+
 pub struct Process {
-    pub workers: Vec<(Box<dyn Worker>, WorkerState)>,
+    pub workers: Vec<(Box<dyn InspectableWorker>, WorkerState)>,
     /// Present while the process is paused.
     pub held_events: Option<Vec<(u8, WorkerEvent)>>,
 }
@@ -104,7 +125,7 @@ impl Environment for NodeContext<'_> {
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        UNIX_START_TIME_MS + (self.get_local_time() / MILLISECOND) as i64 + self.machine.clock_offset_ms
+        compute_unix_time_ms(self.get_local_time()) + self.machine.clock_offset_ms
     }
 
     fn generate_random(&mut self) -> u64 {

@@ -1,18 +1,20 @@
 //! The course of one seed: start the cluster, run load and faults, wait for recovery, check the history.
 
 use crate::Random;
-use crate::checker::check_history;
+use crate::checker::check_database;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
 use crate::counters::Counters;
 use crate::driver::{Driver, RECOVERY_TIMEOUT, get_integer};
 use crate::executor::Simulation;
 use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
 use crate::history::Lists;
-use crate::layout::{REGION_NAMES, ROOT_USER};
+use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_OUTCOME_RETENTION_MS};
 use crate::network::{MILLISECOND, SECOND};
-use crate::workload::{COLLECTION, Client, Profile, parse_lists};
+use crate::node::compute_unix_time_ms;
+use crate::replicas::compare_replicas;
+use crate::workload::{COLLECTION, Client, EXPIRING_COLLECTION, Profile, parse_lists};
 use crate::world::World;
-use bson::{Document, doc};
+use bson::{DateTime, Document, doc};
 use hearthdb_base::planted_bug::{PlantedBug, set_planted_bug};
 use rand::SeedableRng;
 use std::collections::BTreeMap;
@@ -84,10 +86,14 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     }
     let names = start_cluster(&simulation, &faults).await;
     let end_time = simulation.get_time() + LOAD_DURATION;
+    let has_ttl_index = simulation.get_world().layout.has_ttl_index;
+    let outcome_retention_ms = simulation.get_world().layout.limits.outcome_retention_ms;
     let profile = Profile {
         max_idle_time: simulation.choose_value(&[50, 150, 400]) * MILLISECOND,
         max_think_time: simulation.choose_value(&[2, 10, 60]) * MILLISECOND,
         max_padding_bytes: simulation.choose_value(&[10, 10, 2_000, 2_000, 40_000]),
+        expiry_probability: if has_ttl_index { 0.7 } else { 0.0 },
+        late_retry_probability: if outcome_retention_ms == SHORT_OUTCOME_RETENTION_MS { 0.5 } else { 0.02 },
     };
     for _ in 0..simulation.draw_number(4..10) {
         let region = if simulation.draw_bool(0.8) {
@@ -117,14 +123,32 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
         let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
         let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
         parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
-        if let Err(problem) = check_history(&simulation.history.borrow().databases[name].attempts, &final_lists) {
+        let (retention, now) = (outcome_retention_ms * MILLISECOND, simulation.get_time());
+        if let Err(problem) = check_database(&simulation.history.borrow(), name, final_lists, retention, now) {
             panic!("{problem} database={name}");
         }
+        if has_ttl_index {
+            wait_for_expiry(&mut driver, name).await;
+        }
     }
+    compare_replicas(&simulation).await;
+}
+
+/// Waits until `database` has no document that has expired on every clock.
+async fn wait_for_expiry(driver: &mut Driver, database: &str) {
+    let min_offset_ms = driver.simulation.get_world().nodes.iter().map(|node| node.machine.clock_offset_ms).min();
+    let date = DateTime::from_millis(compute_unix_time_ms(driver.simulation.get_time()) + min_offset_ms.unwrap());
+    let count = doc! {"count": EXPIRING_COLLECTION, "query": {"expiresAt": {"$lt": date}}};
+    driver.run_until(database, &count, |reply| get_integer(reply, "n") == Some(0)).await;
 }
 
 /// Returns the names of the workload's databases.
 async fn start_cluster(simulation: &Rc<Simulation>, faults: &[Fault]) -> Vec<String> {
+    let max_skew_ms = simulation.choose_value(&[0, 20, 500]);
+    let node_count = simulation.get_world().nodes.len();
+    for node in 0..node_count {
+        simulation.shift_clock(node, simulation.draw_number(0..2 * max_skew_ms + 1) as i64 - max_skew_ms as i64);
+    }
     {
         let mut world = simulation.get_world();
         for index in 0..world.nodes.len() {

@@ -1,9 +1,14 @@
 //! Clients that run transactions, retryable writes and reads, retry as drivers do, and record their attempts.
 
+mod expiry;
+mod late_retry;
+
 use crate::driver::{Driver, Failure};
 use crate::history::{Attempt, Key, Lists, Operation, Outcome, Predicate, Value};
 use crate::network::{MILLISECOND, SECOND};
 use bson::{Bson, Document, Uuid, doc};
+
+pub use expiry::EXPIRING_COLLECTION;
 
 pub const COLLECTION: &str = "lists";
 /// Clients use a window of this many keys, which slides, so that inserts into scanned ranges never end.
@@ -14,11 +19,15 @@ const MAX_RESEND_COUNT: u32 = 8;
 const EXPECTED_CODES: &[i32] = &[6, 43, 91, 112, 133, 251, 462, 11601, 14031];
 
 /// The shape of one seed's load.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Profile {
     pub max_idle_time: u64,
     pub max_think_time: u64,
     pub max_padding_bytes: u64,
+    /// The share of transactions that use the collection with a TTL index.
+    pub expiry_probability: f64,
+    /// The share of writes and commits that are sent again much later, from a session that is not used otherwise.
+    pub late_retry_probability: f64,
 }
 
 pub struct Client {
@@ -41,11 +50,14 @@ pub fn parse_lists<'a>(documents: impl IntoIterator<Item = &'a Bson>, lists: &mu
     }
 }
 
+fn draw_session_id(driver: &Driver) -> Document {
+    doc! {"id": Uuid::from_bytes(u128::from(driver.simulation.draw_number(0..u64::MAX)).to_le_bytes())}
+}
+
 impl Client {
     pub fn new(mut driver: Driver, profile: Profile) -> Self {
         driver.socket_timeout = driver.simulation.choose_value(&[400 * MILLISECOND, 2 * SECOND, 10 * SECOND]);
-        let id = Uuid::from_bytes(u128::from(driver.simulation.draw_number(0..u64::MAX)).to_le_bytes());
-        let (database, session_id) = (String::new(), doc! {"id": id});
+        let (database, session_id) = (String::new(), draw_session_id(&driver));
         Self { driver, profile, database, session_id, transaction_number: 0, fields: doc! {}, recovery_token: None }
     }
 
@@ -62,18 +74,38 @@ impl Client {
             }
             let (start_time, mut operations) = (simulation.get_time(), Vec::new());
             self.fields = doc! {"lsid": &self.session_id};
-            let outcome = match simulation.draw_number(0..10) {
-                0 | 1 if !is_retry => self.run_retryable_write(&mut operations).await,
-                2 | 3 if !is_retry => {
-                    self.read_lists(&mut operations).await.map_or(Outcome::Aborted, |()| Outcome::Committed)
-                }
+            let kind = if is_retry { u64::MAX } else { simulation.draw_number(0..10) };
+            let is_single_write = kind < 2;
+            let outcome = match kind {
+                _ if is_single_write => self.run_retryable_write(&mut operations).await,
+                2 | 3 => self
+                    .read_lists(self.draw_key(), &mut operations)
+                    .await
+                    .map_or(Outcome::Aborted, |()| Outcome::Committed),
                 _ => self.run_transaction(&mut operations).await,
             };
             is_retry = outcome == Outcome::Aborted && simulation.draw_bool(0.6);
-            let attempt = Attempt { start_time, end_time: simulation.get_time(), operations, outcome };
-            simulation.count_event(format!("{outcome:?}"));
-            simulation.history.borrow_mut().databases.get_mut(&self.database).unwrap().attempts.push(attempt);
+            self.record_attempt(Attempt {
+                start_time,
+                end_time: simulation.get_time(),
+                operations,
+                outcome,
+                is_single_write,
+            });
         }
+    }
+
+    fn record_attempt(&self, attempt: Attempt) {
+        let simulation = &self.driver.simulation;
+        simulation.count_event(format!("{:?}", attempt.outcome));
+        simulation.history.borrow_mut().databases.get_mut(&self.database).unwrap().attempts.push(attempt);
+    }
+
+    fn allocate_value(&self) -> Value {
+        let mut history = self.driver.simulation.history.borrow_mut();
+        let database = history.databases.get_mut(&self.database).unwrap();
+        database.last_value += 1;
+        database.last_value
     }
 
     async fn send_command(&mut self, mut command: Document) -> Result<Document, Failure> {
@@ -103,14 +135,10 @@ impl Client {
 
     /// Records an append, and returns its command: a blind update, or one that also returns the new list.
     fn build_append(&self, operations: &mut Vec<Operation>) -> Document {
-        let (simulation, key) = (&self.driver.simulation, self.draw_key());
-        let mut history = simulation.history.borrow_mut();
-        let value = &mut history.databases.get_mut(&self.database).unwrap().last_value;
-        *value += 1;
-        operations.push(Operation::Append(key, *value));
+        let (simulation, key, value) = (&self.driver.simulation, self.draw_key(), self.allocate_value());
+        operations.push(Operation::Append(key, value));
         let padding = "x".repeat(simulation.draw_number(0..self.profile.max_padding_bytes) as usize);
-        let update =
-            doc! {"$push": {"values": *value}, "$inc": {"length": 1}, "$set": {"key": key, "padding": padding}};
+        let update = doc! {"$push": {"values": value}, "$inc": {"length": 1}, "$set": {"key": key, "padding": padding}};
         if simulation.draw_bool(0.8) {
             return doc! {"update": COLLECTION, "updates": [{"q": {"_id": key}, "upsert": true, "u": update}]};
         }
@@ -120,9 +148,9 @@ impl Client {
         }
     }
 
-    async fn read_lists(&mut self, operations: &mut Vec<Operation>) -> Result<(), Failure> {
-        let (simulation, first_key) = (&self.driver.simulation, self.draw_key());
-        let mut predicate = Predicate { first_key, last_key: first_key, min_length: 1 };
+    async fn read_lists(&mut self, first_key: Key, operations: &mut Vec<Operation>) -> Result<(), Failure> {
+        let simulation = &self.driver.simulation;
+        let mut predicate = Predicate::for_key(first_key);
         let mut command = doc! {"find": COLLECTION, "filter": {"_id": first_key}, "projection": {"padding": 0}};
         if simulation.draw_bool(0.5) {
             (predicate.first_key, predicate.last_key) =
@@ -155,9 +183,10 @@ impl Client {
     async fn run_retryable_write(&mut self, operations: &mut Vec<Operation>) -> Outcome {
         self.transaction_number += 1;
         self.fields.insert("txnNumber", self.transaction_number);
-        let command = self.build_append(operations);
-        let (outcome, reply) = self.send_until_decided(command).await;
+        let (start_time, command) = (self.driver.simulation.get_time(), self.build_append(operations));
+        let (outcome, reply) = self.send_until_decided(&command).await;
         operations.extend(reply.as_ref().and_then(parse_modified_list));
+        self.plan_late_retry(command, start_time, outcome, operations);
         outcome
     }
 
@@ -165,29 +194,65 @@ impl Client {
         let simulation = self.driver.simulation.clone();
         (self.transaction_number, self.recovery_token) = (self.transaction_number + 1, None);
         self.fields.extend(doc! {"txnNumber": self.transaction_number, "autocommit": false, "startTransaction": true});
-        for _ in 0..simulation.draw_number(1..5) {
-            let result = if simulation.draw_bool(0.5) {
-                self.read_lists(operations).await
-            } else {
-                let command = self.build_append(operations);
-                self.send_command(command).await.map(|reply| operations.extend(parse_modified_list(&reply)))
-            };
-            if result.is_err() || simulation.draw_bool(0.02) {
+        let start_time = simulation.get_time();
+        let inserted_key = match self.run_statements(operations).await {
+            Ok(inserted_key) if simulation.draw_bool(0.95) => inserted_key,
+            _ => {
                 if simulation.draw_bool(0.7) {
                     // Drivers ignore the result.
                     let _ = self.send_command(doc! {"abortTransaction": 1}).await;
                 }
                 return Outcome::Aborted;
             }
+        };
+        let command = doc! {"commitTransaction": 1};
+        let outcome = self.send_until_decided(&command).await.0;
+        if outcome == Outcome::Committed {
             simulation
-                .sleep_up_to(if simulation.draw_bool(0.01) { 2 * SECOND } else { self.profile.max_think_time })
-                .await;
+                .history
+                .borrow_mut()
+                .databases
+                .get_mut(&self.database)
+                .unwrap()
+                .expiring_keys
+                .extend(inserted_key);
         }
-        self.send_until_decided(doc! {"commitTransaction": 1}).await.0
+        self.plan_late_retry(command, start_time, outcome, operations);
+        outcome
+    }
+
+    /// Returns the expiring key that the transaction inserts.
+    async fn run_statements(&mut self, operations: &mut Vec<Operation>) -> Result<Option<Key>, Failure> {
+        let simulation = self.driver.simulation.clone();
+        let expiring_keys = simulation.draw_bool(self.profile.expiry_probability).then(|| self.list_recent_keys());
+        if let Some(keys) = expiring_keys.as_ref().filter(|_| simulation.draw_bool(0.7)) {
+            self.read_expiring_keys(keys, operations).await?;
+            self.wait_for_think_time().await;
+        }
+        let mut has_append = false;
+        for _ in 0..simulation.draw_number(1..5) {
+            if simulation.draw_bool(0.5) {
+                self.read_lists(self.draw_key(), operations).await?;
+            } else {
+                let command = self.build_append(operations);
+                operations.extend(parse_modified_list(&self.send_command(command).await?));
+                has_append = true;
+            }
+            self.wait_for_think_time().await;
+        }
+        // Only a permanent append shows afterwards whether a transaction with an unknown outcome was applied.
+        let Some(keys) = expiring_keys.filter(|_| has_append) else { return Ok(None) };
+        let key = keys.get(simulation.draw_number(0..keys.len() as u64 + 1) as usize);
+        self.write_expiring_key(key.copied(), operations).await
+    }
+
+    async fn wait_for_think_time(&self) {
+        let simulation = &self.driver.simulation;
+        simulation.sleep_up_to(if simulation.draw_bool(0.01) { 2 * SECOND } else { self.profile.max_think_time }).await;
     }
 
     /// Resends a commit or a retryable write, through any front, while its outcome is unknown.
-    async fn send_until_decided(&mut self, command: Document) -> (Outcome, Option<Document>) {
+    async fn send_until_decided(&mut self, command: &Document) -> (Outcome, Option<Document>) {
         let mut outcome = Outcome::Aborted;
         for _ in 0..MAX_RESEND_COUNT {
             match self.send_command(command.clone()).await {
@@ -208,5 +273,5 @@ fn parse_modified_list(reply: &Document) -> Option<Operation> {
     let mut lists = Lists::new();
     parse_lists(reply.get("value"), &mut lists);
     let key = *lists.keys().next()?;
-    Some(Operation::Read(Predicate { first_key: key, last_key: key, min_length: 1 }, lists))
+    Some(Operation::Read(Predicate::for_key(key), lists))
 }

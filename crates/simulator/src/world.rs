@@ -4,11 +4,11 @@ use crate::Random;
 use crate::counters::Counters;
 use crate::layout::{Layout, REGION_NAMES};
 use crate::network::{MILLISECOND, Network, NodeIndex, SECOND, SimulationEvent, WorkerEvent};
-use crate::node::{CLIENT_DELAY, Machine, Node, NodeContext, Process, WorkerState};
+use crate::node::{CLIENT_DELAY, InspectableWorker, Machine, Node, NodeContext, Process, WorkerState};
 use hearthdb_base::{Address, MemoryFileSystem, NodeId};
 use hearthdb_front::{FrontWorker, SharedState};
 use hearthdb_protocol::topology::NodeRole;
-use hearthdb_protocol::worker::{ConnectionId, Environment, Event, Worker, WorkerStatus};
+use hearthdb_protocol::worker::{ConnectionId, Environment, Event, WorkerStatus};
 use hearthdb_store::StoreWorker;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -100,7 +100,7 @@ impl World {
             state.clock_origin = clock_origin;
             let context = &mut NodeContext { network, node_indexes, state: &mut state, address, machine };
             context.schedule_flush(0);
-            let worker: Box<dyn Worker> = match &front {
+            let worker: Box<dyn InspectableWorker> = match &front {
                 Some(shared) => Box::new(FrontWorker::new(shared.clone(), context)),
                 None => {
                     let store = StoreWorker::open(layout.build_store_settings(descriptor), node.disk.clone(), context);
