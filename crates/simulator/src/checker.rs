@@ -6,8 +6,9 @@
 
 mod expiry;
 mod late_writes;
+mod lost_commits;
 
-use crate::history::{Attempt, History, Key, Lists, Operation, Outcome, Predicate, Value};
+use crate::history::{Attempt, History, Key, Lists, Loss, Operation, Outcome, Predicate, Value};
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
 use rustc_hash::FxHashMap;
@@ -23,11 +24,13 @@ pub fn check_database(
     history: &History,
     name: &str,
     mut final_lists: Lists,
+    loss: Option<&Loss>,
     outcome_retention: u64,
     end_time: u64,
 ) -> Result<(), String> {
     let database = &history.databases[name];
     let mut attempts = database.attempts.clone();
+    loss.map_or(Ok(()), |loss| lost_commits::remove_lost_attempts(&mut attempts, &final_lists, loss))?;
     late_writes::add_late_writes(&mut attempts, &mut final_lists, outcome_retention, end_time);
     let get_expiry_time = |value| history.find_earliest_time(database.expiry_dates_ms[&value]);
     expiry::add_expiries(&mut attempts, &mut final_lists, get_expiry_time);

@@ -1,17 +1,21 @@
 //! Clients that send control commands during faults, and check the promises about names and credentials.
 
-use crate::driver::{Driver, Failure, get_integer};
+mod names;
+mod users;
+
+use crate::driver::{Driver, get_integer};
 use crate::executor::Simulation;
-use crate::layout::{PASSWORD, REGION_NAMES, ROOT_USER};
-use crate::network::{MILLISECOND, SECOND};
+use crate::history::Home;
+use crate::layout::{REGION_NAMES, ROOT_USER};
+use crate::network::SECOND;
 use crate::workload::{COLLECTION, EXPIRING_COLLECTION};
 use bson::{Document, doc};
 use std::rc::Rc;
 
+pub use names::{create_lasting_databases, recreate_databases};
+pub use users::revoke_user;
+
 pub const SCHEMA_NAME: &str = "journal";
-const REVOCATION_LIMIT: u64 = 10 * SECOND;
-const NAMESPACE_NOT_FOUND: i32 = 26;
-const NAMESPACE_EXISTS: i32 = 48;
 
 pub fn choose_home_region(simulation: &Simulation) -> &'static str {
     let home_region_count = simulation.get_world().layout.home_region_count;
@@ -34,85 +38,45 @@ pub fn build_apply_schema(simulation: &Simulation) -> Document {
     doc! {"applySchema": SCHEMA_NAME, "collections": collections}
 }
 
-/// Moves one of the workload's databases, cancels moves and changes the schema.
+/// Returns the home of a database that is not moving.
+pub async fn read_home(driver: &mut Driver, name: &str) -> Option<Home> {
+    let reply = driver.run_command("admin", &doc! {"describeDatabase": name}).await.ok()?;
+    parse_home(&reply).filter(|_| reply.get_str("state").is_ok_and(|state| state == "active"))
+}
+
+fn parse_home(reply: &Document) -> Option<Home> {
+    Some(Home { epoch: get_integer(reply, "epoch")?, region: reply.get_str("region").ok()?.to_owned() })
+}
+
+/// Moves one of the workload's databases, cancels moves, compacts it and changes the schema.
 pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u64) {
     let mut driver = create_root_driver(&simulation);
-    let mut last_home = (0, String::new());
+    let (mut last_home, mut last_start_time) = (Home::default(), 0);
     while simulation.get_time() < end_time {
         simulation.sleep_up_to(2 * SECOND).await;
-        let command = match simulation.draw_number(0..10) {
+        let start_time = simulation.get_time();
+        let command = match simulation.draw_number(0..11) {
             0 => build_apply_schema(&simulation),
             1 => doc! {"cancelMove": &name},
-            kind => doc! {"moveDatabase": &name, "toRegion": choose_home_region(&simulation), "wait": kind > 4},
+            2 => {
+                if driver.run_command(&name, &doc! {"compact": COLLECTION}).await.is_ok() {
+                    simulation.count_event("Compacted");
+                }
+                continue;
+            }
+            kind => doc! {"moveDatabase": &name, "toRegion": choose_home_region(&simulation), "wait": kind > 5},
         };
-        if let Ok(reply) = driver.run_command("admin", &command).await
-            && let Some(epoch) = get_integer(&reply, "epoch")
-        {
-            let home = (epoch, reply.get_str("region").unwrap().to_owned());
-            assert!(home.0 > last_home.0 || home == last_home, "the home went from {last_home:?} to {home:?}");
-            if home.0 > last_home.0.max(1) {
+        if let Some(home) = driver.run_command("admin", &command).await.ok().as_ref().and_then(parse_home) {
+            assert!(
+                home.epoch > last_home.epoch
+                    || home == last_home
+                    || simulation.history.borrow().may_have_lost_catalog_commit(last_start_time),
+                "the home of {name} went from {last_home:?} to {home:?}"
+            );
+            if home.epoch > last_home.epoch.max(1) {
                 simulation.count_event("Moved");
             }
-            last_home = home;
+            (last_home, last_start_time) = (home, start_time);
         }
-    }
-}
-
-/// Creates, writes, moves and drops one name repeatedly, through the fronts of all regions.
-pub async fn recreate_databases(simulation: Rc<Simulation>, end_time: u64) {
-    let mut drivers = REGION_NAMES.map(|region| Driver::new(&simulation, region, ROOT_USER));
-    while simulation.get_time() < end_time {
-        // A failed command may still take effect, so the name is given up.
-        let name = format!("temporary_{}", simulation.get_time());
-        while simulation.get_time() < end_time && run_database_lifetime(&simulation, &mut drivers, &name).await.is_ok()
-        {
-            simulation.count_event("Recreated");
-        }
-        simulation.sleep_for(300 * MILLISECOND).await;
-    }
-}
-
-async fn run_database_lifetime(simulation: &Simulation, drivers: &mut [Driver], name: &str) -> Result<(), Failure> {
-    let mut run_command = async |database: &str, command: Document| {
-        let index = simulation.draw_number(0..drivers.len() as u64) as usize;
-        drivers[index].run_command(database, &command).await
-    };
-    let created = run_command("admin", doc! {"createDatabase": name, "region": choose_home_region(simulation)}).await;
-    created.inspect_err(|failure| assert_ne!(failure.get_code(), Some(NAMESPACE_EXISTS), "a dropped name is taken"))?;
-    for expected_count in 0..2 {
-        let reply = run_command(name, doc! {"find": COLLECTION}).await?;
-        let documents = reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap();
-        assert_eq!(documents.len(), expected_count, "database {name} has the wrong documents");
-        run_command(name, doc! {"insert": COLLECTION, "documents": [{}]}).await?;
-        run_command("admin", doc! {"moveDatabase": name, "toRegion": choose_home_region(simulation), "wait": false})
-            .await?;
-        simulation.sleep_up_to(500 * MILLISECOND).await;
-    }
-    run_command(name, doc! {"dropDatabase": 1}).await?;
-    let failure = run_command(name, doc! {"find": COLLECTION}).await.expect_err("a dropped database is served");
-    if failure.get_code() == Some(NAMESPACE_NOT_FOUND) { Ok(()) } else { Err(failure) }
-}
-
-/// Drops a user that has a connection in every region, and checks that all of them lose access in time.
-pub async fn revoke_user(simulation: Rc<Simulation>, database: String) {
-    let (mut root, user) = (create_root_driver(&simulation), format!("user_{}", simulation.get_time()));
-    let create = doc! {"createUser": &user, "pwd": PASSWORD, "roles": [{"role": "read", "db": &database}]};
-    if root.run_command("admin", &create).await.is_err() {
-        return;
-    }
-    let find = doc! {"find": COLLECTION, "filter": {"_id": -9}};
-    let mut drivers = Vec::new();
-    for mut driver in REGION_NAMES.map(|region| Driver::new(&simulation, region, &user)) {
-        if driver.run_command(&database, &find).await.is_ok() {
-            drivers.push(driver);
-        }
-    }
-    simulation.sleep_up_to(3 * SECOND).await;
-    if root.run_command("admin", &doc! {"dropUser": &user}).await.is_ok() {
-        simulation.sleep_for(REVOCATION_LIMIT).await;
-        for driver in &mut drivers {
-            assert!(driver.run_command(&database, &find).await.is_err(), "revoked {user} is still served");
-        }
-        simulation.count_event("Revoked");
     }
 }

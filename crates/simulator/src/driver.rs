@@ -13,6 +13,9 @@ use std::rc::Rc;
 /// Once the faults have ended, the cluster must do anything that it is asked within this time.
 pub const RECOVERY_TIMEOUT: u64 = 120 * SECOND;
 
+/// The error of a database that only the lost nodes of a quorum override held.
+pub const DATABASE_LOST: i32 = 96;
+
 #[derive(Debug)]
 pub enum Failure {
     /// No connection could be authenticated.
@@ -31,6 +34,11 @@ impl Failure {
     pub fn has_label(&self, label: &str) -> bool {
         let Self::Reply(reply) = self else { return false };
         reply.get_array("errorLabels").is_ok_and(|labels| labels.iter().any(|item| item.as_str() == Some(label)))
+    }
+
+    /// Returns whether a fault may cause this failure, and no front can still start the command.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::NotSent) || matches!(self.get_code(), Some(6 | 50 | 91 | 133 | 262 | 462 | 11601 | 14031))
     }
 
     /// Returns whether the documented meaning of this failure allows the command to take effect.
@@ -118,6 +126,23 @@ impl Driver {
                 Err(failure) => format!("{failure:?}"),
             };
             assert!(self.simulation.get_time() < deadline, "no recovery: command={command} result={last_result}");
+            self.simulation.sleep_for(300 * MILLISECOND).await;
+        }
+    }
+
+    /// Repeats an idempotent command while it fails transiently. Panics after `RECOVERY_TIMEOUT`.
+    pub async fn run_until_decided(&mut self, database: &str, command: &Document) -> Result<Document, Failure> {
+        let deadline = self.simulation.get_time() + RECOVERY_TIMEOUT;
+        loop {
+            match self.run_command(database, command).await {
+                Err(failure) if failure.is_transient() || matches!(failure, Failure::NoReply) => {
+                    assert!(
+                        self.simulation.get_time() < deadline,
+                        "no recovery: {command} on {database} fails with {failure:?}"
+                    );
+                }
+                result => return result,
+            }
             self.simulation.sleep_for(300 * MILLISECOND).await;
         }
     }

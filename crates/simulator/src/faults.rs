@@ -1,7 +1,11 @@
 //! The faults. Each runs as a task of its own, so faults overlap.
 //!
 //! Any number of nodes may crash, pause or be cut off at once. Only a minority of each group, chosen at the start,
-//! may lose or corrupt synced data, because that is the limit of the durability promise.
+//! may lose or corrupt synced data, because that is the limit of the durability promise. The overrides exceed it, and
+//! record what they may lose.
+
+mod quorum_override;
+mod second_instance;
 
 use crate::control::{choose_home_region, create_root_driver};
 use crate::driver::Driver;
@@ -11,13 +15,14 @@ use crate::network::{LinkFaults, MILLISECOND, NodeIndex, SECOND};
 use crate::workload::{Client, Profile};
 use bson::doc;
 use hearthdb_base::MemoryFileSystem;
-use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use rand::seq::SliceRandom;
 use std::rc::Rc;
 use std::sync::Arc;
 use strum::{EnumString, VariantArray};
 
 const SPIKE_DATABASE_COUNT: usize = 48;
+/// Low, because an override relaxes the checks for some seconds, and leaves its group small for the rest of the run.
+const OVERRIDE_PROBABILITY: f64 = 0.08;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumString, VariantArray)]
 pub enum Fault {
@@ -41,9 +46,20 @@ pub enum Fault {
     FlippedBit,
     FailedSync,
     StaleMajority,
+    ResumeReplacedNode,
+    DuplicateNode,
+    OverrideStores,
+    OverrideCatalog,
     AddStore,
     DecommissionStore,
     ConfigureRegion,
+}
+
+impl Fault {
+    /// Returns whether the fault destroys a majority of a group, which can happen only once in a run.
+    pub fn is_override(self) -> bool {
+        matches!(self, Self::OverrideStores | Self::OverrideCatalog)
+    }
 }
 
 /// The stores of one region, or the catalog nodes.
@@ -57,6 +73,7 @@ struct Group {
 struct Injector {
     simulation: Rc<Simulation>,
     groups: Vec<Group>,
+    moving_databases: Vec<String>,
     end_time: u64,
 }
 
@@ -68,33 +85,42 @@ pub fn list_spike_databases() -> impl Iterator<Item = String> + Clone {
 /// Returns a random subset of the faults, which reaches deeper states than all of them at once.
 pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
     let share = simulation.choose_value(&[0.15, 0.4, 1.0]);
-    let mut faults: Vec<_> = Fault::VARIANTS.iter().copied().filter(|_| simulation.draw_bool(share)).collect();
-    faults.push(simulation.choose_value(Fault::VARIANTS));
-    faults
+    let draw_probability = |fault: Fault| if fault.is_override() { OVERRIDE_PROBABILITY } else { share };
+    let extra_fault = simulation.choose_value(Fault::VARIANTS);
+    let is_drawn = |fault: &Fault| *fault == extra_fault || simulation.draw_bool(draw_probability(*fault));
+    Fault::VARIANTS.iter().copied().filter(is_drawn).collect()
 }
 
 /// Starts random ones of `faults` until `end_time`. Each is undone by then, or shortly after.
-pub async fn inject_faults(simulation: Rc<Simulation>, faults: &[Fault], end_time: u64) {
+pub async fn inject_faults(simulation: Rc<Simulation>, faults: &[Fault], moving_databases: Vec<String>, end_time: u64) {
     let groups =
         REGION_NAMES.map(Some).into_iter().chain([None]).map(|region| draw_group(&simulation, region)).collect();
-    let injector = Rc::new(Injector { simulation: simulation.clone(), groups, end_time });
+    let injector = Rc::new(Injector { simulation: simulation.clone(), groups, moving_databases, end_time });
+    let start_fault = |fault, delay| {
+        let injector = injector.clone();
+        simulation.spawn_task(async move {
+            injector.simulation.sleep_for(delay).await;
+            injector.run_fault(fault).await;
+        });
+    };
+    let (overrides, repeated_faults): (Vec<_>, Vec<_>) = faults.iter().partition(|fault| fault.is_override());
+    overrides.into_iter().for_each(|fault| start_fault(fault, simulation.draw_number(0..4 * SECOND)));
     let max_interval = simulation.choose_value(&[SECOND, 2 * SECOND, 4 * SECOND]);
     loop {
         simulation.sleep_up_to(max_interval).await;
         if simulation.get_time() >= end_time {
             return;
         }
-        let (injector, fault) = (injector.clone(), simulation.choose_value(faults));
-        simulation.spawn_task(async move { injector.run_fault(fault).await });
+        if !repeated_faults.is_empty() {
+            start_fault(simulation.choose_value(&repeated_faults), 0);
+        }
     }
 }
 
 fn draw_group(simulation: &Simulation, region: Option<&'static str>) -> Group {
     let mut world = simulation.get_world();
-    let mut nodes = world.find_nodes(|node| match region {
-        Some(region) => node.descriptor.role == NodeRole::Store && node.descriptor.region == region,
-        None => node.descriptor.role == NodeRole::Catalog,
-    });
+    let mut nodes = world.list_group_nodes(region);
+    nodes.retain(|node| world.nodes[*node].is_in_use());
     nodes.shuffle(&mut world.network.random);
     let has_five_replicas =
         region.is_some() && world.layout.replica_count == 5 && !world.layout.may_change_replica_count;
@@ -109,7 +135,11 @@ impl Injector {
         } else {
             simulation.choose_value(&REGION_NAMES)
         };
-        let group_region = simulation.draw_bool(0.85).then_some(region);
+        let group_region = match fault {
+            Fault::OverrideStores => Some(region),
+            Fault::OverrideCatalog => None,
+            _ => simulation.draw_bool(0.85).then_some(region),
+        };
         let group = self.groups.iter().find(|group| group.region == group_region).unwrap();
         let all_nodes = simulation.get_world().find_nodes(|_| true);
         let region_nodes = simulation.get_world().find_nodes(|node| node.descriptor.region == region);
@@ -180,6 +210,13 @@ impl Injector {
             }
             Fault::FailedSync => self.get_disk(bad_disk_node).fail_next_syncs(simulation.choose_value(&[1, 3, 10])),
             Fault::StaleMajority => self.form_stale_majority(group).await,
+            Fault::ResumeReplacedNode => self.resume_replaced_nodes(group).await,
+            Fault::DuplicateNode => self.duplicate_nodes(group).await,
+            Fault::OverrideStores | Fault::OverrideCatalog => {
+                if !self.override_quorum(group).await {
+                    return;
+                }
+            }
             Fault::AddStore | Fault::DecommissionStore | Fault::ConfigureRegion => {
                 if !self.change_membership(fault, region).await {
                     return;
@@ -200,6 +237,14 @@ impl Injector {
 
     fn create_empty_disk(&self) -> MemoryFileSystem {
         MemoryFileSystem::new(self.simulation.draw_number(0..u64::MAX))
+    }
+
+    /// Returns a copy of the node's disk, or an empty disk.
+    fn draw_stale_disk(&self, node: NodeIndex) -> MemoryFileSystem {
+        let disk =
+            if self.simulation.draw_bool(0.6) { self.get_disk(node).copy_disk() } else { self.create_empty_disk() };
+        disk.set_capacity_bytes(u64::MAX);
+        disk
     }
 
     async fn wait_for_fault_duration(&self) {
@@ -225,15 +270,29 @@ impl Injector {
         nodes.iter().for_each(|node| self.simulation.get_world().resume_process(*node));
     }
 
-    /// Drops what `senders` send to those `receivers` that are not senders themselves.
     async fn partition_nodes(&self, senders: &[NodeIndex], receivers: &[NodeIndex], is_symmetric: bool) {
+        let links = self.block_links(senders, receivers, is_symmetric);
+        self.wait_for_fault_duration().await;
+        self.unblock_links(&links);
+    }
+
+    /// Drops what `senders` send to those `receivers` that are not senders themselves. Returns the links.
+    fn block_links(
+        &self,
+        senders: &[NodeIndex],
+        receivers: &[NodeIndex],
+        is_symmetric: bool,
+    ) -> Vec<(NodeIndex, NodeIndex)> {
         let mut links = Vec::new();
         for receiver in receivers.iter().filter(|receiver| !senders.contains(receiver)) {
             links.extend(senders.iter().map(|sender| (*sender, *receiver)));
             links.extend(senders.iter().filter(|_| is_symmetric).map(|sender| (*receiver, *sender)));
         }
         self.simulation.get_world().network.blocked_links.extend(&links);
-        self.wait_for_fault_duration().await;
+        links
+    }
+
+    fn unblock_links(&self, links: &[(NodeIndex, NodeIndex)]) {
         self.simulation.get_world().network.blocked_links.retain(|link| !links.contains(link));
     }
 
@@ -299,10 +358,7 @@ impl Injector {
     async fn form_stale_majority(&self, group: &Group) {
         let (bad_disk_nodes, others) = group.nodes.split_at(group.bad_disk_count);
         let (paused_nodes, lagging_nodes) = others.split_at(1);
-        let copy_disk = |node| {
-            if self.simulation.draw_bool(0.7) { self.get_disk(node).copy_disk() } else { self.create_empty_disk() }
-        };
-        let bad_disks: Vec<_> = bad_disk_nodes.iter().map(|node| (*node, copy_disk(*node))).collect();
+        let bad_disks: Vec<_> = bad_disk_nodes.iter().map(|node| (*node, self.draw_stale_disk(*node))).collect();
         self.partition_nodes(lagging_nodes, &group.nodes, true).await;
         bad_disks.into_iter().for_each(|(node, disk)| self.replace_disk(node, disk));
         self.pause_nodes(paused_nodes).await;
@@ -311,16 +367,7 @@ impl Injector {
     /// Returns whether the command succeeded. The cluster must end up healthy either way.
     async fn change_membership(&self, fault: Fault, region: &str) -> bool {
         let simulation = &self.simulation;
-        let is_store = |node: &&NodeDescriptor| node.role == NodeRole::Store && node.region == region;
-        let stores: Vec<_> = simulation
-            .get_world()
-            .layout
-            .nodes
-            .iter()
-            .enumerate()
-            .filter(|(_, node)| is_store(node))
-            .map(|(index, _)| index)
-            .collect();
+        let stores = simulation.get_world().list_group_nodes(Some(region));
         simulation.get_world().start_process(stores[stores.len() - 1]);
         let may_change_replica_count = simulation.get_world().layout.may_change_replica_count;
         let command = match fault {

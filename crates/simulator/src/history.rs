@@ -85,8 +85,27 @@ pub struct DatabaseHistory {
     pub expiry_dates_ms: BTreeMap<Value, i64>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Home {
+    pub epoch: i64,
+    pub region: String,
+}
+
+/// The period whose commits a quorum override may lose.
+pub struct Loss {
+    /// `None` for the catalog.
+    pub region: Option<&'static str>,
+    /// The survivors hold every commit that was acknowledged before this time.
+    pub start_time: u64,
+    /// When the other nodes were lost. `u64::MAX` until then.
+    pub end_time: u64,
+    /// Where the moving databases rested shortly before `start_time`, if that is known.
+    pub homes: BTreeMap<String, Home>,
+}
+
 #[derive(Default)]
 pub struct History {
+    pub losses: Vec<Loss>,
     pub databases: BTreeMap<String, DatabaseHistory>,
     /// How often each fault and each kind of result has occurred.
     pub counts: BTreeMap<String, u64>,
@@ -95,6 +114,19 @@ pub struct History {
 }
 
 impl History {
+    /// Returns whether an override may lose something that was committed between `start_time` and now.
+    pub fn may_have_lost_commit(&self, start_time: u64) -> bool {
+        self.losses.iter().any(|loss| start_time <= loss.end_time)
+    }
+
+    pub fn may_have_lost_catalog_commit(&self, start_time: u64) -> bool {
+        self.losses.iter().any(|loss| loss.region.is_none() && start_time <= loss.end_time)
+    }
+
+    pub fn find_store_loss(&self) -> Option<&Loss> {
+        self.losses.iter().find(|loss| loss.region.is_some())
+    }
+
     /// Returns the earliest time at which some store's wall clock may have read `date_ms`.
     pub fn find_earliest_time(&self, date_ms: i64) -> u64 {
         let times = self.clock_changes.iter().map(|(change_time, offset_ms)| {

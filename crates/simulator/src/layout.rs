@@ -1,7 +1,7 @@
 //! The nodes and settings of one simulated cluster. Small limits make rare paths, such as snapshots, common.
 
 use crate::Random;
-use hearthdb_base::RegionId;
+use hearthdb_base::{NodeId, RegionId};
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_front::{FrontOptions, FrontSettings, derive_verifier};
 use hearthdb_protocol::limits::Limits;
@@ -106,6 +106,10 @@ impl Layout {
         node.role != NodeRole::Store || self.topology.regions.iter().any(|region| region.stores.contains(node))
     }
 
+    pub fn get_node_name(&self, id: NodeId) -> &str {
+        &self.nodes.iter().find(|node| node.get_id() == id).expect("the layout has every node").name
+    }
+
     pub fn get_worker_count(&self, role: NodeRole) -> u8 {
         if role == NodeRole::Catalog { 1 } else { self.thread_count }
     }
@@ -120,7 +124,7 @@ impl Layout {
         }
     }
 
-    pub fn build_store_settings(&self, node: &NodeDescriptor) -> StoreSettings {
+    pub fn build_store_settings(&self, node: &NodeDescriptor, lost_nodes: &[String]) -> StoreSettings {
         StoreSettings {
             node: node.clone(),
             topology: self.topology.clone(),
@@ -132,7 +136,7 @@ impl Layout {
             placement: self.placement.clone(),
             log: self.log.clone(),
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),
-            lost_nodes: Vec::new(),
+            lost_nodes: lost_nodes.to_vec(),
         }
     }
 }

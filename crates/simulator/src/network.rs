@@ -16,11 +16,16 @@ pub type NodeIndex = usize;
 
 /// Something that happens to one worker. `Message` can reach a later process of its node; the others cannot.
 pub enum WorkerEvent {
-    Message { from: Address, sender: NodeIndex, encoded: Vec<u8> },
+    Message {
+        from: Address,
+        sender: NodeIndex,
+        encoded: Vec<u8>,
+    },
     RunJob(JobId),
     CompleteJob(JobId),
     Flush,
-    PeerDisconnected(NodeId),
+    /// Names the node and its instance.
+    PeerDisconnected(NodeId, NodeIndex),
     ClientConnected(ConnectionId),
     ClientData(ConnectionId, Vec<u8>),
     ClientDisconnected(ConnectionId),
@@ -79,6 +84,11 @@ impl Network {
             trace_hasher: FxHasher::default(),
             random,
         }
+    }
+
+    /// Adds a node in the region of `neighbor`.
+    pub fn add_node(&mut self, neighbor: NodeIndex) {
+        self.node_regions.push(self.node_regions[neighbor]);
     }
 
     pub fn schedule_event(&mut self, time: u64, event: SimulationEvent) {

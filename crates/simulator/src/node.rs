@@ -5,10 +5,10 @@ use hearthdb_base::{Address, Instant, Job, JobClass, JobId, JobOutput, MemoryFil
 use hearthdb_front::FrontWorker;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::topology::NodeDescriptor;
-use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Worker};
+use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Worker, WorkerStatus};
 use hearthdb_store::StoreWorker;
 use rand::Rng;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,7 +31,39 @@ pub struct Node {
     pub machine: Machine,
     /// A machine without power does not reset connections.
     pub is_powered_off: bool,
+    /// The machine is gone: no process starts on it.
+    pub is_destroyed: bool,
+    /// The operator's `--lost-nodes`.
+    pub lost_nodes: Vec<String>,
     pub last_exit_reason: String,
+}
+
+impl Node {
+    pub fn new(descriptor: NodeDescriptor, disk: MemoryFileSystem, machine: Machine) -> Self {
+        Self {
+            descriptor,
+            disk: Arc::new(disk),
+            process: None,
+            machine,
+            is_powered_off: false,
+            is_destroyed: false,
+            lost_nodes: Vec::new(),
+            last_exit_reason: String::new(),
+        }
+    }
+
+    /// Returns whether the node has joined the cluster, and has not left it for good.
+    pub fn is_in_use(&self) -> bool {
+        self.machine.start_count > 0 && !self.is_destroyed
+    }
+
+    /// Returns why the node is not ready.
+    pub fn explain_unreadiness(&self) -> Option<String> {
+        let name = &self.descriptor.name;
+        let Some(process) = &self.process else { return Some(format!("{name} exited: {}", self.last_exit_reason)) };
+        let mut statuses = process.workers.iter().map(|(worker, _)| worker.get_status());
+        statuses.find(|status| *status != WorkerStatus::Ready).map(|status| format!("{name}: {status:?}"))
+    }
 }
 
 /// The clocks and the speed of a node. All its workers share one core.
@@ -76,7 +108,8 @@ pub struct WorkerState {
     pub flush_time: Option<u64>,
     /// The backlog of the core after each of the last two flushes.
     pub queue_delays: [u64; 2],
-    pub known_peers: FxHashSet<NodeId>,
+    /// The nodes that this worker can reach, each with the instance to which it is connected.
+    pub peers: FxHashMap<NodeId, Option<NodeIndex>>,
     pub queued_jobs: BTreeMap<JobId, Job>,
     pub job_outputs: FxHashMap<JobId, JobOutput>,
     last_job_id: u64,
@@ -84,6 +117,7 @@ pub struct WorkerState {
 
 pub struct NodeContext<'a> {
     pub network: &'a mut Network,
+    /// The instance that a new connection to each node reaches.
     pub node_indexes: &'a FxHashMap<NodeId, NodeIndex>,
     pub state: &'a mut WorkerState,
     pub address: Address,
@@ -143,15 +177,16 @@ impl Context for NodeContext<'_> {
     }
 
     fn register_peer(&mut self, node: &NodeDescriptor) {
-        self.state.known_peers.insert(node.get_id());
+        self.state.peers.entry(node.get_id()).or_default();
     }
 
     fn send_message(&mut self, to: Address, message: &Message) {
         let (from, sender) = (self.address, self.machine.index);
-        if to.node != from.node && !self.state.known_peers.contains(&to.node) {
-            return;
-        }
-        let node = self.node_indexes[&to.node];
+        let node = match self.state.peers.get_mut(&to.node) {
+            _ if to.node == from.node => sender,
+            Some(instance) => *instance.get_or_insert(self.node_indexes[&to.node]),
+            None => return,
+        };
         let encoded = postcard::to_stdvec(message).expect("postcard encodes every message");
         self.network.record_trace(&encoded);
         for time in self.network.draw_arrivals(self.get_local_time(), sender, node, (from, to, message.get_channel())) {

@@ -4,7 +4,7 @@ use crate::Random;
 use crate::checker::check_database;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
 use crate::counters::Counters;
-use crate::driver::{Driver, RECOVERY_TIMEOUT, get_integer};
+use crate::driver::{DATABASE_LOST, Driver, RECOVERY_TIMEOUT, get_integer};
 use crate::executor::Simulation;
 use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
 use crate::history::Lists;
@@ -22,6 +22,8 @@ use std::rc::Rc;
 use std::sync::Mutex;
 
 const LOAD_DURATION: u64 = 15 * SECOND;
+/// Leaves time for load after the override has taken effect.
+const OVERRIDE_LOAD_DURATION: u64 = 22 * SECOND;
 
 /// What happened in a run that passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,7 +87,8 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
         faults = draw_faults(&simulation);
     }
     let names = start_cluster(&simulation, &faults).await;
-    let end_time = simulation.get_time() + LOAD_DURATION;
+    let has_override = faults.iter().any(|fault| fault.is_override());
+    let end_time = simulation.get_time() + if has_override { OVERRIDE_LOAD_DURATION } else { LOAD_DURATION };
     let has_ttl_index = simulation.get_world().layout.has_ttl_index;
     let outcome_retention_ms = simulation.get_world().layout.limits.outcome_retention_ms;
     let profile = Profile {
@@ -109,29 +112,60 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
         simulation.spawn_task(control::move_database(simulation.clone(), name.clone(), end_time));
     }
     simulation.spawn_task(control::recreate_databases(simulation.clone(), end_time));
-    simulation.spawn_task(control::revoke_user(simulation.clone(), names[0].clone()));
-    inject_faults(simulation.clone(), &faults, end_time).await;
+    if has_override {
+        simulation.spawn_task(control::create_lasting_databases(simulation.clone(), end_time));
+    }
+    for index in 0..if has_override { 4 } else { 1 } {
+        let (user, latest_time) = (format!("user_{index}"), end_time - 9 * SECOND);
+        simulation.spawn_task(control::revoke_user(simulation.clone(), user, names[0].clone(), latest_time));
+    }
+    inject_faults(simulation.clone(), &faults, names, end_time).await;
     while simulation.get_unfinished_task_count() > 1 {
         simulation.sleep_for(100 * MILLISECOND).await;
     }
 
+    simulation.get_world().replace_lost_stores();
     let mut driver = create_root_driver(&simulation);
     wait_for_recovery(&mut driver).await;
     let names = Vec::from_iter(simulation.history.borrow().databases.keys().cloned());
     for name in &names {
-        driver.run_until(name, &doc! {"insert": "other", "documents": [{}]}, |_| true).await;
-        let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
-        let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
-        parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
-        let (retention, now) = (outcome_retention_ms * MILLISECOND, simulation.get_time());
-        if let Err(problem) = check_database(&simulation.history.borrow(), name, final_lists, retention, now) {
-            panic!("{problem} database={name}");
-        }
-        if has_ttl_index {
-            wait_for_expiry(&mut driver, name).await;
-        }
+        verify_database(&mut driver, name).await;
     }
     compare_replicas(&simulation).await;
+}
+
+/// Checks that the database accepts writes, and that its final state and its history keep the promises.
+async fn verify_database(driver: &mut Driver, name: &str) {
+    let simulation = driver.simulation.clone();
+    let has_store_loss = simulation.history.borrow().find_store_loss().is_some();
+    let final_home = if has_store_loss { control::read_home(driver, name).await } else { None };
+    // The epoch shows whether the database has stayed at one home since before the loss.
+    let resting_home = final_home.filter(|home| {
+        home.epoch == 1
+            || simulation.history.borrow().find_store_loss().is_some_and(|loss| loss.homes.get(name) == Some(home))
+    });
+    if let Err(failure) = driver.run_until_decided(name, &doc! {"insert": "other", "documents": [{}]}).await {
+        // Only the lost nodes may have received it.
+        let may_be_lost = has_store_loss && resting_home.is_none();
+        assert!(may_be_lost && failure.get_code() == Some(DATABASE_LOST), "{name} fails with {failure:?}");
+        driver.run_until(name, &doc! {"dropDatabase": 1}, |_| true).await;
+        return simulation.count_event("DatabaseLost");
+    }
+    let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
+    let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
+    parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
+    {
+        let history = simulation.history.borrow();
+        let loss =
+            history.find_store_loss().filter(|loss| resting_home.is_none_or(|home| loss.region == Some(&home.region)));
+        let retention = simulation.get_world().layout.limits.outcome_retention_ms * MILLISECOND;
+        if let Err(problem) = check_database(&history, name, final_lists, loss, retention, simulation.get_time()) {
+            panic!("{problem} database={name}");
+        }
+    }
+    if simulation.get_world().layout.has_ttl_index {
+        wait_for_expiry(driver, name).await;
+    }
 }
 
 /// Waits until `database` has no document that has expired on every clock.

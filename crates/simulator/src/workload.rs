@@ -3,7 +3,7 @@
 mod expiry;
 mod late_retry;
 
-use crate::driver::{Driver, Failure};
+use crate::driver::{DATABASE_LOST, Driver, Failure};
 use crate::history::{Attempt, Key, Lists, Operation, Outcome, Predicate, Value};
 use crate::network::{MILLISECOND, SECOND};
 use bson::{Bson, Document, Uuid, doc};
@@ -118,7 +118,9 @@ impl Client {
         match &result {
             Ok(reply) => self.recovery_token = reply.get("recoveryToken").cloned().or(self.recovery_token.take()),
             Err(failure) => {
-                assert!(failure.get_code().is_none_or(|code| EXPECTED_CODES.contains(&code)), "unexpected {failure:?}");
+                let has_store_loss = self.driver.simulation.history.borrow().find_store_loss().is_some();
+                let is_expected = |code| EXPECTED_CODES.contains(&code) || (code == DATABASE_LOST && has_store_loss);
+                assert!(failure.get_code().is_none_or(is_expected), "unexpected {failure:?}");
                 if self.driver.simulation.draw_bool(0.1) {
                     self.driver.close_connection();
                 }

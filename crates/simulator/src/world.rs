@@ -1,5 +1,7 @@
 //! Starts and ends the nodes' processes, and delivers events to their workers.
 
+mod instances;
+
 use crate::Random;
 use crate::counters::Counters;
 use crate::layout::{Layout, REGION_NAMES};
@@ -7,13 +9,12 @@ use crate::network::{MILLISECOND, Network, NodeIndex, SECOND, SimulationEvent, W
 use crate::node::{CLIENT_DELAY, InspectableWorker, Machine, Node, NodeContext, Process, WorkerState};
 use hearthdb_base::{Address, MemoryFileSystem, NodeId};
 use hearthdb_front::{FrontWorker, SharedState};
-use hearthdb_protocol::topology::NodeRole;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::{ConnectionId, Environment, Event, WorkerStatus};
 use hearthdb_store::StoreWorker;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 /// A process that exits by itself is restarted after this long, as by a service manager.
 const RESTART_DELAY: u64 = 500 * MILLISECOND;
@@ -41,13 +42,9 @@ pub struct World {
 impl World {
     pub fn new(mut random: Random, counters: Counters) -> Self {
         let layout = Layout::generate(&mut random);
-        let nodes = Vec::from_iter(layout.nodes.iter().enumerate().map(|(index, descriptor)| Node {
-            descriptor: descriptor.clone(),
-            disk: Arc::new(MemoryFileSystem::new(random.random())),
-            process: None,
-            machine: Machine { index, slowdown: 1, work_unit: layout.work_unit, ..Machine::default() },
-            is_powered_off: false,
-            last_exit_reason: String::new(),
+        let nodes = Vec::from_iter(layout.nodes.iter().enumerate().map(|(index, descriptor)| {
+            let machine = Machine { index, slowdown: 1, work_unit: layout.work_unit, ..Machine::default() };
+            Node::new(descriptor.clone(), MemoryFileSystem::new(random.random()), machine)
         }));
         let node_regions =
             layout.nodes.iter().filter_map(|node| REGION_NAMES.iter().position(|name| *name == node.region));
@@ -62,31 +59,39 @@ impl World {
         }
     }
 
-    /// Returns the nodes that have ever started and satisfy `is_match`.
+    /// Returns the nodes that are in use and satisfy `is_match`.
     pub fn find_nodes(&self, is_match: impl Fn(&Node) -> bool) -> Vec<NodeIndex> {
-        (0..self.nodes.len())
-            .filter(|index| self.nodes[*index].machine.start_count > 0 && is_match(&self.nodes[*index]))
-            .collect()
+        self.nodes.iter().filter(|node| node.is_in_use() && is_match(node)).map(|node| node.machine.index).collect()
+    }
+
+    /// Returns the stores of `region`, with the one that may join later, or the catalog nodes. Omits second instances.
+    pub fn list_group_nodes(&self, region: Option<&str>) -> Vec<NodeIndex> {
+        let is_member = |node: &NodeDescriptor| match region {
+            Some(region) => node.role == NodeRole::Store && node.region == region,
+            None => node.role == NodeRole::Catalog,
+        };
+        (0..self.layout.nodes.len()).filter(|index| is_member(&self.layout.nodes[*index])).collect()
     }
 
     /// Returns why some node is not ready.
     pub fn find_unready_node(&self) -> Option<String> {
-        self.nodes.iter().filter(|node| node.machine.start_count > 0).find_map(|node| {
-            let name = &node.descriptor.name;
-            let Some(process) = &node.process else { return Some(format!("{name} exited: {}", node.last_exit_reason)) };
-            let mut statuses = process.workers.iter().map(|(worker, _)| worker.get_status());
-            statuses.find(|status| *status != WorkerStatus::Ready).map(|status| format!("{name}: {status:?}"))
-        })
+        self.nodes.iter().filter(|node| node.is_in_use()).find_map(Node::explain_unreadiness)
     }
 
-    /// Does nothing if the node is running.
+    /// Returns whether those of `nodes` that are in use are ready, and have no second instance.
+    pub fn is_group_ready(&self, nodes: &[NodeIndex]) -> bool {
+        let mut nodes = nodes.iter().map(|index| &self.nodes[*index]).filter(|node| node.is_in_use());
+        nodes.all(|node| node.explain_unreadiness().is_none() && self.list_instances(node.machine.index).len() == 1)
+    }
+
+    /// Does nothing if the node is running or destroyed.
     pub fn start_process(&mut self, index: NodeIndex) {
         let Self { layout, network, node_indexes, nodes, .. } = self;
         let node = &mut nodes[index];
-        if node.process.is_some() {
+        if node.process.is_some() || node.is_destroyed {
             return;
         }
-        let _span = tracing::error_span!("node", time = network.now, name = node.descriptor.name).entered();
+        let _span = tracing::error_span!("node", time = network.now, name = node.descriptor.name, index).entered();
         tracing::info!("process starts");
         (node.machine.start_count, node.is_powered_off) = (node.machine.start_count + 1, false);
         node.machine.busy_until.set(0);
@@ -103,7 +108,11 @@ impl World {
             let worker: Box<dyn InspectableWorker> = match &front {
                 Some(shared) => Box::new(FrontWorker::new(shared.clone(), context)),
                 None => {
-                    let store = StoreWorker::open(layout.build_store_settings(descriptor), node.disk.clone(), context);
+                    let store = StoreWorker::open(
+                        layout.build_store_settings(descriptor, &node.lost_nodes),
+                        node.disk.clone(),
+                        context,
+                    );
                     Box::new(store.map_err(|error| error.to_string())?)
                 }
             };
@@ -197,10 +206,11 @@ impl World {
         None
     }
 
-    /// Panics if the node's last event revealed a conflict at a committed log index.
+    /// Panics if the node's last event revealed a conflict at a committed log index that no override explains.
     fn check_divergence(&self, index: NodeIndex) {
-        let name = &self.nodes[index].descriptor.name;
-        assert!(!self.counters.take_divergence(), "the leader's log lacks an entry that {name} has committed");
+        let Node { descriptor: NodeDescriptor { name, .. }, lost_nodes, .. } = &self.nodes[index];
+        let is_explained = !self.counters.take_divergence() || !lost_nodes.is_empty();
+        assert!(is_explained, "the leader's log lacks an entry that {name} has committed");
     }
 
     fn schedule_for_worker(&mut self, delay: u64, node: NodeIndex, worker: u8, event: WorkerEvent) {
@@ -211,7 +221,7 @@ impl World {
     fn reset_peer_connection(&mut self, dead_node: NodeIndex, peer: NodeIndex, worker: u8) {
         if !self.nodes[dead_node].is_powered_off && !self.network.blocked_links.contains(&(dead_node, peer)) {
             let delay = self.network.draw_delay(dead_node, peer);
-            let event = WorkerEvent::PeerDisconnected(self.nodes[dead_node].descriptor.get_id());
+            let event = WorkerEvent::PeerDisconnected(self.nodes[dead_node].descriptor.get_id(), dead_node);
             self.schedule_for_worker(delay, peer, worker, event);
         }
     }
@@ -237,15 +247,18 @@ impl World {
         if let Some(held_events) = &mut process.held_events {
             return held_events.push((worker_index, event));
         }
-        let _span = tracing::error_span!("node", time = network.now, name = descriptor.name).entered();
+        let _span = tracing::error_span!("node", time = network.now, name = descriptor.name, index).entered();
         let (worker, state) = &mut process.workers[usize::from(worker_index)];
         let address = Address { node: descriptor.get_id(), worker: worker_index };
         let context = &mut NodeContext { network, node_indexes, state, address, machine };
         let event = match &event {
             &WorkerEvent::Message { from, sender, ref encoded } => {
                 let message = postcard::from_bytes(encoded).expect("a message decodes");
-                tracing::trace!(from = layout.nodes[sender].name, "{:.600}", format!("{message:?}"));
-                context.state.known_peers.insert(from.node);
+                tracing::trace!(from = layout.get_node_name(from.node), sender, "{:.600}", format!("{message:?}"));
+                // As in the runtime, a connection from another instance of a node replaces the existing one.
+                if context.state.peers.insert(from.node, Some(sender)).flatten().is_some_and(|other| other != sender) {
+                    worker.handle_event(context, Event::PeerDisconnected(from.node));
+                }
                 Event::Message { from, message }
             }
             &WorkerEvent::RunJob(id) => {
@@ -272,7 +285,15 @@ impl World {
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
                 };
             }
-            WorkerEvent::PeerDisconnected(node) => Event::PeerDisconnected(*node),
+            &WorkerEvent::PeerDisconnected(node, instance) => {
+                if let Some(connected) = context.state.peers.get_mut(&node) {
+                    if connected.is_some_and(|other| other != instance) {
+                        return;
+                    }
+                    *connected = None;
+                }
+                Event::PeerDisconnected(node)
+            }
             WorkerEvent::ClientConnected(connection) => Event::ClientConnected(*connection),
             WorkerEvent::ClientData(connection, data) => Event::ClientData { connection: *connection, data },
             WorkerEvent::ClientDisconnected(connection) => Event::ClientDisconnected(*connection),

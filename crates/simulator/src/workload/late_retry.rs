@@ -34,14 +34,15 @@ impl Client {
         self.driver.simulation.spawn_task(client.run_late_retry(command, start_time, outcome, key));
     }
 
-    async fn run_late_retry(mut self, command: Document, _start_time: u64, first_outcome: Outcome, key: Key) {
+    async fn run_late_retry(mut self, command: Document, start_time: u64, first_outcome: Outcome, key: Key) {
         let simulation = self.driver.simulation.clone();
         simulation.sleep_up_to(3 * SHORT_OUTCOME_RETENTION_MS * MILLISECOND).await;
         let is_commit = command.contains_key("commitTransaction");
         match self.send_command(command).await {
             Ok(_) => simulation.count_event("LateRetryAnswered"),
             Err(failure) if is_commit && first_outcome == Outcome::Committed => assert!(
-                !failure.has_label("TransientTransactionError"),
+                !failure.has_label("TransientTransactionError")
+                    || simulation.history.borrow().may_have_lost_commit(start_time),
                 "the retry of an acknowledged commit reports an abort: {failure:?}"
             ),
             Err(_) => {}

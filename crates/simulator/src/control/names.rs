@@ -1,0 +1,275 @@
+//! Creates, restores and drops databases, and checks that a name always leads to its own, current data.
+//!
+//! Commands are repeated through other fronts until they succeed, so an earlier copy that landed late would destroy or
+//! revive a later database. A name is given up if a front has not replied, because it may not have read the command.
+
+use super::choose_home_region;
+use crate::driver::{Driver, Failure, RECOVERY_TIMEOUT, get_integer};
+use crate::executor::Simulation;
+use crate::layout::{REGION_NAMES, ROOT_USER};
+use crate::network::{MILLISECOND, SECOND};
+use crate::workload::COLLECTION;
+use bson::{Document, doc};
+use std::rc::Rc;
+
+const NAMESPACE_NOT_FOUND: i32 = 26;
+const CONFLICTING_OPERATION: i32 = 117;
+
+enum Interruption {
+    NoReply,
+    /// Only a quorum override may cause it.
+    Anomaly(String),
+}
+
+impl From<Failure> for Interruption {
+    fn from(failure: Failure) -> Self {
+        if let Failure::NoReply = failure { Self::NoReply } else { Self::Anomaly(format!("unexpected {failure:?}")) }
+    }
+}
+
+type StepResult<T = ()> = Result<T, Interruption>;
+
+/// A client of one name, with a driver in every region.
+struct NameClient {
+    simulation: Rc<Simulation>,
+    drivers: [Driver; REGION_NAMES.len()],
+    name: String,
+    start_time: u64,
+    last_id: i64,
+    expected_ids: Vec<i64>,
+}
+
+impl NameClient {
+    fn new(simulation: &Rc<Simulation>, prefix: &str) -> Self {
+        Self {
+            simulation: simulation.clone(),
+            drivers: REGION_NAMES.map(|region| Driver::new(simulation, region, ROOT_USER)),
+            name: format!("{prefix}_{}", simulation.get_time()),
+            start_time: simulation.get_time(),
+            last_id: 0,
+            expected_ids: Vec::new(),
+        }
+    }
+
+    fn is_exposed_to_override(&self) -> bool {
+        self.simulation.history.borrow().may_have_lost_commit(self.start_time)
+    }
+
+    /// Panics on an anomaly that no override explains. Returns whether the step has completed.
+    fn check_step(&self, result: StepResult) -> bool {
+        if let Err(Interruption::Anomaly(problem)) = &result {
+            assert!(self.is_exposed_to_override(), "database {}: {problem}", self.name);
+        }
+        result.is_ok()
+    }
+
+    async fn run_once(&mut self, database: &str, mut command: Document) -> Result<Document, Failure> {
+        let index = self.simulation.draw_number(0..self.drivers.len() as u64) as usize;
+        if self.simulation.draw_bool(0.5) {
+            command.insert("maxTimeMS", self.simulation.choose_value(&[100, 1000]));
+        }
+        self.drivers[index].run_command(database, &command).await
+    }
+
+    /// Repeats `command` while it fails transiently or with one of `retried_codes`.
+    async fn run_until_decided(
+        &mut self,
+        database: &str,
+        command: Document,
+        retried_codes: &[i32],
+    ) -> StepResult<Document> {
+        let deadline = self.simulation.get_time() + RECOVERY_TIMEOUT;
+        loop {
+            let failure = match self.run_once(database, command.clone()).await {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => failure,
+            };
+            let is_retried = failure.get_code().is_some_and(|code| retried_codes.contains(&code));
+            if !failure.is_transient() && (!is_retried || self.is_exposed_to_override()) {
+                return Err(failure.into());
+            }
+            let name = &self.name;
+            assert!(self.simulation.get_time() < deadline, "no recovery: {command} on {name} fails with {failure:?}");
+            self.simulation.sleep_up_to(300 * MILLISECOND).await;
+        }
+    }
+
+    /// Returns the ids in `reply`. Not even an override may put another database's documents there.
+    fn parse_ids(&self, reply: &Document) -> Vec<i64> {
+        let documents = reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap();
+        Vec::from_iter(documents.iter().map(|document| {
+            let (document, name) = (document.as_document().unwrap(), &self.name);
+            assert_eq!(document.get_str("owner").ok(), Some(&name[..]), "database {name} has a foreign document");
+            get_integer(document, "_id").unwrap()
+        }))
+    }
+
+    async fn check_documents(&mut self) -> StepResult {
+        // A new name may be unknown for some seconds.
+        let reply =
+            self.run_until_decided(&self.name.clone(), doc! {"find": COLLECTION}, &[NAMESPACE_NOT_FOUND]).await?;
+        let (ids, expected_ids) = (self.parse_ids(&reply), &self.expected_ids);
+        if ids == *expected_ids {
+            Ok(())
+        } else {
+            Err(Interruption::Anomaly(format!("has {ids:?}, expected {expected_ids:?}")))
+        }
+    }
+
+    /// Returns the document's id.
+    async fn write_document(&mut self, database: &str) -> StepResult<i64> {
+        self.last_id += 1;
+        let update = doc! {"q": {"_id": self.last_id}, "u": {"owner": &self.name}, "upsert": true};
+        self.run_until_decided(database, doc! {"update": COLLECTION, "updates": [update]}, &[NAMESPACE_NOT_FOUND])
+            .await?;
+        Ok(self.last_id)
+    }
+
+    async fn add_document(&mut self) -> StepResult {
+        let id = self.write_document(&self.name.clone()).await?;
+        self.expected_ids.push(id);
+        self.check_documents().await
+    }
+
+    async fn create_database(&mut self) -> StepResult {
+        let create = doc! {"createDatabase": &self.name, "region": choose_home_region(&self.simulation)};
+        self.run_until_decided("admin", create, &[]).await?;
+        self.check_documents().await?;
+        self.add_document().await
+    }
+
+    async fn start_move(&mut self) -> StepResult {
+        let command =
+            doc! {"moveDatabase": &self.name, "toRegion": choose_home_region(&self.simulation), "wait": false};
+        self.run_until_decided("admin", command, &[]).await?;
+        self.simulation.sleep_up_to(500 * MILLISECOND).await;
+        Ok(())
+    }
+
+    async fn drop_database(&mut self) -> StepResult {
+        let name = self.name.clone();
+        self.run_until_decided(&name, doc! {"dropDatabase": 1}, &[]).await?;
+        self.expected_ids.clear();
+        match self.run_once(&name, doc! {"find": COLLECTION}).await {
+            Ok(reply) => Err(Interruption::Anomaly(format!("is served after its drop: {:?}", self.parse_ids(&reply)))),
+            Err(failure) if failure.is_transient() || failure.get_code() == Some(NAMESPACE_NOT_FOUND) => Ok(()),
+            Err(failure) => Err(failure.into()),
+        }
+    }
+
+    /// Replaces the database's documents in one step, as `restore --drop` does, or abandons the attempt.
+    async fn restore_database(&mut self) -> StepResult {
+        let reply = self.run_until_decided("admin", doc! {"stageDatabase": &self.name, "replace": true}, &[]).await?;
+        let staged_name = reply.get_str("stagedName").unwrap();
+        let new_ids = vec![self.write_document(staged_name).await?, self.write_document(staged_name).await?];
+        self.add_document().await?;
+        if self.simulation.draw_bool(0.2) {
+            self.run_until_decided("admin", doc! {"abortStagedDatabase": staged_name}, &[]).await?;
+            return self.check_documents().await;
+        }
+        let commit = doc! {"commitStagedDatabase": staged_name};
+        // The reads below then overlap the switch.
+        let mut switch = commit.clone();
+        switch.insert("maxTimeMS", self.simulation.draw_number(1..400) as i32);
+        let driver = &mut self.drivers[self.simulation.draw_number(0..REGION_NAMES.len() as u64) as usize];
+        if driver.run_command("admin", &switch).await.is_err() {
+            self.check_switch_is_atomic(&new_ids).await?;
+        }
+        self.run_until_decided("admin", commit, &[CONFLICTING_OPERATION]).await?;
+        self.expected_ids = new_ids;
+        self.simulation.count_event("Restored");
+        self.check_documents().await
+    }
+
+    /// Reads see the old documents until one has seen `new_ids`, and then only those.
+    async fn check_switch_is_atomic(&mut self, new_ids: &[i64]) -> StepResult {
+        for _ in 0..4 {
+            let Ok(reply) = self.run_once(&self.name.clone(), doc! {"find": COLLECTION}).await else { continue };
+            let ids = self.parse_ids(&reply);
+            if ids != self.expected_ids && ids != new_ids {
+                return Err(Interruption::Anomaly(format!("has {ids:?} during the switch to {new_ids:?}")));
+            }
+            self.expected_ids = ids;
+        }
+        Ok(())
+    }
+
+    async fn run_lifetime(&mut self) -> StepResult {
+        self.create_database().await?;
+        if self.simulation.draw_bool(0.4) {
+            self.restore_database().await?;
+        }
+        self.start_move().await?;
+        self.add_document().await?;
+        self.start_move().await?;
+        self.drop_database().await
+    }
+
+    /// After an override, the name must lead to one home, or else work again once it is dropped and created.
+    async fn verify_after_override(mut self) {
+        self.start_time = self.simulation.get_time();
+        let name = self.name.clone();
+        let result = async {
+            match self.run_until_decided(&name, doc! {"find": COLLECTION}, &[]).await {
+                Ok(reply) => self.expected_ids = self.parse_ids(&reply),
+                Err(_) => {
+                    self.drop_database().await?;
+                    self.create_database().await?;
+                }
+            }
+            for _ in 0..REGION_NAMES.len() {
+                self.add_document().await?;
+            }
+            Ok(())
+        };
+        let result = result.await;
+        self.check_step(result);
+    }
+}
+
+/// Creates, writes, restores, moves and drops one name repeatedly.
+pub async fn recreate_databases(simulation: Rc<Simulation>, end_time: u64) {
+    while simulation.get_time() < end_time {
+        let mut client = NameClient::new(&simulation, "temporary");
+        while simulation.get_time() < end_time && !client.is_exposed_to_override() {
+            let result = client.run_lifetime().await;
+            if !client.check_step(result) {
+                break;
+            }
+            simulation.count_event("Recreated");
+        }
+        simulation.sleep_for(300 * MILLISECOND).await;
+    }
+}
+
+/// Creates databases that stay, moves some of them once, and checks them all after the faults.
+pub async fn create_lasting_databases(simulation: Rc<Simulation>, end_time: u64) {
+    while simulation.get_time() < end_time {
+        simulation.spawn_task(run_lasting_database(NameClient::new(&simulation, "lasting"), end_time));
+        simulation.sleep_for(simulation.draw_number(100 * MILLISECOND..2 * SECOND)).await;
+    }
+}
+
+async fn run_lasting_database(mut client: NameClient, end_time: u64) {
+    let simulation = client.simulation.clone();
+    let mut result = client.create_database().await;
+    let is_moved = result.is_ok() && simulation.draw_bool(0.5);
+    if is_moved {
+        simulation.sleep_up_to(3 * SECOND).await;
+        result = client.start_move().await;
+    }
+    let last_change_time = if is_moved { end_time } else { simulation.get_time() };
+    let has_reply = !matches!(result, Err(Interruption::NoReply));
+    let is_complete = client.check_step(result);
+    simulation.sleep_for(end_time.saturating_sub(simulation.get_time())).await;
+    if simulation.history.borrow().losses.iter().all(|loss| last_change_time < loss.start_time) {
+        // The survivors held all of it, so no anomaly is allowed.
+        client.start_time = simulation.get_time();
+    }
+    if is_complete && !client.is_exposed_to_override() {
+        let result = client.add_document().await;
+        client.check_step(result);
+    } else if has_reply {
+        client.verify_after_override().await;
+    }
+}
