@@ -3,8 +3,13 @@
 use clap::Parser;
 use hearthdb_base::planted_bug::PlantedBug;
 use hearthdb_simulator::{Fault, RunOptions, run_seeds};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+
+thread_local! {
+    static PANIC_LOCATION: Cell<Option<String>> = const { Cell::new(None) };
+}
 
 #[derive(Parser)]
 #[command(about = "Run simulated clusters with seeded faults, and check their histories")]
@@ -29,14 +34,14 @@ fn main() -> ExitCode {
     let Arguments { first_seed, seeds, faults, planted_bug, log } = Arguments::parse();
     match log {
         Some(level) => tracing_subscriber::fmt().with_max_level(level).without_time().with_ansi(false).init(),
-        None => std::panic::set_hook(Box::new(|_| {})),
+        None => std::panic::set_hook(Box::new(|panic| PANIC_LOCATION.set(panic.location().map(ToString::to_string)))),
     }
     let (mut counts, mut failed_count) = (BTreeMap::<String, u64>::new(), 0);
     run_seeds(first_seed..first_seed + seeds, &RunOptions { faults, planted_bug }, |seed, result| match result {
         Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
         Err(problem) => {
             failed_count += 1;
-            println!("seed {seed} failed: {problem:.3000}");
+            println!("seed {seed} failed: {problem:.3000} {}", PANIC_LOCATION.take().unwrap_or_default());
         }
     });
     println!("{counts:?}\n{} passed, {failed_count} failed", seeds - failed_count);

@@ -6,19 +6,22 @@ mod users;
 use crate::driver::{Driver, get_integer};
 use crate::executor::Simulation;
 use crate::history::Home;
-use crate::layout::{REGION_NAMES, ROOT_USER};
+use crate::layout::{ADDED_REGION, Layout, REGION_NAMES, ROOT_USER};
 use crate::network::SECOND;
 use crate::workload::{COLLECTION, EXPIRING_COLLECTION};
 use bson::{Document, doc};
 use std::rc::Rc;
 
-pub use names::{create_lasting_databases, recreate_databases};
+pub use names::{create_lasting_databases, erase_documents, recreate_databases};
 pub use users::revoke_user;
 
 pub const SCHEMA_NAME: &str = "journal";
 
 pub fn choose_home_region(simulation: &Simulation) -> &'static str {
-    let home_region_count = simulation.get_world().layout.home_region_count;
+    let Layout { home_region_count, has_added_region, .. } = simulation.get_world().layout;
+    if has_added_region && simulation.draw_bool(0.3) {
+        return ADDED_REGION;
+    }
     simulation.choose_value(&REGION_NAMES[..home_region_count])
 }
 

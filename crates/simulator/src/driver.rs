@@ -3,11 +3,12 @@
 use crate::executor::Simulation;
 use crate::layout::PASSWORD;
 use crate::network::{MILLISECOND, NodeIndex, SECOND, WorkerEvent};
-use bson::{Document, RawDocument, RawDocumentBuf, rawdoc};
+use bson::{Bson, Document, RawDocument, RawDocumentBuf, rawdoc};
 use hearthdb_client::scram::ScramClient;
 use hearthdb_client::{Credentials, wire};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::ConnectionId;
+use std::fmt;
 use std::rc::Rc;
 
 /// Once the faults have ended, the cluster must do anything that it is asked within this time.
@@ -16,13 +17,26 @@ pub const RECOVERY_TIMEOUT: u64 = 120 * SECOND;
 /// The error of a database that only the lost nodes of a quorum override held.
 pub const DATABASE_LOST: i32 = 96;
 
-#[derive(Debug)]
 pub enum Failure {
     /// No connection could be authenticated.
     NotSent,
     /// The connection was lost or timed out after the command was sent.
     NoReply,
     Reply(Document),
+}
+
+impl fmt::Debug for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NotSent => formatter.write_str("no connection"),
+            Self::NoReply => formatter.write_str("no reply"),
+            Self::Reply(reply) => {
+                let [code, message, labels] =
+                    ["code", "errmsg", "errorLabels"].map(|field| reply.get(field).unwrap_or(&Bson::Null));
+                write!(formatter, "error {code} {message} labels={labels}")
+            }
+        }
+    }
 }
 
 impl Failure {

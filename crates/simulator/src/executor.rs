@@ -99,6 +99,10 @@ impl Simulation {
         self.get_world().network.random.random_range(range)
     }
 
+    pub fn draw_bytes(&self) -> [u8; 16] {
+        self.get_world().network.random.random()
+    }
+
     pub fn draw_bool(&self, probability: f64) -> bool {
         self.get_world().network.random.random_bool(probability)
     }

@@ -10,19 +10,28 @@ mod second_instance;
 use crate::control::{choose_home_region, create_root_driver};
 use crate::driver::Driver;
 use crate::executor::Simulation;
-use crate::layout::{REGION_NAMES, ROOT_USER};
+use crate::layout::{ADDED_REGION, REGION_NAMES, ROOT_USER};
 use crate::network::{LinkFaults, MILLISECOND, NodeIndex, SECOND};
 use crate::workload::{Client, Profile};
 use bson::doc;
 use hearthdb_base::MemoryFileSystem;
+use hearthdb_protocol::topology::NodeDescriptor;
 use rand::seq::SliceRandom;
 use std::rc::Rc;
 use std::sync::Arc;
 use strum::{EnumString, VariantArray};
 
 const SPIKE_DATABASE_COUNT: usize = 48;
-/// Low, because an override relaxes the checks for some seconds, and leaves its group small for the rest of the run.
-const OVERRIDE_PROBABILITY: f64 = 0.08;
+const SPIKE_PROFILE: Profile = Profile {
+    max_idle_time: 20 * MILLISECOND,
+    max_think_time: MILLISECOND,
+    max_padding_bytes: 10,
+    expiry_probability: 0.0,
+    late_retry_probability: 0.0,
+};
+/// The share of seeds with each fault that occurs once. It is low because those make a run slower, and an override
+/// relaxes the checks for some seconds.
+const SINGLE_FAULT_PROBABILITY: f64 = 0.08;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumString, VariantArray)]
 pub enum Fault {
@@ -35,6 +44,7 @@ pub enum Fault {
     SplitGroup,
     OneWayPartition,
     UnreliableLinks,
+    StallLinks,
     ClockJump,
     SlowCpu,
     LoadSpike,
@@ -53,10 +63,15 @@ pub enum Fault {
     AddStore,
     DecommissionStore,
     ConfigureRegion,
+    AddRegion,
 }
 
 impl Fault {
-    /// Returns whether the fault destroys a majority of a group, which can happen only once in a run.
+    fn occurs_once(self) -> bool {
+        self.is_override() || self == Self::AddRegion
+    }
+
+    /// Returns whether the fault destroys a majority of a group.
     pub fn is_override(self) -> bool {
         matches!(self, Self::OverrideStores | Self::OverrideCatalog)
     }
@@ -85,7 +100,7 @@ pub fn list_spike_databases() -> impl Iterator<Item = String> + Clone {
 /// Returns a random subset of the faults, which reaches deeper states than all of them at once.
 pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
     let share = simulation.choose_value(&[0.15, 0.4, 1.0]);
-    let draw_probability = |fault: Fault| if fault.is_override() { OVERRIDE_PROBABILITY } else { share };
+    let draw_probability = |fault: Fault| if fault.occurs_once() { SINGLE_FAULT_PROBABILITY } else { share };
     let extra_fault = simulation.choose_value(Fault::VARIANTS);
     let is_drawn = |fault: &Fault| *fault == extra_fault || simulation.draw_bool(draw_probability(*fault));
     Fault::VARIANTS.iter().copied().filter(is_drawn).collect()
@@ -93,8 +108,12 @@ pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
 
 /// Starts random ones of `faults` until `end_time`. Each is undone by then, or shortly after.
 pub async fn inject_faults(simulation: Rc<Simulation>, faults: &[Fault], moving_databases: Vec<String>, end_time: u64) {
-    let groups =
-        REGION_NAMES.map(Some).into_iter().chain([None]).map(|region| draw_group(&simulation, region)).collect();
+    let groups = REGION_NAMES
+        .map(Some)
+        .into_iter()
+        .chain([Some(ADDED_REGION), None])
+        .map(|region| draw_group(&simulation, region))
+        .collect();
     let injector = Rc::new(Injector { simulation: simulation.clone(), groups, moving_databases, end_time });
     let start_fault = |fault, delay| {
         let injector = injector.clone();
@@ -103,8 +122,8 @@ pub async fn inject_faults(simulation: Rc<Simulation>, faults: &[Fault], moving_
             injector.run_fault(fault).await;
         });
     };
-    let (overrides, repeated_faults): (Vec<_>, Vec<_>) = faults.iter().partition(|fault| fault.is_override());
-    overrides.into_iter().for_each(|fault| start_fault(fault, simulation.draw_number(0..4 * SECOND)));
+    let (single_faults, repeated_faults): (Vec<_>, Vec<_>) = faults.iter().partition(|fault| fault.occurs_once());
+    single_faults.into_iter().for_each(|fault| start_fault(fault, simulation.draw_number(0..4 * SECOND)));
     let max_interval = simulation.choose_value(&[SECOND, 2 * SECOND, 4 * SECOND]);
     loop {
         simulation.sleep_up_to(max_interval).await;
@@ -120,7 +139,7 @@ pub async fn inject_faults(simulation: Rc<Simulation>, faults: &[Fault], moving_
 fn draw_group(simulation: &Simulation, region: Option<&'static str>) -> Group {
     let mut world = simulation.get_world();
     let mut nodes = world.list_group_nodes(region);
-    nodes.retain(|node| world.nodes[*node].is_in_use());
+    nodes.retain(|node| world.layout.is_initial_node(&world.layout.nodes[*node]));
     nodes.shuffle(&mut world.network.random);
     let has_five_replicas =
         region.is_some() && world.layout.replica_count == 5 && !world.layout.may_change_replica_count;
@@ -180,6 +199,11 @@ impl Injector {
                 self.wait_for_fault_duration().await;
                 simulation.get_world().network.link_faults = LinkFaults::default();
             }
+            Fault::StallLinks => {
+                let end_time = simulation.get_time() + self.draw_fault_duration();
+                simulation.get_world().network.stall_end_times.insert(node, end_time);
+                simulation.sleep_for(end_time - simulation.get_time()).await;
+            }
             Fault::ClockJump => {
                 let jump_ms = simulation.choose_value(&[1_000, 60_000, 86_400_000]) * simulation.choose_value(&[1, -1]);
                 simulation.shift_clock(node, jump_ms);
@@ -217,6 +241,7 @@ impl Injector {
                     return;
                 }
             }
+            Fault::AddRegion => self.add_region().await,
             Fault::AddStore | Fault::DecommissionStore | Fault::ConfigureRegion => {
                 if !self.change_membership(fault, region).await {
                     return;
@@ -248,10 +273,14 @@ impl Injector {
     }
 
     async fn wait_for_fault_duration(&self) {
+        self.simulation.sleep_for(self.draw_fault_duration()).await;
+    }
+
+    fn draw_fault_duration(&self) -> u64 {
         let max_duration =
             self.simulation.choose_value(&[200 * MILLISECOND, 2 * SECOND, 2 * SECOND, 5 * SECOND, 20 * SECOND]);
         let remaining = self.end_time.saturating_sub(self.simulation.get_time());
-        self.simulation.sleep_for(self.simulation.draw_number(0..max_duration).min(remaining)).await;
+        self.simulation.draw_number(0..max_duration).min(remaining)
     }
 
     async fn crash_nodes(&self, nodes: &[NodeIndex]) {
@@ -308,18 +337,13 @@ impl Injector {
     async fn run_load_spike(&self) {
         let (simulation, region) = (&self.simulation, REGION_NAMES[0]);
         let end_time = simulation.get_time() + simulation.draw_number(200 * MILLISECOND..SECOND);
-        let profile = Profile {
-            max_idle_time: 20 * MILLISECOND,
-            max_think_time: MILLISECOND,
-            max_padding_bytes: 10,
-            ..Profile::default()
-        };
         // Admission control has separate queues for databases with one client and for those with many.
         let database_count = simulation.choose_value(&[2, SPIKE_DATABASE_COUNT, SPIKE_DATABASE_COUNT]);
         for name in list_spike_databases().take(database_count).cycle().take(SPIKE_DATABASE_COUNT) {
             let mut driver = Driver::new(simulation, region, ROOT_USER);
             driver.fronts.truncate(1);
-            simulation.spawn_task(Client::new(driver, profile).run_until(vec![name], end_time.min(self.end_time)));
+            simulation
+                .spawn_task(Client::new(driver, SPIKE_PROFILE).run_until(vec![name], end_time.min(self.end_time)));
         }
         let nodes = simulation.get_world().find_nodes(|node| node.descriptor.region == region);
         self.slow_down_cpus(&nodes).await;
@@ -362,6 +386,29 @@ impl Injector {
         self.partition_nodes(lagging_nodes, &group.nodes, true).await;
         bad_disks.into_iter().for_each(|(node, disk)| self.replace_disk(node, disk));
         self.pause_nodes(paused_nodes).await;
+    }
+
+    /// Registers a region and starts its nodes. Databases then move there, and a client uses its fronts.
+    async fn add_region(&self) {
+        let simulation = &self.simulation;
+        let describe_store =
+            |store: &NodeDescriptor| doc! {"name": &store.name, "address": &store.peer_address, "zone": &store.zone};
+        let stores = Vec::from_iter(simulation.get_world().layout.added_region.stores.iter().map(describe_store));
+        let command = doc! {"addRegion": ADDED_REGION, "stores": stores};
+        loop {
+            let start_time = simulation.get_time();
+            create_root_driver(simulation).run_until("admin", &command, |_| true).await;
+            simulation.sleep_up_to(SECOND).await;
+            // The operator repeats what the catalog may have lost.
+            if !simulation.history.borrow().may_have_lost_catalog_commit(start_time) {
+                break;
+            }
+        }
+        simulation.get_world().start_region(ADDED_REGION);
+        simulation.get_world().layout.has_added_region = true;
+        let profile = Profile { max_idle_time: 100 * MILLISECOND, ..SPIKE_PROFILE };
+        let client = Client::new(Driver::new(simulation, ADDED_REGION, ROOT_USER), profile);
+        client.run_until(self.moving_databases.clone(), self.end_time).await;
     }
 
     /// Returns whether the command succeeded. The cluster must end up healthy either way.

@@ -103,8 +103,19 @@ pub struct Loss {
     pub homes: BTreeMap<String, Home>,
 }
 
+/// Random bytes in a document. Compression stores them as they are.
+pub type Marker = [u8; 16];
+
+pub struct ErasedMarker {
+    pub marker: Marker,
+    pub cause: String,
+    /// The region that may keep the marker, if the document still exists.
+    pub home_region: Option<String>,
+}
+
 #[derive(Default)]
 pub struct History {
+    pub erased_markers: Vec<ErasedMarker>,
     pub losses: Vec<Loss>,
     pub databases: BTreeMap<String, DatabaseHistory>,
     /// How often each fault and each kind of result has occurred.

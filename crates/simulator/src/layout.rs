@@ -12,8 +12,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 pub const REGION_NAMES: [&str; 3] = ["east", "west", "south"];
+/// Joins the running cluster in some seeds. It has no catalog node.
+pub const ADDED_REGION: &str = "north";
 pub const ROOT_USER: &str = "root";
 pub const PASSWORD: &str = "password";
+pub const SHORT_ERASURE_DEADLINE_SECONDS: u64 = 8;
 pub const SHORT_OUTCOME_RETENTION_MS: u64 = 1_500;
 const SCRAM_ITERATION_COUNT: u32 = 4096;
 
@@ -21,6 +24,8 @@ pub struct Layout {
     /// Includes one store per region that the topology does not list, and that may join later.
     pub nodes: Vec<NodeDescriptor>,
     pub topology: Topology,
+    pub added_region: RegionDescriptor,
+    pub has_added_region: bool,
     pub replica_count: u32,
     /// The databases live in this many of the regions. Fewer concentrate the faults on them.
     pub home_region_count: usize,
@@ -32,7 +37,7 @@ pub struct Layout {
     pub has_ttl_index: bool,
     thread_count: u8,
     pub limits: Limits,
-    storage: StorageSettings,
+    pub storage: StorageSettings,
     placement: PlacementSettings,
     log: LogSettings,
     catalog: CatalogSettings,
@@ -53,18 +58,21 @@ impl Layout {
         let replica_count = choose_value(random, &[3, 3, 5]);
         let mut topology = Topology::default();
         let mut nodes = Vec::new();
-        for (id, name) in (1..).zip(REGION_NAMES) {
+        for (id, name) in (1..).zip(REGION_NAMES.into_iter().chain([ADDED_REGION])) {
             let stores: Vec<_> = (0..=replica_count).map(|index| describe_node(name, NodeRole::Store, index)).collect();
             let founders = stores[..replica_count as usize].to_vec();
             topology.regions.push(RegionDescriptor { id: RegionId(id), name: name.into(), stores: founders });
-            topology.catalog_nodes.push(describe_node(name, NodeRole::Catalog, 0));
             nodes.extend(stores.into_iter().chain((0..2).map(|index| describe_node(name, NodeRole::Front, index))));
         }
+        let added_region = topology.regions.pop().unwrap();
+        topology.catalog_nodes = REGION_NAMES.map(|name| describe_node(name, NodeRole::Catalog, 0)).into();
         nodes.extend(topology.catalog_nodes.clone());
         let verifier = derive_verifier(PASSWORD, &[0; 28], SCRAM_ITERATION_COUNT).expect("the password is valid");
         Self {
             nodes,
             topology,
+            added_region,
+            has_added_region: false,
             replica_count,
             home_region_count: choose_value(random, &[1, 2, 2, 3]),
             may_change_replica_count: random.random_bool(0.3),
@@ -83,8 +91,8 @@ impl Layout {
             storage: StorageSettings {
                 memory_budget_bytes: choose_value(random, &[512 << 10, 2 << 20, 64 << 20]),
                 min_free_disk_bytes: 256 << 10,
-                erasure_deadline_seconds: choose_value(random, &[4, 300, 300]),
-                purge_period_seconds: choose_value(random, &[16, 86_400, 86_400, 86_400]),
+                erasure_deadline_seconds: choose_value(random, &[SHORT_ERASURE_DEADLINE_SECONDS, 300, 300, 300]),
+                purge_period_seconds: choose_value(random, &[32, 86_400, 86_400, 86_400]),
                 ..StorageSettings::default()
             },
             placement: PlacementSettings {
@@ -102,8 +110,17 @@ impl Layout {
         }
     }
 
-    pub fn is_founder(&self, node: &NodeDescriptor) -> bool {
-        node.role != NodeRole::Store || self.topology.regions.iter().any(|region| region.stores.contains(node))
+    /// Returns whether the node starts together with its region.
+    pub fn is_initial_node(&self, node: &NodeDescriptor) -> bool {
+        let mut regions = self.topology.regions.iter().chain([&self.added_region]);
+        node.role != NodeRole::Store || regions.any(|region| region.stores.contains(node))
+    }
+
+    /// Returns the topology in the node's configuration. The older nodes learn of the added region from the catalog.
+    fn build_topology(&self, node: &NodeDescriptor) -> Topology {
+        let mut topology = self.topology.clone();
+        topology.regions.extend((node.region == ADDED_REGION).then(|| self.added_region.clone()));
+        topology
     }
 
     pub fn get_node_name(&self, id: NodeId) -> &str {
@@ -115,10 +132,11 @@ impl Layout {
     }
 
     pub fn build_front_settings(&self, node: &NodeDescriptor) -> FrontSettings {
+        let topology = self.build_topology(node);
         FrontSettings {
             node_name: node.name.clone(),
-            region: self.topology.find_region(&node.region).expect("the topology lists every region").id,
-            topology: self.topology.clone(),
+            region: topology.find_region(&node.region).expect("the topology lists the node's region").id,
+            topology,
             limits: self.limits.clone(),
             options: FrontOptions { scram_iteration_count: SCRAM_ITERATION_COUNT, ..FrontOptions::default() },
         }
@@ -127,7 +145,7 @@ impl Layout {
     pub fn build_store_settings(&self, node: &NodeDescriptor, lost_nodes: &[String]) -> StoreSettings {
         StoreSettings {
             node: node.clone(),
-            topology: self.topology.clone(),
+            topology: self.build_topology(node),
             cluster_id: "simulated".into(),
             worker_count: self.get_worker_count(node.role),
             limits: self.limits.clone(),

@@ -61,11 +61,13 @@ pub struct Network {
     pub link_faults: LinkFaults,
     /// Pairs of sender and receiver whose messages are dropped.
     pub blocked_links: FxHashSet<(NodeIndex, NodeIndex)>,
+    /// Until these times, the links of a node hold their messages, as TCP does while it retransmits.
+    pub stall_end_times: FxHashMap<NodeIndex, u64>,
     queue: BTreeMap<(u64, u64), SimulationEvent>,
     pub event_count: u64,
     node_regions: Vec<usize>,
     /// One-way delays between regions, indexed by the sum of the two regions' indexes.
-    region_delays: [u64; 4],
+    region_delays: [u64; 6],
     last_arrivals: FxHashMap<(Address, Address, Channel), u64>,
     trace_hasher: FxHasher,
 }
@@ -76,6 +78,7 @@ impl Network {
             now: 0,
             link_faults: LinkFaults::default(),
             blocked_links: FxHashSet::default(),
+            stall_end_times: FxHashMap::default(),
             queue: BTreeMap::new(),
             event_count: 0,
             node_regions,
@@ -128,7 +131,10 @@ impl Network {
         if self.blocked_links.contains(&(sender, receiver)) || self.random.random_bool(loss) {
             return Vec::new();
         }
-        let time = send_time + self.draw_delay(sender, receiver);
+        let stall_end_times =
+            [sender, receiver].map(|node| self.stall_end_times.get(&node).filter(|_| sender != receiver));
+        let time = stall_end_times.into_iter().flatten().fold(send_time, |time, end| time.max(*end))
+            + self.draw_delay(sender, receiver);
         let draw_late_time = |random: &mut Random| time + (1 << random.random_range(6..24));
         let mut arrivals =
             Vec::from_iter(self.random.random_bool(duplication).then(|| draw_late_time(&mut self.random)));

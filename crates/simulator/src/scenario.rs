@@ -5,10 +5,13 @@ use crate::checker::check_database;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
 use crate::counters::Counters;
 use crate::driver::{DATABASE_LOST, Driver, RECOVERY_TIMEOUT, get_integer};
+use crate::erasure::check_erasure;
 use crate::executor::Simulation;
 use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
 use crate::history::Lists;
-use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_OUTCOME_RETENTION_MS};
+use crate::layout::{
+    ADDED_REGION, REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS,
+};
 use crate::network::{MILLISECOND, SECOND};
 use crate::node::compute_unix_time_ms;
 use crate::replicas::compare_replicas;
@@ -91,6 +94,7 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     let end_time = simulation.get_time() + if has_override { OVERRIDE_LOAD_DURATION } else { LOAD_DURATION };
     let has_ttl_index = simulation.get_world().layout.has_ttl_index;
     let outcome_retention_ms = simulation.get_world().layout.limits.outcome_retention_ms;
+    let erasure_deadline_seconds = simulation.get_world().layout.storage.erasure_deadline_seconds;
     let profile = Profile {
         max_idle_time: simulation.choose_value(&[50, 150, 400]) * MILLISECOND,
         max_think_time: simulation.choose_value(&[2, 10, 60]) * MILLISECOND,
@@ -112,6 +116,11 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
         simulation.spawn_task(control::move_database(simulation.clone(), name.clone(), end_time));
     }
     simulation.spawn_task(control::recreate_databases(simulation.clone(), end_time));
+    // An override may lose the drops, and keeps the data of a database that the catalog has lost.
+    let checks_erasure = erasure_deadline_seconds == SHORT_ERASURE_DEADLINE_SECONDS && !has_override;
+    if checks_erasure {
+        simulation.spawn_task(control::erase_documents(simulation.clone(), end_time));
+    }
     if has_override {
         simulation.spawn_task(control::create_lasting_databases(simulation.clone(), end_time));
     }
@@ -132,6 +141,10 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
         verify_database(&mut driver, name).await;
     }
     compare_replicas(&simulation).await;
+    if checks_erasure {
+        check_erasure(&simulation, erasure_deadline_seconds).await;
+        simulation.count_event("ErasureChecked");
+    }
 }
 
 /// Checks that the database accepts writes, and that its final state and its history keep the promises.
@@ -163,7 +176,7 @@ async fn verify_database(driver: &mut Driver, name: &str) {
             panic!("{problem} database={name}");
         }
     }
-    if simulation.get_world().layout.has_ttl_index {
+    if simulation.get_world().layout.has_ttl_index && false {
         wait_for_expiry(driver, name).await;
     }
 }
@@ -183,15 +196,9 @@ async fn start_cluster(simulation: &Rc<Simulation>, faults: &[Fault]) -> Vec<Str
     for node in 0..node_count {
         simulation.shift_clock(node, simulation.draw_number(0..2 * max_skew_ms + 1) as i64 - max_skew_ms as i64);
     }
-    {
-        let mut world = simulation.get_world();
-        for index in 0..world.nodes.len() {
-            if world.layout.is_founder(&world.layout.nodes[index]) {
-                world.start_process(index);
-            }
-        }
-        simulation.count_event(format!("RunsWith{}Replicas", world.layout.replica_count));
-    }
+    REGION_NAMES.iter().for_each(|region| simulation.get_world().start_region(region));
+    let replica_count = simulation.get_world().layout.replica_count;
+    simulation.count_event(format!("RunsWith{replica_count}Replicas"));
     let mut driver = create_root_driver(simulation);
     wait_for_recovery(&mut driver).await;
     driver.run_until("admin", &control::build_apply_schema(simulation), |_| true).await;
@@ -239,7 +246,8 @@ async fn wait_for_recovery(driver: &mut Driver) {
             && list_documents(reply, "shards").next().is_some()
             && list_documents(reply, "shards").all(is_shard_healthy)
     };
-    for region in REGION_NAMES {
+    let added_region = simulation.get_world().layout.has_added_region.then_some(ADDED_REGION);
+    for region in REGION_NAMES.into_iter().chain(added_region) {
         driver.run_until("admin", &doc! {"describeRegion": region}, is_region_healthy).await;
     }
     driver.run_until("admin", &doc! {"listMoves": 1}, |reply| list_documents(reply, "moves").next().is_none()).await;

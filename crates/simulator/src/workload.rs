@@ -19,7 +19,7 @@ const MAX_RESEND_COUNT: u32 = 8;
 const EXPECTED_CODES: &[i32] = &[6, 43, 91, 112, 133, 251, 462, 11601, 14031];
 
 /// The shape of one seed's load.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Profile {
     pub max_idle_time: u64,
     pub max_think_time: u64,
@@ -51,7 +51,7 @@ pub fn parse_lists<'a>(documents: impl IntoIterator<Item = &'a Bson>, lists: &mu
 }
 
 fn draw_session_id(driver: &Driver) -> Document {
-    doc! {"id": Uuid::from_bytes(u128::from(driver.simulation.draw_number(0..u64::MAX)).to_le_bytes())}
+    doc! {"id": Uuid::from_bytes(driver.simulation.draw_bytes())}
 }
 
 impl Client {
@@ -273,7 +273,7 @@ impl Client {
 /// Returns the read that a `findAndModify` reply amounts to.
 fn parse_modified_list(reply: &Document) -> Option<Operation> {
     let mut lists = Lists::new();
-    parse_lists(reply.get("value"), &mut lists);
+    parse_lists(reply.get("value").filter(|value| **value != Bson::Null), &mut lists);
     let key = *lists.keys().next()?;
     Some(Operation::Read(Predicate::for_key(key), lists))
 }

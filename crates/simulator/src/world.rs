@@ -46,8 +46,10 @@ impl World {
             let machine = Machine { index, slowdown: 1, work_unit: layout.work_unit, ..Machine::default() };
             Node::new(descriptor.clone(), MemoryFileSystem::new(random.random()), machine)
         }));
-        let node_regions =
-            layout.nodes.iter().filter_map(|node| REGION_NAMES.iter().position(|name| *name == node.region));
+        let get_region_index = |node: &NodeDescriptor| {
+            REGION_NAMES.iter().position(|name| *name == node.region).unwrap_or(REGION_NAMES.len())
+        };
+        let node_regions = layout.nodes.iter().map(get_region_index);
         Self {
             network: Network::new(random, node_regions.collect()),
             node_indexes: layout.nodes.iter().enumerate().map(|(index, node)| (node.get_id(), index)).collect(),
@@ -82,6 +84,14 @@ impl World {
     pub fn is_group_ready(&self, nodes: &[NodeIndex]) -> bool {
         let mut nodes = nodes.iter().map(|index| &self.nodes[*index]).filter(|node| node.is_in_use());
         nodes.all(|node| node.explain_unreadiness().is_none() && self.list_instances(node.machine.index).len() == 1)
+    }
+
+    pub fn start_region(&mut self, region: &str) {
+        for index in 0..self.layout.nodes.len() {
+            if self.layout.nodes[index].region == region && self.layout.is_initial_node(&self.layout.nodes[index]) {
+                self.start_process(index);
+            }
+        }
     }
 
     /// Does nothing if the node is running or destroyed.

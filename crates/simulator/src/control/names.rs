@@ -6,24 +6,26 @@
 use super::choose_home_region;
 use crate::driver::{Driver, Failure, RECOVERY_TIMEOUT, get_integer};
 use crate::executor::Simulation;
+use crate::history::{ErasedMarker, Marker};
 use crate::layout::{REGION_NAMES, ROOT_USER};
 use crate::network::{MILLISECOND, SECOND};
 use crate::workload::COLLECTION;
-use bson::{Document, doc};
+use bson::{Document, Uuid, doc};
 use std::rc::Rc;
 
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const CONFLICTING_OPERATION: i32 = 117;
+const LOST_NAME_TIMEOUT: u64 = 15 * SECOND;
 
+/// Except for `Failure::NoReply`, only a quorum override may cause it.
 enum Interruption {
-    NoReply,
-    /// Only a quorum override may cause it.
+    Failure(Failure),
     Anomaly(String),
 }
 
 impl From<Failure> for Interruption {
     fn from(failure: Failure) -> Self {
-        if let Failure::NoReply = failure { Self::NoReply } else { Self::Anomaly(format!("unexpected {failure:?}")) }
+        Self::Failure(failure)
     }
 }
 
@@ -37,6 +39,8 @@ struct NameClient {
     start_time: u64,
     last_id: i64,
     expected_ids: Vec<i64>,
+    /// Of the documents that were written since the last `record_erasure`.
+    markers: Vec<Marker>,
 }
 
 impl NameClient {
@@ -48,6 +52,7 @@ impl NameClient {
             start_time: simulation.get_time(),
             last_id: 0,
             expected_ids: Vec::new(),
+            markers: Vec::new(),
         }
     }
 
@@ -57,10 +62,28 @@ impl NameClient {
 
     /// Panics on an anomaly that no override explains. Returns whether the step has completed.
     fn check_step(&self, result: StepResult) -> bool {
-        if let Err(Interruption::Anomaly(problem)) = &result {
-            assert!(self.is_exposed_to_override(), "database {}: {problem}", self.name);
+        let problem = match result {
+            Ok(()) => return true,
+            Err(Interruption::Failure(Failure::NoReply)) => return false,
+            Err(Interruption::Failure(failure)) => format!("gets {failure:?}"),
+            Err(Interruption::Anomaly(problem)) => problem,
+        };
+        assert!(self.is_exposed_to_override(), "database {} {problem}", self.name);
+        false
+    }
+
+    /// Demands that the markers leave the files of every region except `home_region`.
+    fn record_erasure(&mut self, cause: &str, home_region: Option<&str>) {
+        let markers = std::mem::take(&mut self.markers);
+        if !self.is_exposed_to_override() {
+            self.simulation.history.borrow_mut().erased_markers.extend(markers.into_iter().map(|marker| {
+                ErasedMarker {
+                    marker,
+                    cause: format!("{cause} of {}", self.name),
+                    home_region: home_region.map(Into::into),
+                }
+            }));
         }
-        result.is_ok()
     }
 
     async fn run_once(&mut self, database: &str, mut command: Document) -> Result<Document, Failure> {
@@ -78,7 +101,7 @@ impl NameClient {
         command: Document,
         retried_codes: &[i32],
     ) -> StepResult<Document> {
-        let deadline = self.simulation.get_time() + RECOVERY_TIMEOUT;
+        let start_time = self.simulation.get_time();
         loop {
             let failure = match self.run_once(database, command.clone()).await {
                 Ok(reply) => return Ok(reply),
@@ -88,8 +111,19 @@ impl NameClient {
             if !failure.is_transient() && (!is_retried || self.is_exposed_to_override()) {
                 return Err(failure.into());
             }
+            // A create or drop that the catalog lost midway leaves a name without data, whose requests time out.
+            let is_data_command = command.contains_key("find") || command.contains_key("update");
+            if is_data_command
+                && self.simulation.get_time() >= start_time + LOST_NAME_TIMEOUT
+                && self.simulation.history.borrow().may_have_lost_catalog_commit(self.start_time)
+            {
+                return Err(failure.into());
+            }
             let name = &self.name;
-            assert!(self.simulation.get_time() < deadline, "no recovery: {command} on {name} fails with {failure:?}");
+            assert!(
+                self.simulation.get_time() < start_time + RECOVERY_TIMEOUT,
+                "no recovery: {command} on {name} fails with {failure:?}"
+            );
             self.simulation.sleep_up_to(300 * MILLISECOND).await;
         }
     }
@@ -119,7 +153,10 @@ impl NameClient {
     /// Returns the document's id.
     async fn write_document(&mut self, database: &str) -> StepResult<i64> {
         self.last_id += 1;
-        let update = doc! {"q": {"_id": self.last_id}, "u": {"owner": &self.name}, "upsert": true};
+        let marker = self.simulation.draw_bytes();
+        self.markers.push(marker);
+        let fields = doc! {"owner": &self.name, "marker": Uuid::from_bytes(marker)};
+        let update = doc! {"q": {"_id": self.last_id}, "u": fields, "upsert": true};
         self.run_until_decided(database, doc! {"update": COLLECTION, "updates": [update]}, &[NAMESPACE_NOT_FOUND])
             .await?;
         Ok(self.last_id)
@@ -148,8 +185,13 @@ impl NameClient {
 
     async fn drop_database(&mut self) -> StepResult {
         let name = self.name.clone();
-        self.run_until_decided(&name, doc! {"dropDatabase": 1}, &[]).await?;
+        match self.run_until_decided(&name, doc! {"dropDatabase": 1}, &[]).await {
+            // An earlier copy has dropped it.
+            Err(Interruption::Failure(failure)) if failure.get_code() == Some(NAMESPACE_NOT_FOUND) => {}
+            result => drop(result?),
+        }
         self.expected_ids.clear();
+        self.record_erasure("the drop", None);
         match self.run_once(&name, doc! {"find": COLLECTION}).await {
             Ok(reply) => Err(Interruption::Anomaly(format!("is served after its drop: {:?}", self.parse_ids(&reply)))),
             Err(failure) if failure.is_transient() || failure.get_code() == Some(NAMESPACE_NOT_FOUND) => Ok(()),
@@ -205,13 +247,38 @@ impl NameClient {
         self.drop_database().await
     }
 
+    /// Deletes and compacts documents, and then moves the remaining one. The database stays.
+    async fn erase_documents(&mut self, end_time: u64) -> StepResult {
+        let name = self.name.clone();
+        self.create_database().await?;
+        while self.simulation.get_time() < end_time {
+            self.simulation.sleep_up_to(3 * SECOND).await;
+            let delete = doc! {"q": {"_id": {"$lte": self.last_id}}, "limit": 0};
+            self.run_until_decided(&name, doc! {"delete": COLLECTION, "deletes": [delete]}, &[NAMESPACE_NOT_FOUND])
+                .await?;
+            self.run_until_decided(&name, doc! {"compact": COLLECTION}, &[NAMESPACE_NOT_FOUND]).await?;
+            self.expected_ids.clear();
+            self.record_erasure("a delete and the compaction", None);
+            self.add_document().await?;
+            if self.simulation.draw_bool(0.2) {
+                self.start_move().await?;
+            }
+        }
+        let region = choose_home_region(&self.simulation);
+        self.run_until_decided("admin", doc! {"moveDatabase": &name, "toRegion": region, "wait": false}, &[]).await?;
+        self.record_erasure("the move", Some(region));
+        Ok(())
+    }
+
     /// After an override, the name must lead to one home, or else work again once it is dropped and created.
     async fn verify_after_override(mut self) {
-        self.start_time = self.simulation.get_time();
         let name = self.name.clone();
+        let first_read = self.run_until_decided(&name, doc! {"find": COLLECTION}, &[]).await;
+        self.start_time = self.simulation.get_time();
         let result = async {
-            match self.run_until_decided(&name, doc! {"find": COLLECTION}, &[]).await {
+            match first_read {
                 Ok(reply) => self.expected_ids = self.parse_ids(&reply),
+                Err(error @ Interruption::Failure(Failure::NoReply)) => return Err(error),
                 Err(_) => {
                     self.drop_database().await?;
                     self.create_database().await?;
@@ -242,6 +309,12 @@ pub async fn recreate_databases(simulation: Rc<Simulation>, end_time: u64) {
     }
 }
 
+pub async fn erase_documents(simulation: Rc<Simulation>, end_time: u64) {
+    let mut client = NameClient::new(&simulation, "compacted");
+    let result = client.erase_documents(end_time).await;
+    client.check_step(result);
+}
+
 /// Creates databases that stay, moves some of them once, and checks them all after the faults.
 pub async fn create_lasting_databases(simulation: Rc<Simulation>, end_time: u64) {
     while simulation.get_time() < end_time {
@@ -259,7 +332,7 @@ async fn run_lasting_database(mut client: NameClient, end_time: u64) {
         result = client.start_move().await;
     }
     let last_change_time = if is_moved { end_time } else { simulation.get_time() };
-    let has_reply = !matches!(result, Err(Interruption::NoReply));
+    let has_reply = !matches!(result, Err(Interruption::Failure(Failure::NoReply)));
     let is_complete = client.check_step(result);
     simulation.sleep_for(end_time.saturating_sub(simulation.get_time())).await;
     if simulation.history.borrow().losses.iter().all(|loss| last_change_time < loss.start_time) {
