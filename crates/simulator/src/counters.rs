@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const DIVERGENCES: &str = "hearthdb_replica_divergences_total";
 /// A set of seeds that leaves one of these at zero has missed a code path.
 pub const COVERAGE_COUNTERS: &[&str] = &[
+    "hearthdb_background_statements_total",
     "hearthdb_log_write_errors_total",
     "hearthdb_repairs_total",
     "hearthdb_store_damaged_replicas_total",

@@ -1,7 +1,8 @@
 //! A simulated machine, its process, and the `Context` through which its workers act.
 
 use crate::network::{MILLISECOND, Network, NodeIndex, SimulationEvent, WorkerEvent};
-use hearthdb_base::{Address, Instant, Job, JobClass, JobId, JobOutput, MemoryFileSystem, NodeId};
+use crate::work_clock::{WORK_CLOCK, charge_work, get_work_time, read_clock, start_work};
+use hearthdb_base::{Address, Instant, Job, JobClass, JobId, JobOutput, MemoryFileSystem, NodeId, WorkClock};
 use hearthdb_front::FrontWorker;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::topology::NodeDescriptor;
@@ -125,26 +126,33 @@ pub struct NodeContext<'a> {
 }
 
 impl NodeContext<'_> {
-    pub fn get_local_time(&self) -> u64 {
-        self.machine.busy_until.get().max(self.network.now)
+    /// Runs `work` on the machine's core, after the work that arrived earlier.
+    pub fn run_on_core<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let Machine { busy_until, work_unit, .. } = self.machine;
+        start_work(self.state.clock_origin, busy_until.get().max(self.network.now), *work_unit);
+        charge_work(WORK_UNITS_PER_EVENT);
+        let result = work(self);
+        busy_until.set(get_work_time());
+        result
     }
 
-    pub fn charge_event(&self) {
-        self.charge_work(WORK_UNITS_PER_EVENT);
-    }
-
-    fn charge_work(&self, unit_count: u64) {
-        self.machine.busy_until.set(self.get_local_time() + unit_count * self.machine.work_unit);
+    /// Runs a job beside the core, and schedules its completion.
+    pub fn run_job(&mut self, id: JobId) {
+        start_work(self.state.clock_origin, self.network.now, self.machine.work_unit);
+        let output = self.state.queued_jobs.remove(&id).expect("a job runs once").run();
+        self.state.job_outputs.insert(id, output);
+        let delay = self.network.random.random_range(0..MILLISECOND) * self.machine.slowdown;
+        self.schedule_event(delay, WorkerEvent::CompleteJob(id));
     }
 
     pub fn schedule_event(&mut self, delay: u64, event: WorkerEvent) {
         let Machine { index: node, start_count, .. } = *self.machine;
         let event = SimulationEvent::Worker { node, start_count, worker: self.address.worker, event };
-        self.network.schedule_event(self.get_local_time() + delay, event);
+        self.network.schedule_event(get_work_time() + delay, event);
     }
 
     pub fn schedule_flush(&mut self, delay: u64) {
-        let time = self.get_local_time() + delay;
+        let time = get_work_time() + delay;
         if self.state.flush_time.is_none_or(|scheduled| time < scheduled) {
             self.state.flush_time = Some(time);
             self.schedule_event(delay, WorkerEvent::Flush);
@@ -154,12 +162,11 @@ impl NodeContext<'_> {
 
 impl Environment for NodeContext<'_> {
     fn get_time(&self) -> Instant {
-        self.charge_work(1);
-        Instant::from_micros(self.state.clock_origin + self.get_local_time())
+        read_clock()
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        compute_unix_time_ms(self.get_local_time()) + self.machine.clock_offset_ms
+        compute_unix_time_ms(get_work_time()) + self.machine.clock_offset_ms
     }
 
     fn generate_random(&mut self) -> u64 {
@@ -170,6 +177,10 @@ impl Environment for NodeContext<'_> {
 impl Context for NodeContext<'_> {
     fn get_address(&self) -> Address {
         self.address
+    }
+
+    fn get_work_clock(&self) -> Option<WorkClock> {
+        (self.machine.work_unit > 0).then_some(WORK_CLOCK)
     }
 
     fn get_queue_delay(&self) -> Duration {
@@ -189,7 +200,7 @@ impl Context for NodeContext<'_> {
         };
         let encoded = postcard::to_stdvec(message).expect("postcard encodes every message");
         self.network.record_trace(&encoded);
-        for time in self.network.draw_arrivals(self.get_local_time(), sender, node, (from, to, message.get_channel())) {
+        for time in self.network.draw_arrivals(get_work_time(), sender, node, (from, to, message.get_channel())) {
             let event = WorkerEvent::Message { from, sender, encoded: encoded.clone() };
             self.network
                 .schedule_event(time, SimulationEvent::Worker { node, start_count: 0, worker: to.worker, event });
@@ -212,14 +223,13 @@ impl Context for NodeContext<'_> {
     fn send_to_client(&mut self, connection: ConnectionId, data: &[u8]) {
         self.network.record_trace(data);
         let event = SimulationEvent::ClientReceive(connection, Some(data.to_vec()));
-        self.network.schedule_event(self.get_local_time() + CLIENT_DELAY, event);
+        self.network.schedule_event(get_work_time() + CLIENT_DELAY, event);
     }
 
     /// Has no effect, because a simulated client sends nothing before its previous request is answered.
     fn set_client_paused(&mut self, _connection: ConnectionId, _is_paused: bool) {}
 
     fn close_client(&mut self, connection: ConnectionId) {
-        self.network
-            .schedule_event(self.get_local_time() + CLIENT_DELAY, SimulationEvent::ClientReceive(connection, None));
+        self.network.schedule_event(get_work_time() + CLIENT_DELAY, SimulationEvent::ClientReceive(connection, None));
     }
 }

@@ -176,7 +176,7 @@ async fn verify_database(driver: &mut Driver, name: &str) {
             panic!("{problem} database={name}");
         }
     }
-    if simulation.get_world().layout.has_ttl_index && false {
+    if simulation.get_world().layout.has_ttl_index {
         wait_for_expiry(driver, name).await;
     }
 }

@@ -7,10 +7,11 @@ use crate::counters::Counters;
 use crate::layout::{Layout, REGION_NAMES};
 use crate::network::{MILLISECOND, Network, NodeIndex, SECOND, SimulationEvent, WorkerEvent};
 use crate::node::{CLIENT_DELAY, InspectableWorker, Machine, Node, NodeContext, Process, WorkerState};
+use crate::work_clock::get_work_time;
 use hearthdb_base::{Address, MemoryFileSystem, NodeId};
 use hearthdb_front::{FrontWorker, SharedState};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
-use hearthdb_protocol::worker::{ConnectionId, Environment, Event, WorkerStatus};
+use hearthdb_protocol::worker::{ConnectionId, Environment, Event, Worker, WorkerStatus};
 use hearthdb_store::StoreWorker;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -114,18 +115,16 @@ impl World {
             let (mut state, address) = (WorkerState::default(), Address { node: descriptor.get_id(), worker });
             state.clock_origin = clock_origin;
             let context = &mut NodeContext { network, node_indexes, state: &mut state, address, machine };
-            context.schedule_flush(0);
-            let worker: Box<dyn InspectableWorker> = match &front {
-                Some(shared) => Box::new(FrontWorker::new(shared.clone(), context)),
-                None => {
-                    let store = StoreWorker::open(
-                        layout.build_store_settings(descriptor, &node.lost_nodes),
-                        node.disk.clone(),
-                        context,
-                    );
-                    Box::new(store.map_err(|error| error.to_string())?)
+            let worker = context.run_on_core(|context| -> Result<Box<dyn InspectableWorker>, String> {
+                context.schedule_flush(0);
+                if let Some(shared) = &front {
+                    return Ok(Box::new(FrontWorker::new(shared.clone(), context)));
                 }
-            };
+                let settings = layout.build_store_settings(descriptor, &node.lost_nodes);
+                Ok(Box::new(
+                    StoreWorker::open(settings, node.disk.clone(), context).map_err(|error| error.to_string())?,
+                ))
+            })?;
             Ok((worker, state))
         };
         match (0..layout.get_worker_count(descriptor.role)).map(open_worker).collect() {
@@ -261,57 +260,60 @@ impl World {
         let (worker, state) = &mut process.workers[usize::from(worker_index)];
         let address = Address { node: descriptor.get_id(), worker: worker_index };
         let context = &mut NodeContext { network, node_indexes, state, address, machine };
-        let event = match &event {
-            &WorkerEvent::Message { from, sender, ref encoded } => {
-                let message = postcard::from_bytes(encoded).expect("a message decodes");
-                tracing::trace!(from = layout.get_node_name(from.node), sender, "{:.600}", format!("{message:?}"));
-                // As in the runtime, a connection from another instance of a node replaces the existing one.
-                if context.state.peers.insert(from.node, Some(sender)).flatten().is_some_and(|other| other != sender) {
-                    worker.handle_event(context, Event::PeerDisconnected(from.node));
-                }
-                Event::Message { from, message }
-            }
-            &WorkerEvent::RunJob(id) => {
-                let output = context.state.queued_jobs.remove(&id).expect("a job runs once").run();
-                context.state.job_outputs.insert(id, output);
-                let delay = context.network.random.random_range(0..MILLISECOND) * machine.slowdown;
-                return context.schedule_event(delay, WorkerEvent::CompleteJob(id));
-            }
-            &WorkerEvent::CompleteJob(job) => {
-                Event::JobCompleted { job, output: context.state.job_outputs.remove(&job).expect("the job has run") }
-            }
+        match event {
+            WorkerEvent::RunJob(id) => context.run_job(id),
             WorkerEvent::Flush => {
                 if context.state.flush_time.take_if(|time| *time <= context.network.now).is_none() {
                     return;
                 }
-                context.charge_event();
-                let delay = worker.flush(context) - context.get_time();
-                context.state.queue_delays =
-                    [context.get_local_time() - context.network.now, context.state.queue_delays[0]];
-                context.schedule_flush((delay.as_micros() as u64).clamp(MAX_FLUSH_DELAY, 3600 * SECOND));
-                return match worker.get_status() {
+                context.run_on_core(|context| flush_worker(&mut **worker, context));
+                match worker.get_status() {
                     WorkerStatus::Stopped => self.handle_exit(index, "stopped".into()),
                     WorkerStatus::Failed { reason } => self.handle_exit(index, reason),
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
-                };
-            }
-            &WorkerEvent::PeerDisconnected(node, instance) => {
-                if let Some(connected) = context.state.peers.get_mut(&node) {
-                    if connected.is_some_and(|other| other != instance) {
-                        return;
-                    }
-                    *connected = None;
                 }
-                Event::PeerDisconnected(node)
             }
-            WorkerEvent::ClientConnected(connection) => Event::ClientConnected(*connection),
-            WorkerEvent::ClientData(connection, data) => Event::ClientData { connection: *connection, data },
-            WorkerEvent::ClientDisconnected(connection) => Event::ClientDisconnected(*connection),
-            WorkerEvent::Shutdown => Event::ShutdownRequested,
-        };
-        context.charge_event();
-        worker.handle_event(context, event);
-        let delay = context.network.random.random_range(0..MAX_FLUSH_DELAY);
-        context.schedule_flush(delay);
+            event => context.run_on_core(|context| pass_event(&mut **worker, context, layout, &event)),
+        }
     }
+}
+
+fn flush_worker(worker: &mut dyn Worker, context: &mut NodeContext<'_>) {
+    let delay = worker.flush(context) - context.get_time();
+    context.state.queue_delays = [get_work_time() - context.network.now, context.state.queue_delays[0]];
+    context.schedule_flush((delay.as_micros() as u64).clamp(MAX_FLUSH_DELAY, 3600 * SECOND));
+}
+
+fn pass_event(worker: &mut dyn Worker, context: &mut NodeContext<'_>, layout: &Layout, event: &WorkerEvent) {
+    let event = match *event {
+        WorkerEvent::Message { from, sender, ref encoded } => {
+            let message = postcard::from_bytes(encoded).expect("a message decodes");
+            tracing::trace!(from = layout.get_node_name(from.node), sender, "{:.600}", format!("{message:?}"));
+            // As in the runtime, a connection from another instance of a node replaces the existing one.
+            if context.state.peers.insert(from.node, Some(sender)).flatten().is_some_and(|other| other != sender) {
+                worker.handle_event(context, Event::PeerDisconnected(from.node));
+            }
+            Event::Message { from, message }
+        }
+        WorkerEvent::CompleteJob(job) => {
+            Event::JobCompleted { job, output: context.state.job_outputs.remove(&job).expect("the job has run") }
+        }
+        WorkerEvent::PeerDisconnected(node, instance) => {
+            if let Some(connected) = context.state.peers.get_mut(&node) {
+                if connected.is_some_and(|other| other != instance) {
+                    return;
+                }
+                *connected = None;
+            }
+            Event::PeerDisconnected(node)
+        }
+        WorkerEvent::ClientConnected(connection) => Event::ClientConnected(connection),
+        WorkerEvent::ClientData(connection, ref data) => Event::ClientData { connection, data },
+        WorkerEvent::ClientDisconnected(connection) => Event::ClientDisconnected(connection),
+        WorkerEvent::Shutdown => Event::ShutdownRequested,
+        WorkerEvent::RunJob(_) | WorkerEvent::Flush => unreachable!("the world handles this event"),
+    };
+    worker.handle_event(context, event);
+    let delay = context.network.random.random_range(0..MAX_FLUSH_DELAY);
+    context.schedule_flush(delay);
 }
