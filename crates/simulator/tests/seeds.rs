@@ -13,6 +13,10 @@ const EXPECTED_EVENTS: &[&str] = &[
     "Unknown",
     "Moved",
     "Recreated",
+    "Restored",
+    "Compacted",
+    "ErasureChecked",
+    "LateRetryAnswered",
     "Revoked",
     "Error462",
     "Error14031",
@@ -47,13 +51,18 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
         PlantedBug::NoFsync => vec![Fault::CrashGroup],
         PlantedBug::NoTermProbe => vec![Fault::SplitGroup],
         PlantedBug::RecoveringReplicaVotes => vec![Fault::StaleMajority],
-        _ => vec![Fault::Pause],
+        PlantedBug::NoRangeCheck | PlantedBug::NoMoveFence | PlantedBug::NoOutcomeRecord => vec![Fault::Pause],
+        PlantedBug::ReusedCatalogIds | PlantedBug::NoHistoryCheck => vec![Fault::OverrideCatalog],
+        PlantedBug::NoIncarnationCheck => vec![Fault::ResumeReplacedNode],
+        PlantedBug::NoCatalogCheckAfterOverride => vec![Fault::OverrideStores],
+        PlantedBug::ExpiryOutsideSerialOrder => vec![Fault::ClockJump],
+        PlantedBug::OutcomeExpiryWithoutTrace => vec![Fault::AddStore],
     }
 }
 
 #[test]
 fn detect_every_planted_bug() {
-    for &bug in &PlantedBug::ALL[..6] {
+    for &bug in PlantedBug::ALL {
         let options = RunOptions { faults: list_exposing_faults(bug), planted_bug: Some(bug) };
         let seed = (0..MAX_SEARCH_SEED_COUNT).find(|seed| run_seed(*seed, &options).is_err());
         let seed = seed.unwrap_or_else(|| panic!("{MAX_SEARCH_SEED_COUNT} seeds pass with {options:?}"));

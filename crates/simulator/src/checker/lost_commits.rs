@@ -14,6 +14,9 @@ pub fn remove_lost_attempts(attempts: &mut Vec<Attempt>, final_lists: &Lists, lo
             // A later delivery may have repeated it after it was lost.
             attempt.outcome = Outcome::Unknown;
             attempt.operations.truncate(1);
+        } else if attempt.outcome != Outcome::Committed {
+            // A survivor had logged it. Only the lost nodes knew that a later leader had discarded that entry.
+            attempt.outcome = Outcome::Unknown;
         } else if let Some(lost) = &first_lost
             && lost.end_time < attempt.start_time
             && attempt.end_time <= loss.end_time
