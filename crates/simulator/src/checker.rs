@@ -8,7 +8,7 @@ mod expiry;
 mod late_writes;
 mod lost_commits;
 
-use crate::history::{Attempt, History, Key, Lists, Loss, Operation, Outcome, Predicate, Value};
+use crate::history::{Attempt, Exposure, History, Key, Lists, Operation, Outcome, Predicate, Value};
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
 use rustc_hash::FxHashMap;
@@ -24,13 +24,16 @@ pub fn check_database(
     history: &History,
     name: &str,
     mut final_lists: Lists,
-    loss: Option<&Loss>,
     outcome_retention: u64,
     end_time: u64,
 ) -> Result<(), String> {
     let database = &history.databases[name];
     let mut attempts = database.attempts.clone();
-    loss.map_or(Ok(()), |loss| lost_commits::remove_lost_attempts(&mut attempts, &final_lists, loss))?;
+    let exposure = history.determine_exposure(name);
+    if let Some(loss) = history.find_store_loss().filter(|_| exposure != Exposure::None) {
+        let start_time = if exposure == Exposure::AllCommits { 0 } else { loss.start_time };
+        lost_commits::remove_lost_attempts(&mut attempts, &final_lists, start_time, loss.end_time)?;
+    }
     late_writes::add_late_writes(&mut attempts, &mut final_lists, outcome_retention, end_time);
     let get_expiry_time = |value| history.find_earliest_time(database.expiry_dates_ms[&value]);
     expiry::add_expiries(&mut attempts, &mut final_lists, get_expiry_time);

@@ -5,7 +5,6 @@ mod users;
 
 use crate::driver::{Driver, get_integer};
 use crate::executor::Simulation;
-use crate::history::Home;
 use crate::layout::{ADDED_REGION, Layout, REGION_NAMES, ROOT_USER};
 use crate::network::SECOND;
 use crate::workload::{COLLECTION, EXPIRING_COLLECTION};
@@ -41,10 +40,16 @@ pub fn build_apply_schema(simulation: &Simulation) -> Document {
     doc! {"applySchema": SCHEMA_NAME, "collections": collections}
 }
 
-/// Returns the home of a database that is not moving.
-pub async fn read_home(driver: &mut Driver, name: &str) -> Option<Home> {
+#[derive(Debug, Default, PartialEq, Eq)]
+struct Home {
+    epoch: i64,
+    region: String,
+}
+
+/// Returns the region of a database that is not moving.
+pub async fn read_resting_region(driver: &mut Driver, name: &str) -> Option<String> {
     let reply = driver.run_command("admin", &doc! {"describeDatabase": name}).await.ok()?;
-    parse_home(&reply).filter(|_| reply.get_str("state").is_ok_and(|state| state == "active"))
+    Some(parse_home(&reply).filter(|_| reply.get_str("state").is_ok_and(|state| state == "active"))?.region)
 }
 
 fn parse_home(reply: &Document) -> Option<Home> {
@@ -57,7 +62,7 @@ pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u
     let (mut last_home, mut last_start_time) = (Home::default(), 0);
     while simulation.get_time() < end_time {
         simulation.sleep_up_to(2 * SECOND).await;
-        let start_time = simulation.get_time();
+        let (start_time, region) = (simulation.get_time(), choose_home_region(&simulation));
         let command = match simulation.draw_number(0..11) {
             0 => build_apply_schema(&simulation),
             1 => doc! {"cancelMove": &name},
@@ -67,9 +72,14 @@ pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u
                 }
                 continue;
             }
-            kind => doc! {"moveDatabase": &name, "toRegion": choose_home_region(&simulation), "wait": kind > 5},
+            kind => doc! {"moveDatabase": &name, "toRegion": region, "wait": kind > 5},
         };
-        if let Some(home) = driver.run_command("admin", &command).await.ok().as_ref().and_then(parse_home) {
+        let result = driver.run_command("admin", &command).await;
+        if command.contains_key("moveDatabase") {
+            let period = start_time..=if result.is_ok() { simulation.get_time() } else { u64::MAX };
+            simulation.history.borrow_mut().databases.get_mut(&name).unwrap().move_requests.push((region, period));
+        }
+        if let Some(home) = result.ok().as_ref().and_then(parse_home) {
             assert!(
                 home.epoch > last_home.epoch
                     || home == last_home

@@ -16,9 +16,10 @@ pub const RECOVERY_TIMEOUT: u64 = 120 * SECOND;
 
 /// The error of a database that only the lost nodes of a quorum override held.
 pub const DATABASE_LOST: i32 = 96;
+const UNAUTHORIZED: i32 = 13;
 
 pub enum Failure {
-    /// No connection could be authenticated.
+    /// No connection could be authenticated, so the command has not run.
     NotSent,
     /// The connection was lost or timed out after the command was sent.
     NoReply,
@@ -122,6 +123,12 @@ impl Driver {
             return Ok(reply);
         }
         self.simulation.count_event(format!("Error{}", reply.get_i32("code").expect("an error has a code")));
+        // A front whose directory followed a lost history of the catalog closes its connections, whoever their user is.
+        let has_catalog_loss = self.simulation.history.borrow().may_have_lost_catalog_commit(0);
+        if has_catalog_loss && reply.get_i32("code").is_ok_and(|code| code == UNAUTHORIZED) {
+            self.close_connection();
+            return Err(Failure::NotSent);
+        }
         Err(Failure::Reply(reply))
     }
 

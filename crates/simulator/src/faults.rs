@@ -55,6 +55,7 @@ pub enum Fault {
     RolledBackDisk,
     FlippedBit,
     FailedSync,
+    NoFreeDescriptors,
     StaleMajority,
     ResumeReplacedNode,
     DuplicateNode,
@@ -146,6 +147,12 @@ fn draw_group(simulation: &Simulation, region: Option<&'static str>) -> Group {
     Group { region, nodes, bad_disk_count: if has_five_replicas { 2 } else { 1 } }
 }
 
+/// A copy of a disk inherits the limits of the faults that were in progress, which would never be lifted.
+fn remove_limits(disk: &MemoryFileSystem) {
+    disk.set_capacity_bytes(u64::MAX);
+    disk.set_has_free_descriptors(true);
+}
+
 impl Injector {
     async fn run_fault(&self, fault: Fault) {
         let simulation = &*self.simulation;
@@ -233,6 +240,12 @@ impl Injector {
                 }
             }
             Fault::FailedSync => self.get_disk(bad_disk_node).fail_next_syncs(simulation.choose_value(&[1, 3, 10])),
+            Fault::NoFreeDescriptors => {
+                let disk = self.get_disk(node);
+                disk.set_has_free_descriptors(false);
+                self.wait_for_fault_duration().await;
+                disk.set_has_free_descriptors(true);
+            }
             Fault::StaleMajority => self.form_stale_majority(group).await,
             Fault::ResumeReplacedNode => self.resume_replaced_nodes(group).await,
             Fault::DuplicateNode => self.duplicate_nodes(group).await,
@@ -268,7 +281,7 @@ impl Injector {
     fn draw_stale_disk(&self, node: NodeIndex) -> MemoryFileSystem {
         let disk =
             if self.simulation.draw_bool(0.6) { self.get_disk(node).copy_disk() } else { self.create_empty_disk() };
-        disk.set_capacity_bytes(u64::MAX);
+        remove_limits(&disk);
         disk
     }
 
@@ -350,11 +363,12 @@ impl Injector {
     }
 
     async fn fill_disks(&self, nodes: &[NodeIndex]) {
-        for disk in nodes.iter().map(|node| self.get_disk(*node)) {
+        let disks = Vec::from_iter(nodes.iter().map(|node| self.get_disk(*node)));
+        for disk in &disks {
             disk.set_capacity_bytes(disk.get_used_bytes() + self.simulation.choose_value(&[0, 100 << 10, 400 << 10]));
         }
         self.wait_for_fault_duration().await;
-        nodes.iter().for_each(|node| self.get_disk(*node).set_capacity_bytes(u64::MAX));
+        disks.iter().for_each(|disk| disk.set_capacity_bytes(u64::MAX));
     }
 
     /// Full disks reject writes, which they cannot record. Duplicates of them arrive after the group has restarted.
@@ -372,7 +386,7 @@ impl Injector {
     fn replace_disk(&self, node: NodeIndex, disk: MemoryFileSystem) {
         let mut world = self.simulation.get_world();
         world.kill_process(node, false);
-        disk.set_capacity_bytes(u64::MAX);
+        remove_limits(&disk);
         world.nodes[node].disk = Arc::new(disk);
         world.start_process(node);
     }

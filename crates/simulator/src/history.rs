@@ -6,6 +6,7 @@
 use crate::network::MILLISECOND;
 use crate::node::compute_unix_time_ms;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 pub type Key = i64;
 pub type Value = i64;
@@ -79,16 +80,13 @@ impl Attempt {
 pub struct DatabaseHistory {
     pub attempts: Vec<Attempt>,
     pub last_value: Value,
+    pub first_region: &'static str,
+    /// The target of each `moveDatabase`, and the period in which the catalog may have received the command.
+    pub move_requests: Vec<(&'static str, RangeInclusive<u64>)>,
     /// The expiring keys whose inserts have been acknowledged.
     pub expiring_keys: Vec<Key>,
     /// The expiry date that was written together with each value of an expiring key.
     pub expiry_dates_ms: BTreeMap<Value, i64>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Home {
-    pub epoch: i64,
-    pub region: String,
 }
 
 /// The period whose commits a quorum override may lose.
@@ -99,8 +97,20 @@ pub struct Loss {
     pub start_time: u64,
     /// When the other nodes were lost. `u64::MAX` until then.
     pub end_time: u64,
-    /// Where the moving databases rested shortly before `start_time`, if that is known.
-    pub homes: BTreeMap<String, Home>,
+    /// The databases that were not moving shortly before `start_time`, with their regions and the time of that reading.
+    pub resting_databases: BTreeMap<String, (String, u64)>,
+}
+
+/// What a quorum override may do to one database.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Exposure {
+    /// It was in other regions throughout.
+    None,
+    /// It may lose the commits of the period.
+    LatestCommits,
+    /// It may have moved into the region in the period, so that only the lost nodes held it. It may fall back to an
+    /// older copy, or be lost altogether.
+    AllCommits,
 }
 
 /// Random bytes in a document. Compression stores them as they are.
@@ -132,6 +142,23 @@ impl History {
 
     pub fn may_have_lost_catalog_commit(&self, start_time: u64) -> bool {
         self.losses.iter().any(|loss| loss.region.is_none() && start_time <= loss.end_time)
+    }
+
+    pub fn determine_exposure(&self, name: &str) -> Exposure {
+        let Some(loss) = self.find_store_loss() else { return Exposure::None };
+        let DatabaseHistory { first_region, move_requests, .. } = &self.databases[name];
+        let (home, rest_time) =
+            loss.resting_databases.get(name).map_or((*first_region, 0), |(home, time)| (home, *time));
+        let moves =
+            move_requests.iter().filter(|(_, period)| *period.end() >= rest_time && *period.start() <= loss.end_time);
+        let is_affected = Vec::from_iter(
+            [home].into_iter().chain(moves.map(|(region, _)| *region)).map(|region| loss.region == Some(region)),
+        );
+        match is_affected.iter().position(|is_affected| !is_affected) {
+            Some(index) if is_affected[index..].contains(&true) => Exposure::AllCommits,
+            _ if is_affected[0] => Exposure::LatestCommits,
+            _ => Exposure::None,
+        }
     }
 
     pub fn find_store_loss(&self) -> Option<&Loss> {

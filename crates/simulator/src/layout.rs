@@ -16,7 +16,8 @@ pub const REGION_NAMES: [&str; 3] = ["east", "west", "south"];
 pub const ADDED_REGION: &str = "north";
 pub const ROOT_USER: &str = "root";
 pub const PASSWORD: &str = "password";
-pub const SHORT_ERASURE_DEADLINE_SECONDS: u64 = 8;
+/// The shortest deadline that the engine's tick allows.
+pub const SHORT_ERASURE_DEADLINE_SECONDS: u64 = 15;
 pub const SHORT_OUTCOME_RETENTION_MS: u64 = 1_500;
 const SCRAM_ITERATION_COUNT: u32 = 4096;
 
@@ -31,6 +32,7 @@ pub struct Layout {
     pub home_region_count: usize,
     pub may_change_replica_count: bool,
     pub cache_miss_probability: f64,
+    pub supports_holes: bool,
     /// The `Machine::work_unit` of a healthy node.
     pub work_unit: u64,
     /// Whether the schema has a TTL index.
@@ -77,6 +79,7 @@ impl Layout {
             home_region_count: choose_value(random, &[1, 2, 2, 3]),
             may_change_replica_count: random.random_bool(0.3),
             cache_miss_probability: choose_value(random, &[0.0, 0.1, 0.7]),
+            supports_holes: random.random_bool(0.8),
             work_unit: choose_value(random, &[0, 2, 20]),
             has_ttl_index: random.random_bool(0.4),
             thread_count: choose_value(random, &[1, 1, 2]),
@@ -91,8 +94,8 @@ impl Layout {
             storage: StorageSettings {
                 memory_budget_bytes: choose_value(random, &[512 << 10, 2 << 20, 64 << 20]),
                 min_free_disk_bytes: 256 << 10,
-                erasure_deadline_seconds: choose_value(random, &[SHORT_ERASURE_DEADLINE_SECONDS, 300, 300, 300]),
-                purge_period_seconds: choose_value(random, &[32, 86_400, 86_400, 86_400]),
+                erasure_deadline_seconds: choose_value(random, &[SHORT_ERASURE_DEADLINE_SECONDS, 300, 300, 300, 300]),
+                purge_period_seconds: choose_value(random, &[60, 86_400, 86_400, 86_400]),
                 ..StorageSettings::default()
             },
             placement: PlacementSettings {

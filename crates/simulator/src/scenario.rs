@@ -8,7 +8,7 @@ use crate::driver::{DATABASE_LOST, Driver, RECOVERY_TIMEOUT, get_integer};
 use crate::erasure::check_erasure;
 use crate::executor::Simulation;
 use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
-use crate::history::Lists;
+use crate::history::{DatabaseHistory, Exposure, Lists};
 use crate::layout::{
     ADDED_REGION, REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS,
 };
@@ -150,16 +150,8 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
 /// Checks that the database accepts writes, and that its final state and its history keep the promises.
 async fn verify_database(driver: &mut Driver, name: &str) {
     let simulation = driver.simulation.clone();
-    let has_store_loss = simulation.history.borrow().find_store_loss().is_some();
-    let final_home = if has_store_loss { control::read_home(driver, name).await } else { None };
-    // The epoch shows whether the database has stayed at one home since before the loss.
-    let resting_home = final_home.filter(|home| {
-        home.epoch == 1
-            || simulation.history.borrow().find_store_loss().is_some_and(|loss| loss.homes.get(name) == Some(home))
-    });
     if let Err(failure) = driver.run_until_decided(name, &doc! {"insert": "other", "documents": [{}]}).await {
-        // Only the lost nodes may have received it.
-        let may_be_lost = has_store_loss && resting_home.is_none();
+        let may_be_lost = simulation.history.borrow().determine_exposure(name) == Exposure::AllCommits;
         assert!(may_be_lost && failure.get_code() == Some(DATABASE_LOST), "{name} fails with {failure:?}");
         driver.run_until(name, &doc! {"dropDatabase": 1}, |_| true).await;
         return simulation.count_event("DatabaseLost");
@@ -167,14 +159,11 @@ async fn verify_database(driver: &mut Driver, name: &str) {
     let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
     let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
     parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
+    let retention = simulation.get_world().layout.limits.outcome_retention_ms * MILLISECOND;
+    if let Err(problem) =
+        check_database(&simulation.history.borrow(), name, final_lists, retention, simulation.get_time())
     {
-        let history = simulation.history.borrow();
-        let loss =
-            history.find_store_loss().filter(|loss| resting_home.is_none_or(|home| loss.region == Some(&home.region)));
-        let retention = simulation.get_world().layout.limits.outcome_retention_ms * MILLISECOND;
-        if let Err(problem) = check_database(&history, name, final_lists, loss, retention, simulation.get_time()) {
-            panic!("{problem} database={name}");
-        }
+        panic!("database {name}: {problem}");
     }
     if simulation.get_world().layout.has_ttl_index {
         wait_for_expiry(driver, name).await;
@@ -204,15 +193,24 @@ async fn start_cluster(simulation: &Rc<Simulation>, faults: &[Fault]) -> Vec<Str
     driver.run_until("admin", &control::build_apply_schema(simulation), |_| true).await;
     let names: Vec<_> = (0..simulation.draw_number(1..4)).map(|index| format!("journal_{index}")).collect();
     for name in &names {
-        let command = doc! {"createDatabase": name, "region": choose_home_region(simulation), "schema": SCHEMA_NAME};
+        let first_region = choose_home_region(simulation);
+        let command = doc! {"createDatabase": name, "region": first_region, "schema": SCHEMA_NAME};
         driver.run_until("admin", &command, |_| true).await;
-        simulation.history.borrow_mut().databases.entry(name.clone()).or_default();
+        simulation
+            .history
+            .borrow_mut()
+            .databases
+            .insert(name.clone(), DatabaseHistory { first_region, ..Default::default() });
     }
     if faults.contains(&Fault::LoadSpike) {
         let names = Vec::from_iter(list_spike_databases());
         let command = doc! {"createDatabases": &names, "region": REGION_NAMES[0], "schema": SCHEMA_NAME};
         driver.run_until("admin", &command, |reply| list_documents(reply, "errors").next().is_none()).await;
-        simulation.history.borrow_mut().databases.extend(names.into_iter().map(|name| (name, Default::default())));
+        simulation.history.borrow_mut().databases.extend(
+            names
+                .into_iter()
+                .map(|name| (name, DatabaseHistory { first_region: REGION_NAMES[0], ..Default::default() })),
+        );
     }
     // A fault right after a create may make the name unknown for some seconds, which the workload does not expect.
     simulation.sleep_for(500 * MILLISECOND).await;

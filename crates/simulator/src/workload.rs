@@ -4,7 +4,7 @@ mod expiry;
 mod late_retry;
 
 use crate::driver::{DATABASE_LOST, Driver, Failure};
-use crate::history::{Attempt, Key, Lists, Operation, Outcome, Predicate, Value};
+use crate::history::{Attempt, Exposure, Key, Lists, Operation, Outcome, Predicate, Value};
 use crate::network::{MILLISECOND, SECOND};
 use bson::{Bson, Document, Uuid, doc};
 
@@ -118,15 +118,19 @@ impl Client {
         match &result {
             Ok(reply) => self.recovery_token = reply.get("recoveryToken").cloned().or(self.recovery_token.take()),
             Err(failure) => {
-                let has_store_loss = self.driver.simulation.history.borrow().find_store_loss().is_some();
-                let is_expected = |code| EXPECTED_CODES.contains(&code) || (code == DATABASE_LOST && has_store_loss);
-                assert!(failure.get_code().is_none_or(is_expected), "unexpected {failure:?}");
+                assert!(failure.get_code().is_none_or(|code| self.is_error_expected(code)), "unexpected {failure:?}");
                 if self.driver.simulation.draw_bool(0.1) {
                     self.driver.close_connection();
                 }
             }
         }
         result
+    }
+
+    fn is_error_expected(&self, code: i32) -> bool {
+        let history = self.driver.simulation.history.borrow();
+        EXPECTED_CODES.contains(&code)
+            || (code == DATABASE_LOST && history.determine_exposure(&self.database) == Exposure::AllCommits)
     }
 
     fn draw_key(&self) -> Key {

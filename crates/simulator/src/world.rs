@@ -106,6 +106,7 @@ impl World {
         tracing::info!("process starts");
         (node.machine.start_count, node.is_powered_off) = (node.machine.start_count + 1, false);
         node.machine.busy_until.set(0);
+        node.disk.set_supports_holes(layout.supports_holes);
         node.disk.set_cache_miss_probability(layout.cache_miss_probability);
         let Node { descriptor, machine, .. } = &*node;
         let front =

@@ -1,10 +1,15 @@
 //! Accounts for a quorum override, which may lose the end of the serial order, and nothing that a survivor held.
 
-use crate::history::{Attempt, Lists, Loss, Outcome};
+use crate::history::{Attempt, Lists, Outcome};
 
-/// Removes the attempts that may belong to the lost part of the history.
-pub fn remove_lost_attempts(attempts: &mut Vec<Attempt>, final_lists: &Lists, loss: &Loss) -> Result<(), String> {
-    let is_exposed = |attempt: &Attempt| attempt.end_time >= loss.start_time && attempt.start_time <= loss.end_time;
+/// Removes the attempts that may belong to the lost part of the history, which is between the two times.
+pub fn remove_lost_attempts(
+    attempts: &mut Vec<Attempt>,
+    final_lists: &Lists,
+    start_time: u64,
+    end_time: u64,
+) -> Result<(), String> {
+    let is_exposed = |attempt: &Attempt| attempt.end_time >= start_time && attempt.start_time <= end_time;
     let removed = attempts.extract_if(.., |attempt| is_exposed(attempt) && !attempt.is_applied(final_lists));
     let first_lost = removed
         .filter(|attempt| attempt.outcome == Outcome::Committed && attempt.list_appends().next().is_some())
@@ -19,7 +24,7 @@ pub fn remove_lost_attempts(attempts: &mut Vec<Attempt>, final_lists: &Lists, lo
             attempt.outcome = Outcome::Unknown;
         } else if let Some(lost) = &first_lost
             && lost.end_time < attempt.start_time
-            && attempt.end_time <= loss.end_time
+            && attempt.end_time <= end_time
         {
             return Err(format!("an override lost {lost:?}, but kept the later {attempt:?}"));
         }

@@ -1,7 +1,7 @@
 //! Loses a majority of a group for good, and follows the operator's procedure of `docs/recovery.md`.
 
 use super::{Group, Injector};
-use crate::control::{create_root_driver, read_home};
+use crate::control::{create_root_driver, read_resting_region};
 use crate::history::Loss;
 use crate::network::{MILLISECOND, NodeIndex, SECOND};
 use crate::replicas::list_replicas;
@@ -45,18 +45,16 @@ impl Injector {
         let lost_nodes = &group.nodes[..lost_count as usize];
         let survivors = Vec::from_iter(all_nodes.iter().copied().filter(|node| !lost_nodes.contains(node)));
 
-        let (mut driver, mut homes) = (create_root_driver(simulation), BTreeMap::new());
+        let (mut driver, mut resting_databases) = (create_root_driver(simulation), BTreeMap::new());
         for name in &self.moving_databases {
-            homes.extend(read_home(&mut driver, name).await.map(|home| (name.clone(), home)));
+            let time = simulation.get_time();
+            resting_databases
+                .extend(read_resting_region(&mut driver, name).await.map(|region| (name.clone(), (region, time))));
         }
         let Some(start_time) = self.wait_for_survivors(&all_nodes, &survivors).await else { return false };
         let loss_index = simulation.history.borrow().losses.len();
-        simulation.history.borrow_mut().losses.push(Loss {
-            region: group.region,
-            start_time,
-            end_time: u64::MAX,
-            homes,
-        });
+        let loss = Loss { region: group.region, start_time, end_time: u64::MAX, resting_databases };
+        simulation.history.borrow_mut().losses.push(loss);
 
         let links = self.block_links(&survivors, lost_nodes, true);
         simulation.sleep_up_to(simulation.choose_value(&[SECOND, 6 * SECOND, 6 * SECOND])).await;
