@@ -4,6 +4,7 @@ import base64
 import contextlib
 import hashlib
 import hmac
+import random
 import socket
 import struct
 from collections.abc import Iterator
@@ -206,3 +207,23 @@ def test_enforce_max_time(database: Database) -> None:
     database.entries.insert_many([{"count": 10_000} for _ in range(2000)])
     with expect_error(50, "maxTimeMS"):
         database.entries.find_one({"$expr": {"$lt": [{"$sum": {"$range": [0, "$count"]}}, 0]}}, max_time_ms=1)
+
+
+def test_serve_large_writes_beside_stalled_uploads(cluster: Cluster, database: Database) -> None:
+    with contextlib.ExitStack() as connections:
+        stalled_connections = [connections.enter_context(RawConnection(cluster)) for _ in range(40)]
+        for index, connection in enumerate(stalled_connections):
+            connection.sendall(encode_header(48_000_000 >> index // 12) + bytes(1000))
+        for length in (20_000, 15_000_000):
+            database.entries.insert_one({"text": "x" * length})
+        assert cluster.sum_metric("hearthdb_front_request_memory_bytes", "front") < 16_000_000
+
+
+def test_send_concurrent_large_replies_without_loss(cluster: Cluster, database: Database) -> None:
+    document = {"_id": 1, "body": random.Random(1).randbytes(12_000_000)}
+    database.files.insert_one(document)
+    metrics = ("hearthdb_peer_messages_dropped_total", "hearthdb_client_evictions_total")
+    initial_counts = [cluster.sum_metric(metric) for metric in metrics]
+    with ThreadPoolExecutor(60) as executor:
+        assert all(executor.map(lambda _: database.files.find_one() == document, range(60)))
+    assert [cluster.sum_metric(metric) for metric in metrics] == initial_counts

@@ -324,11 +324,12 @@ impl FrontWorker {
             }
             DataResponse::StaleTerm => self.send_operation(context, operation, route),
             DataResponse::Overloaded => self.shed_operation(context, operation),
-            // A refusal is not recorded, so it says nothing about the write's other deliveries.
+            // A refusal is not recorded, so it says nothing about the write's other deliveries. `Interrupted`
+            // promises nothing about them either, and a driver must not retry a write that `killOp` has ended.
             DataResponse::Refused { code, message }
                 if has_other_delivery
                     && matches!(operation.action, DataOperation::Write { .. })
-                    && code != ErrorCode::TransactionTooOld.get_number() =>
+                    && !matches!(ErrorCode::from_number(code), ErrorCode::TransactionTooOld | ErrorCode::Interrupted) =>
             {
                 self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));
             }
