@@ -45,9 +45,8 @@ pub struct ProbeAnswer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TermClaim {
     pub term: u64,
-    pub voters: SmallVec<[NodeId; 5]>,
-    /// The registered incarnation of each of `voters`, or the default if it has none.
-    pub incarnations: SmallVec<[Incarnation; 5]>,
+    /// Each voter with its registered incarnation, or with the default if it has none.
+    pub voters: SmallVec<[(NodeId, Incarnation); 5]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +59,10 @@ pub enum ClaimVerdict {
 }
 
 impl TermClaim {
+    pub fn iterate_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().map(|(node, _)| *node)
+    }
+
     /// Checks the claim of `leader`. `get_answer` returns a node's answer to a probe that was sent after the request
     /// arrived at the caller.
     pub fn check_answers(
@@ -68,7 +71,7 @@ impl TermClaim {
         mut get_answer: impl FnMut(NodeId) -> Option<ProbeAnswer>,
     ) -> ClaimVerdict {
         let (mut agreeing_count, mut recovered_count, mut verdict) = (0, 0, ClaimVerdict::Undecided);
-        for (&voter, &incarnation) in self.voters.iter().zip(&self.incarnations) {
+        for &(voter, incarnation) in &self.voters {
             let own_answer = ProbeAnswer { term: self.term, is_recovered: true, incarnation, leader: Some(leader) };
             match if voter == leader { Some(own_answer) } else { get_answer(voter) } {
                 Some(answer) if answer.term > self.term => verdict = ClaimVerdict::Superseded,

@@ -88,12 +88,12 @@ impl Route {
     /// Returns whether every follower in `claim` has been sent a probe since `call` began.
     pub fn is_probed_since(&self, call: CallId, responder: NodeId, claim: &TermClaim) -> bool {
         self.last_probe_id > call.0
-            && claim.voters.iter().all(|voter| *voter == responder || self.last_probed_nodes.contains(voter))
+            && claim.iterate_voters().all(|voter| voter == responder || self.last_probed_nodes.contains(&voter))
     }
 
     pub fn record_claim(&mut self, responder: NodeId, claim: &TermClaim) {
-        if claim.term >= self.leader_term && self.voters != claim.voters {
-            self.voters.clone_from(&claim.voters);
+        if claim.term >= self.leader_term && !claim.iterate_voters().eq(self.voters.iter().copied()) {
+            self.voters = claim.iterate_voters().collect();
         }
         if claim.term > self.leader_term {
             (self.leader, self.leader_term) = (Some(responder), claim.term);

@@ -114,11 +114,8 @@ impl Fixture {
     }
 
     fn deliver_claim(&mut self, from: &str, call: CallId, term: u64) {
-        let claim = TermClaim {
-            term,
-            voters: NAMES.map(NodeId::from_name)[..].into(),
-            incarnations: [INCARNATION; 3][..].into(),
-        };
+        let claim =
+            TermClaim { term, voters: NAMES.map(|name| (NodeId::from_name(name), INCARNATION)).into_iter().collect() };
         self.deliver_message(
             from,
             Message::Response {

@@ -7,7 +7,6 @@ use hearthdb_base::NodeId;
 use hearthdb_protocol::probe::{ProbeAnswer, TermClaim, is_quorum};
 use hearthdb_protocol::replication::ReplicaState;
 use hearthdb_protocol::service::WritePressure;
-use smallvec::SmallVec;
 
 impl Group {
     pub fn get_leader(&self, host: &Host) -> Option<NodeId> {
@@ -32,8 +31,10 @@ impl Group {
         let membership = self.entries.get_membership();
         let get_incarnation =
             |&voter| membership.find_registration(voter).map(|known| known.incarnation).unwrap_or_default();
-        let incarnations = membership.voters.iter().map(get_incarnation).collect();
-        TermClaim { term: self.term, voters: SmallVec::from_slice(&membership.voters), incarnations }
+        TermClaim {
+            term: self.term,
+            voters: membership.voters.iter().map(|voter| (*voter, get_incarnation(voter))).collect(),
+        }
     }
 
     pub fn get_write_pressure(&self, host: &Host) -> WritePressure {
