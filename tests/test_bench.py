@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from bson import ObjectId
 
-from harness import REGIONS, Cluster, Document, generate_name, reserve_ports, run_hearthdb
+from harness import REGIONS, Cluster, Document, generate_name, reserve_ports, run_cluster, run_hearthdb
 
 SHORT_RUN = ("run", "--rate", 100, "--seconds", 2, "--warmup-seconds", 0, "--queue-timeout-ms", 60_000)
 
@@ -96,3 +97,33 @@ def test_run_demo() -> None:
     with reserve_ports() as base_port:
         output = run_hearthdb("demo", "--base-port", base_port, "--seconds", 1).stdout
     assert all(expected in output for expected in (*REGIONS, "commits/s", "p99 ms"))
+
+
+def test_verify_accepts_only_the_drafts_with_an_unknown_outcome(tmp_path: Path) -> None:
+    with run_cluster(["us-east"], ["--fronts", 1, "--enable-test-commands"]) as cluster:
+        dataset, client = load_dataset(cluster, tmp_path), cluster.connect_client()
+        # Each commit takes effect, and its reply says that the outcome is unknown.
+        data = {"failCommands": ["commitTransaction"], "writeConcernError": {"code": 64, "errmsg": "timeout"}}
+        client.admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data=data)
+        slow_clients = ("--slow-rate", 50, "--slow-seconds", 1, "--no-reconcile")
+        dataset.run_bench("run", "--rate", 0, "--seconds", 1, "--warmup-seconds", 0, *slow_clients)
+        client.admin.command("configureFailPoint", "failCommand", mode="off")
+        profiles = [client[f"{dataset.prefix}{index}"].profile for index in range(20)]
+        profile = max(profiles, key=lambda profile: profile.count_documents({}))
+        draft = profile.find_one({"_id": {"$type": "objectId"}})
+        assert draft is not None
+        assert dataset.run_bench("verify")["count"] == 20
+        for wrong_draft in ({**draft, "_id": ObjectId()}, {**draft, "author_id": -1}):
+            profile.replace_one({"_id": wrong_draft["_id"]}, wrong_draft, upsert=True)
+            assert "wrong answer" in run_hearthdb(*dataset.arguments, "verify", check=False).stderr
+            profile.delete_one({"_id": wrong_draft["_id"]})
+        assert dataset.run_bench("verify")["count"] == 20
+
+
+def test_expensive_tenants_cause_no_failure(cluster: Cluster, dataset: Dataset) -> None:
+    tenants = ("--expensive-tenants", 2, "--expensive-size-percent", 1, "--expensive-max-time-ms", 300)
+    load = ("run", "--rate", 50, "--seconds", 8, "--warmup-seconds", 0, "--queue-timeout-ms", 60_000)
+    report = dataset.run_without_failures(*load, *tenants)
+    assert report["counters"]["expensive_completed"] > 0
+    assert {node.state for node in cluster.list_nodes()} == {"running"}
+    assert not [name for name in cluster.connect_client().list_database_names() if name.startswith("expensive_")]

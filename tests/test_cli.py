@@ -3,7 +3,11 @@
 import json
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import pytest
+from pymongo.errors import OperationFailure
 
 from harness import (
     Cluster,
@@ -94,3 +98,62 @@ def test_status_names_a_dead_store_and_an_isolated_region(private_cluster: Clust
     assert run_hearthdb(*arguments, check=False).returncode == 3
     private_cluster.kill_nodes("us-east-front-0", "us-east-front-1")
     assert check_status().returncode == 3
+
+
+def test_ambiguous_names_and_repeated_keys_change_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    prefix, path = generate_name("list"), tmp_path / "input"
+    path.write_text(f"{prefix}_1\u200b\n{prefix}_2,eu-west\n{prefix}_3\n")
+    arguments = ["--file", path, "--dir", cluster.directory]
+    result = run_hearthdb("create-database", "--region", "us-east", *arguments, check=False)
+    assert result.returncode == 1 and re.search(r"(?s)line 1: .*U\+200B.*line 2: .*','", result.stderr)
+    assert [item["name"] for item in run_json_command(cluster, "list-databases", "--prefix", prefix)] == [f"{prefix}_3"]
+    assert "line 1" in run_hearthdb("backup", "--output", tmp_path / "backup", *arguments, check=False).stderr
+
+    path.write_text('{"notes": {"validator": {"day": {"$gt": 0},\n"day": {"$lt": 8}}}}')
+    assert 'line 2: the key "day" is repeated' in run_hearthdb("apply-schema", prefix, *arguments, check=False).stderr
+    assert run_json_command(cluster, "list-schemas", "--prefix", prefix) == []
+
+
+def test_failed_schema_adoption_is_listed_and_fails_the_check(cluster: Cluster, tmp_path: Path) -> None:
+    schema, path = generate_name("schema"), tmp_path / "schema.json"
+
+    def apply_schema(definition: Document, expected_version: int) -> int:
+        path.write_text(json.dumps({"notes": definition}))
+        arguments = ["--file", path, "--expected-version", expected_version, "--dir", cluster.directory]
+        return run_hearthdb("apply-schema", schema, *arguments, check=False).returncode
+
+    def check_status() -> subprocess.CompletedProcess[str]:
+        database.notes.find_one()
+        return run_hearthdb("status", "--check", "--dir", cluster.directory, check=False)
+
+    assert apply_schema({}, 0) == 0
+    database = cluster.create_database(schema=schema)
+    database.notes.insert_many([{"title": "same"}, {"title": "same"}])
+    unique_title = {"indexes": [{"key": {"title": 1}, "name": "by_title", "unique": True}]}
+    assert [apply_schema(unique_title, version) for version in (0, 2, 1)] == [1, 1, 0]
+    wait_until(lambda: database.name in check_status().stdout, "the status lists the database")
+    assert check_status().returncode == 1
+    [failure] = run_json_command(cluster, "list-schema-failures")
+    assert (failure["database"], failure["adoptedVersion"], failure["failedVersion"]) == (database.name, 1, 2)
+    database.notes.delete_one({})
+    wait_until(lambda: check_status().returncode == 0, "the database has adopted version 2")
+
+
+def test_slow_operation_is_listed_and_killed(cluster: Cluster) -> None:
+    database = cluster.create_database()
+    database.notes.insert_many({} for _ in range(2000))
+    join = {"$lookup": {"from": "notes", "let": {"id": "$_id"}, "as": "notes", "pipeline": [{"$count": "count"}]}}
+    slow_filter = {"$expr": {"$in": ["$$id", {"$range": [0, 100_000]}]}}
+    join["$lookup"]["pipeline"].insert(0, {"$match": slow_filter})  # type: ignore[attr-defined]
+
+    def find_item(field: str, value: str, *arguments: object) -> Document | None:
+        return next((item for item in run_json_command(cluster, *arguments) if item.get(field) == value), None)
+
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(database.command, "aggregate", "notes", pipeline=[join], cursor={}, comment="report")
+        operation = wait_until(lambda: find_item("comment", "report", "list-operations"), "the operation is listed")
+        assert f"{database.name}.notes" in run_hearthdb("list-operations", "--dir", cluster.directory).stdout
+        wait_until(lambda: find_item("name", database.name, "list-top-databases", "--limit", 1), "it uses the most CPU")
+        assert run_json_command(cluster, "kill-operation", operation["opid"]) == [{"killed": True}]
+        with pytest.raises(OperationFailure, match="Interrupted"):
+            result.result()

@@ -222,3 +222,14 @@ def test_restore_into_a_partitioned_region_changes_nothing(private_cluster: Clus
     assert "ap-south" in failure["errmsg"]
     private_cluster.heal_network()
     assert (get_home(database), database.notes.distinct("_id")) == ("us-east", ["live"])
+
+
+def test_backup_may_outlast_the_transaction_timeout(tmp_path: Path) -> None:
+    arguments = ["--rtt-ms", "150-150", "--set", "limits.max_transaction_duration_ms=3000"]
+    with run_cluster(["us-east", "eu-west"], arguments) as cluster:
+        database = cluster.create_database("eu-west")
+        # Each collection takes two round trips from us-east, so the snapshot is open for more than 4 s.
+        for index in range(14):
+            database[f"notes_{index}"].insert_one({})
+        result = run_hearthdb("backup", "--all", "--output", tmp_path / "backup", "--uri", cluster.get_uri(), "--json")
+        assert json.loads(result.stdout)["documents"] == 14

@@ -85,6 +85,7 @@ fn print_rows(
     } else {
         print_table(columns, list_documents(reply, field).map(format_row))?;
     }
+    ensure!(reply.get_bool("truncated").ok() != Some(true), "the list is truncated; narrow it with --min-seconds");
     let has_errors = reply.get_array("errors").is_ok_and(|errors| !errors.is_empty());
     ensure!(!has_errors, "the list is incomplete: {}", format_value(reply.get("errors")));
     Ok(())

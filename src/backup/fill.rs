@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A larger document is inserted alone. A batch of this size has fewer than `maxWriteBatchSize` documents.
 const MAX_BATCH_BYTES: usize = 512 << 10;
-const MAX_BATCHES_IN_FLIGHT_PER_DATABASE: usize = 8;
+const MAX_BATCHES_IN_FLIGHT_PER_DATABASE: usize = 32;
 /// For all databases together. At a round trip of 150 ms, this allows 200 MB/s.
 pub const MAX_BYTES_IN_FLIGHT: usize = 32 << 20;
 

@@ -1,10 +1,11 @@
 //! Database names from the command line and from a file with one name per line.
 
 use super::{check_characters, open_text_file};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
+use std::collections::BTreeSet;
 use std::io::{self, BufRead};
 use std::path::PathBuf;
 
@@ -71,8 +72,11 @@ impl DatabaseNames {
     }
 
     /// Returns the distinct names, or the first invalid one as an error.
-    pub fn collect_names(&self) -> anyhow::Result<std::collections::BTreeSet<String>> {
-        self.read_names()?.map(|name| Ok(name??)).collect()
+    pub fn collect_names(&self) -> anyhow::Result<BTreeSet<String>> {
+        let names = self.read_names()?.map(|name| Ok(name??)).collect::<anyhow::Result<BTreeSet<_>>>()?;
+        // A failed export leaves an empty file, which must not look like a successful backup.
+        ensure!(!names.is_empty(), "--file contains no name");
+        Ok(names)
     }
 
     /// Returns `None` if the names come from a pipe, which can be read only once.

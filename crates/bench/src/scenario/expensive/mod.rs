@@ -1,8 +1,8 @@
 //! Expensive tenants: seeded statements and transactions that need much time or memory, beside the steady load.
 //!
 //! Each tenant is a user with one database that its clients share, and a scratch database per client. The run creates
-//! and drops them. The tenants have their own generator threads,
-//! so that building a request of 15 MB does not delay the measurement of the bystanders.
+//! and drops them. The tenants have their own generator threads, so
+//! that building a request of 15 MB does not delay the measurement of the bystanders.
 //!
 //! The server may complete or reject an operation. Only a lost connection, a missing reply or an error that reports an
 //! outage is a failure.
