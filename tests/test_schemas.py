@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from control import connect_regions, expect_error
+from control import PASSWORD, connect_regions, create_user, expect_error
 from counter_writers import run_counter_writers
 from harness import REGIONS, Client, Cluster, Database, Document, generate_name, wait_until
 
@@ -46,20 +46,35 @@ def test_change_active_idle_and_moving_databases(cluster: Cluster) -> None:
     unrelated.entries.insert_one({"mood": {"score": 11}})
 
 
-def test_violated_unique_index_keeps_the_old_version(cluster: Cluster) -> None:
+def test_violated_unique_index_is_listed_and_the_validators_apply(cluster: Cluster) -> None:
     client, schema = cluster.connect_client(), generate_name("schema")
     apply_schema(client, schema, 10, {"key": {"created_at": -1}, "name": "by_time"})
     database = cluster.create_database(schema=schema)
-    database.entries.insert_many([{"_id": 0, "day": 1}, {"_id": 1, "day": 1}])
+    database.entries.insert_many([{"_id": 0, "day": "private"}, {"_id": 1, "day": "private"}])
     apply_schema(client, schema, 5, {"key": {"day": 1}, "name": "by_day", "unique": True})
 
-    assert "by_day" in wait_until(lambda: describe_after_use(database).get("schemaError"), "the adoption has failed")
+    def list_failures() -> list[Document]:
+        return list(client.admin.command("listSchemaFailures", prefix=database.name)["failures"])
+
+    assert "private" in wait_until(lambda: describe_after_use(database).get("schemaError"), "the adoption has failed")
     assert describe_after_use(database)["schemaVersion"] == 1
+    assert set(database.entries.index_information()) == {"_id_", "by_time"}
+    with expect_error(121):
+        database.entries.insert_one({"mood": {"score": 9}})
     assert cluster.sum_metric("hearthdb_schema_adoption_failures_total", "store") >= 1
-    database.entries.update_one({"_id": 1}, {"$set": {"day": 2, "mood": {"score": 9}}})
+    [failure] = wait_until(list_failures, "the failure is listed")
+    assert (failure["schema"], failure["adoptedVersion"], failure["failedVersion"]) == (schema, 1, 2)
+    assert failure["reason"].endswith("index: by_day")
+    assert client.admin.command("describeCatalog")["schemaFailureCount"] >= 1
+    monitor = cluster.connect_client(username=create_user(client, "clusterMonitor", "admin"), password=PASSWORD)
+    assert monitor.admin.command("describeDatabase", database.name)["schemaError"] == "cannot adopt version 2"
+
+    client.admin.command("moveDatabase", database.name, toRegion=REGIONS[1])
+    database.entries.update_one({"_id": 1}, {"$set": {"day": 2}})
     wait_until(lambda: describe_after_use(database)["schemaVersion"] == 2, "the corrected database adopts the schema")
     with expect_error(11000):
         database.entries.insert_one({"day": 2})
+    wait_until(lambda: not list_failures(), "the failure is no longer listed")
 
 
 def test_large_schema(cluster: Cluster) -> None:

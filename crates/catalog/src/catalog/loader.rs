@@ -145,6 +145,9 @@ impl ServiceLoader for CatalogLoader {
             let roles = vec![RoleGrant { role: Role::Root, database_pattern: "admin".to_owned() }];
             catalog.insert_user(&self.settings.root_user_name, self.settings.root_verifier.clone(), roles, None);
         }
+        if catalog.state.applied_metadata.has_lost_commits {
+            catalog.propose_commit(context);
+        }
         Box::new(catalog)
     }
 }
@@ -189,8 +192,5 @@ impl Catalog {
         );
         metadata.move_count = running_moves.len() as u64;
         metadata.has_lost_commits = false;
-        // The stored outcomes wait for positions in the feeds that may belong to another history.
-        self.start_generation();
-        self.start_generation();
     }
 }

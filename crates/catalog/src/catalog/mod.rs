@@ -266,11 +266,6 @@ impl Catalog {
         self.acknowledge_control_changes(context);
     }
 
-    fn start_generation(&mut self) {
-        self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
-        self.state.metadata.generation += 1;
-    }
-
     fn handle_tick(&mut self, context: &mut dyn LeaderContext, now: Instant) {
         self.regions.send_pushes(context, &self.state, self.ordering.get_last_position(), PerFeed::default());
         self.regions.refresh_shards(context);
@@ -300,7 +295,8 @@ impl Catalog {
         self.expire_staged_databases(context);
         if now >= self.next_generation_time {
             self.next_generation_time = now + GENERATION_DURATION;
-            self.start_generation();
+            self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
+            self.state.metadata.generation += 1;
         }
         record_metrics(&self.get_status(now));
     }

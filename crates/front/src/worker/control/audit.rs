@@ -56,9 +56,9 @@ impl AuditRecord {
     pub fn log_outcome(&self, result: &ReplyFields) {
         let item_errors = result.as_ref().ok().and_then(|fields| fields.get_array("errors").ok());
         tracing::info!(
-            user = ?self.user_name,
-            command = %self.command_name,
-            database = ?self.database_name,
+            user = self.user_name,
+            command = self.command_name,
+            database = self.database_name,
             outcome = %result.as_ref().map_or_else(|error| error.code.get_name(), |_| "ok".into()),
             failed_item_count = item_errors.map(|errors| errors.into_iter().count()),
             arguments = %self.arguments,
