@@ -233,6 +233,8 @@ impl<T> Router<T> {
             TopologyVerdict::Replace => self.forget_regions(topology),
             TopologyVerdict::Adopt => {}
         }
+        let get_own_name = |topology: &Topology| Some(topology.get_region(self.own_region?)?.name.clone());
+        assert_eq!(get_own_name(topology), get_own_name(&self.topology), "the id of the node's region has changed");
         self.topology = topology.clone();
         self.register_topology(context);
     }
@@ -362,9 +364,8 @@ impl<T> Router<T> {
     }
 
     fn complete_call(&mut self, id: CallId, result: Result<Response, CallError>) {
-        if let Some(call) = self.calls.remove(&id) {
-            self.completions.push_back(call.into_completion(result));
-        }
+        let call = self.calls.remove(&id).unwrap_or_else(|| panic!("call {id:?} completes a second time"));
+        self.completions.push_back(call.into_completion(result));
     }
 
     /// Applies `update` to a route from whose region an answer has arrived, and reacts to a change of its leader.

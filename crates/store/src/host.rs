@@ -132,6 +132,18 @@ impl Host {
         Ok(host)
     }
 
+    /// Must not be called while replication has events that the worker has not handled.
+    pub fn assert_invariants(&self) {
+        let logged_shards = self.replication.list_shards();
+        assert!(
+            self.replicas.keys().eq(&logged_shards)
+                && !logged_shards.iter().any(|shard| self.orphaned_shards.contains(shard)),
+            "the engine and the log hold different shards: replicas={:?} logged={logged_shards:?} orphaned={:?}",
+            self.replicas.keys(),
+            self.orphaned_shards
+        );
+    }
+
     /// Checks that the configuration gives the node's region the id of the shards in its data directory.
     pub fn check_stored_region(&self, mut stored_shards: impl Iterator<Item = ShardId>) -> io::Result<()> {
         let Some(shard) = stored_shards.find(|shard| shard.region != self.region) else { return Ok(()) };

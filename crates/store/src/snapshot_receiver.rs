@@ -23,6 +23,8 @@ struct Import {
     /// Chunks within the window that arrived early, or while the engine had no room.
     waiting_chunks: BTreeMap<u64, SnapshotChunk>,
     is_installing: bool,
+    /// The applied index of the replica, if there is one, when the installation began.
+    replaced_index: Option<u64>,
     last_chunk_time: Instant,
 }
 
@@ -58,6 +60,7 @@ impl SnapshotReceiver {
             next_index: 0,
             waiting_chunks: BTreeMap::new(),
             is_installing: false,
+            replaced_index: None,
             last_chunk_time: now,
         });
         import.last_chunk_time = now;
@@ -90,6 +93,19 @@ impl SnapshotReceiver {
         }
     }
 
+    /// Called at the end of an installation, before the replica takes the snapshot's index.
+    pub fn assert_no_entry_applied(&self, host: &Host, shard: ShardId) {
+        if let Some(import) = self.imports.get(&shard).filter(|import| import.is_installing)
+            && let Some(replaced_index) = import.replaced_index
+        {
+            assert_eq!(
+                get_applied_index(host, shard),
+                Some(replaced_index),
+                "shard {shard} changed during an installation"
+            );
+        }
+    }
+
     /// Handles `EngineEvent::ImportInstalled`. Returns false if the log cannot continue from the installed data.
     pub fn finish_installation(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) -> bool {
         let Some(import) = self.imports.get(&shard).filter(|import| import.is_installing) else { return false };
@@ -102,6 +118,10 @@ impl SnapshotReceiver {
         self.imports.remove(&shard);
         true
     }
+}
+
+fn get_applied_index(host: &Host, shard: ShardId) -> Option<u64> {
+    host.replicas.get(&shard).map(|replica| replica.applied_index)
 }
 
 impl Import {
@@ -128,6 +148,7 @@ impl Import {
             } else if host.replication.can_install_snapshot(shard, &self.metadata) {
                 host.engine.finish_import(shard, create_checkpoint(&self.metadata));
                 self.is_installing = true;
+                self.replaced_index = get_applied_index(host, shard);
             } else {
                 return Err("the replica no longer needs the snapshot".to_owned());
             }

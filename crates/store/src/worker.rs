@@ -231,6 +231,7 @@ impl StoreWorker {
                     host.replication.record_checkpoint(shard, checkpoint.applied_index);
                 }
                 EngineEvent::ImportInstalled { shard, checkpoint } => {
+                    self.snapshot_receiver.assert_no_entry_applied(host, shard);
                     self.leaders.stop_service(context, host, shard);
                     host.register_replica(shard, checkpoint.applied_index);
                     if !self.snapshot_receiver.finish_installation(context, host, shard) {
@@ -323,6 +324,7 @@ impl Worker for StoreWorker {
 
         let now = context.get_time();
         if now >= self.next_tick_time {
+            self.host.assert_invariants();
             self.handle_tick(context, now);
         }
         let host = &mut self.host;
