@@ -1,7 +1,6 @@
 """Starts local clusters of real processes for tests, and injects faults into them."""
 
 import contextlib
-import fcntl
 import json
 import os
 import signal
@@ -80,14 +79,13 @@ def is_port_free(port: int) -> bool:
 
 @contextlib.contextmanager
 def reserve_ports() -> Iterator[int]:
-    """Yields a base port whose `PORT_OFFSETS` are free. A file lock excludes other test processes."""
+    """Yields a base port whose `PORT_OFFSETS` are free. An abstract socket excludes other test processes."""
     with contextlib.ExitStack() as reservation:
 
         def try_each_range() -> int | None:
             for base_port in BASE_PORTS:
-                lock_path = Path(tempfile.gettempdir(), f"hearthdb-test-{os.getuid()}-{base_port}.lock")
-                with contextlib.suppress(BlockingIOError):
-                    fcntl.flock(reservation.enter_context(lock_path.open("w")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                with contextlib.suppress(OSError):
+                    reservation.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0hearthdb-test-{base_port}")
                     if all(is_port_free(base_port + offset) for offset in PORT_OFFSETS):
                         return base_port
                 reservation.close()
