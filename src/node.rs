@@ -177,7 +177,7 @@ fn build_options(config: &NodeConfig, Membership { node, .. }: &Membership) -> R
         cluster_secret: load_cluster_secret(config)?,
         tls: config.tls.as_ref().map(TlsContext::load).transpose().map_err(|error| KeyError::new("tls", error))?,
         network_conditions_file: config.network_conditions_file.clone(),
-        settings: config.runtime.clone(),
+        settings: config.runtime.clone().apply_memory_budget(config.storage.memory_budget_bytes),
     })
 }
 

@@ -8,7 +8,7 @@ mod queue;
 use crate::clock;
 use crate::inbox::{Command, Inbox};
 
-use crate::settings::RuntimeSettings;
+use crate::settings::{MAX_DEFAULT_READ_THREADS, RuntimeSettings};
 use hearthdb_base::{DatabaseId, Job, JobClass, JobId, WorkClock};
 use queue::JobQueue;
 use rustix::time::{ClockId, clock_gettime};
@@ -44,7 +44,7 @@ pub struct JobPools {
 impl JobPools {
     /// Returns an unbounded sequence with one item per worker.
     pub fn create_for_workers(settings: &RuntimeSettings) -> impl Iterator<Item = Self> + use<> {
-        let read = JobPool::new("read", settings.read_threads, 1, 0);
+        let read = JobPool::new("read", settings.read_threads.unwrap_or(MAX_DEFAULT_READ_THREADS), 1, 0);
         let query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, QUERY_NICE_INCREMENT);
         let background = JobPool::new("background", settings.background_threads, 1, BACKGROUND_NICE_INCREMENT);
         let drop = JobPool::new("drop", settings.background_threads, 1, BACKGROUND_NICE_INCREMENT);

@@ -3,6 +3,10 @@
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU16;
 
+pub(crate) const MAX_DEFAULT_READ_THREADS: NonZeroU16 = NonZeroU16::new(64).unwrap();
+const MIN_DEFAULT_READ_THREADS: usize = 8;
+const BUDGET_BYTES_PER_READ_THREAD: usize = 32 << 20;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
@@ -11,9 +15,19 @@ pub struct RuntimeSettings {
     /// Unsent replies of one worker thread. Above this bound, the clients that stalled first are disconnected.
     pub max_client_output_bytes: usize,
     /// The maximum number of concurrent disk reads. Like all job threads, these start on demand.
-    pub read_threads: NonZeroU16,
+    /// `None` follows the memory budget, because the allocator keeps about 5 MiB per thread.
+    pub read_threads: Option<NonZeroU16>,
     pub query_threads: NonZeroU16,
     pub background_threads: NonZeroU16,
+}
+
+impl RuntimeSettings {
+    /// Sets the keys whose defaults depend on `storage.memory_budget_bytes`.
+    pub fn apply_memory_budget(self, budget_bytes: usize) -> Self {
+        let thread_count = (budget_bytes / BUDGET_BYTES_PER_READ_THREAD)
+            .clamp(MIN_DEFAULT_READ_THREADS, MAX_DEFAULT_READ_THREADS.get().into());
+        Self { read_threads: self.read_threads.or(NonZeroU16::new(thread_count as u16)), ..self }
+    }
 }
 
 impl Default for RuntimeSettings {
@@ -22,7 +36,7 @@ impl Default for RuntimeSettings {
             Self {
                 max_batch_interval_us: 300,
                 max_client_output_bytes: 512 << 20,
-                read_threads: NonZeroU16::new(64).unwrap(),
+                read_threads: None,
                 query_threads: NonZeroU16::new(16).unwrap(),
                 background_threads: NonZeroU16::new(8).unwrap(),
             }
