@@ -33,12 +33,13 @@ produces a violation.
 | Nodes | Voters | Campaigns | Entries | Restarts | Second instances | States, no violation |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3 | 3 | 2 | 2 | 0 | 1 | 145,087 |
+| 5 | 5 | 2 | 2 | 0 | 1 | 2,957,743 |
 | 3 | 3 | 2 | 2 | 1 | 1 | 6,093,189 |
 | 3 | 3 | 3 | 2 | 0 | 1 | 9,259,122 |
 | 3 | 3 | 2 | 3 | 0 | 2 | 18,332,241 |
 | 4 | 3 | 2 | 2 | 0 | 1 | 21,099,697 |
 
-Searches with three campaigns and two second instances, and with five voters and two second instances, did not finish in
+Larger searches, such as two second instances with three campaigns or with five voters, did not finish in
 400 s. 4,000 random schedules with second instances pass, and 4,000 without them never report a supersession.
 
 A claim grows by 8 bytes per voter and a probe answer by 8 bytes. The effect on throughput was not measured.

@@ -12,7 +12,7 @@ use crate::state::{KEYSPACE, Record, RegionConfig, RegionState, read_records};
 use crate::status::describe_region;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, WorkerReport};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, Reservation, WorkerReport};
 use hearthdb_protocol::region_map::{RegionMap, StoreRecord, Versioned};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
 use hearthdb_protocol::topology::NodeDescriptor;
@@ -46,6 +46,9 @@ pub struct PlacementService {
     round_index: usize,
     last_decision_round_index: usize,
     min_new_shard_index: u32,
+    reservation_count: u64,
+    /// The reservation of the last change in this term.
+    executed_reservation: Reservation,
 }
 
 impl PlacementService {
@@ -62,6 +65,8 @@ impl PlacementService {
             round_index: 0,
             last_decision_round_index: 0,
             min_new_shard_index: 0,
+            reservation_count: 0,
+            executed_reservation: (0, 0),
         }
     }
 
@@ -128,6 +133,19 @@ impl PlacementService {
             (PlacementRequest::ListOpenShards, _) if self.state.config.is_some() => Ok(self.list_open_shards()),
             (PlacementRequest::Describe, _) if self.is_loaded && has_reports => {
                 Ok(PlacementResponse::Described(Box::new(describe_region(&self.state, &self.liveness))))
+            }
+            (PlacementRequest::ReserveChange, _) => {
+                self.reservation_count += 1;
+                let response = PlacementResponse::Reserved((context.get_term(), self.reservation_count));
+                return context.send_unconfirmed_response(caller, Response::Placement(response));
+            }
+            // It matches only when the change would not be deferred, so the order holds at its execution.
+            (PlacementRequest::ChangeInOrder { reservation, change }, Some(_)) => {
+                if reservation.0 == context.get_term() && reservation >= self.executed_reservation {
+                    self.executed_reservation = reservation;
+                    return self.dispatch_request(context, caller, *change);
+                }
+                Ok(PlacementResponse::Outdated)
             }
             (PlacementRequest::SetDecommissioned { store, is_decommissioned }, Some(config)) => {
                 return self.commit_change(context, caller, self.plan_decommission(config, &store, is_decommissioned));

@@ -72,6 +72,9 @@ pub enum LifecycleOperation {
     Describe {
         epoch: u64,
     },
+    /// Lists the unreleased copies in one page of the shard's records, which starts at the request's database id.
+    /// Answered with `RetiredCopies`.
+    ListRetiredCopies,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +87,21 @@ pub enum LifecycleResponse {
     Moved(Home),
     NotHere,
     Described(DatabaseStatus),
+    RetiredCopies {
+        copies: Vec<RetiredCopy>,
+        /// The start of the next page. `None` on the last page.
+        next_database: Option<DatabaseId>,
+    },
+}
+
+/// The copy that served `epoch`, which the source of a move keeps until `Release`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredCopy {
+    pub database: DatabaseId,
+    pub name: String,
+    pub epoch: u64,
+    /// The newest home that the shard knows.
+    pub home: Home,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,7 +20,15 @@ pub enum PlacementRequest {
     SetReplicaCount { replica_count: u32 },
     /// Adds data shards until the region has `shard_count`. Answered with `Done` once recorded, or with `Refused`.
     SetMinShardCount { shard_count: u32 },
+    /// Answered with `Reserved`.
+    ReserveChange,
+    /// Makes `change` like a request of its own, unless a change with a later reservation has been made or the leader
+    /// has changed. Then it is answered with `Outdated`, so that a delayed change never undoes a later one.
+    ChangeInOrder { reservation: Reservation, change: Box<PlacementRequest> },
 }
+
+/// The placement leader's term, and a counter within it.
+pub type Reservation = (u64, u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PlacementResponse {
@@ -33,6 +41,9 @@ pub enum PlacementResponse {
     },
     Described(Box<RegionStatus>),
     Done,
+    Reserved(Reservation),
+    /// This delivery had no effect. The change needs a new reservation.
+    Outdated,
     /// The request had no effect; `reason` is for the operator.
     Refused {
         reason: String,

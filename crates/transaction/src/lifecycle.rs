@@ -11,16 +11,31 @@ pub(crate) use ownership::{OwnershipCheck, build_absence_response};
 pub use sweep::OverriddenDataService;
 
 use crate::database::Database;
-use crate::record::{DatabaseRecord, RECORD_KEYSPACE, Residence};
+use crate::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
 use crate::serving::ServingCopy;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, read_or_prefetch};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, RetiredCopy};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::Caller;
 use hearthdb_protocol::transfer::AttemptId;
 use std::ops::Range;
+
+/// The worker's thread decodes a page, so it is small.
+const LISTED_RECORD_COUNT: usize = 256;
+
+fn list_retired_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocked> {
+    let (snapshot, first_database) = (shard.context.get_snapshot(RECORD_KEYSPACE), shard.database);
+    let page = read_or_prefetch(&snapshot, move |snapshot, mode| {
+        scan_records(&**snapshot, first_database, LISTED_RECORD_COUNT, mode)
+    })?;
+    let copies = page.records.into_iter().filter_map(|(database, record)| {
+        let (epoch, home) = (record.retired?.epoch, record.get_home(shard.context.get_shard())?);
+        Some(RetiredCopy { database, name: record.name, epoch, home })
+    });
+    Ok(LifecycleResponse::RetiredCopies { copies: copies.collect(), next_database: page.next_database })
+}
 
 impl Database {
     pub fn load_record(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
@@ -91,6 +106,7 @@ impl Database {
             LifecycleOperation::Release { source_epoch } => self.update_record(shard, |record| {
                 record.retired.take_if(|copy| copy.epoch <= source_epoch);
             })?,
+            LifecycleOperation::ListRetiredCopies => response = list_retired_copies(shard)?,
             LifecycleOperation::Discard { move_id } => self.cancel_move(shard, move_id)?,
             LifecycleOperation::CancelMove { move_id, source_epoch } => match self.check_source(shard, source_epoch)? {
                 Some(outcome) => response = outcome,

@@ -134,9 +134,18 @@ pub(crate) fn read_record_page(
     first_database: DatabaseId,
     max_count: usize,
 ) -> Result<RecordPage, ReadError> {
+    scan_records(snapshot, first_database, max_count, ReadMode::Blocking)
+}
+
+pub(crate) fn scan_records(
+    snapshot: &dyn Snapshot,
+    first_database: DatabaseId,
+    max_count: usize,
+    mode: ReadMode,
+) -> Result<RecordPage, ReadError> {
     let (start, mut rows) = (DatabaseRecord::build_key(first_database), Vec::new());
     let range = ScanRange { start: &start, end: &[u8::MAX; 9], is_reverse: false, limit: max_count + 1 };
-    snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
+    snapshot.scan(range, mode, &mut rows)?;
     let parse_key =
         |key: &[u8]| DatabaseId(u64::from_be_bytes(key.try_into().expect("a record's key is a database id")));
     let records =

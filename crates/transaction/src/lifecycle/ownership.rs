@@ -4,7 +4,7 @@
 //! every ended operation. Only the target knows the outcome of a move that is still running, so it is asked next.
 //!
 //! # Invariants
-//! - No task runs while the record holds a copy and `checked_override_term` is before the shard's last override. That
+//! - No task uses the database while the record holds a copy and `checked_override_term` is before the shard's last override. That
 //!   includes a record that is created afterwards, whose request may be a delayed duplicate.
 //! - The check ends with one record change, so a later leader either has its result or repeats it.
 
@@ -87,7 +87,8 @@ impl Database {
 
     /// Returns whether the task may run. After `false` it has ended.
     pub fn check_ownership(&mut self, shard: &mut Shard<'_>, task: &TaskKind) -> Result<bool, Blocked> {
-        if !self.is_unchecked(shard) {
+        // A listing reports only decided moves, and the catalog may need it before it can answer a check.
+        if !self.is_unchecked(shard) || matches!(task, TaskKind::Lifecycle(_, LifecycleOperation::ListRetiredCopies)) {
             return Ok(true);
         }
         match &self.ownership_check {

@@ -6,7 +6,7 @@ use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataResponse, Home};
-use hearthdb_protocol::lifecycle::{LifecycleOperation, MoveId};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, RetiredCopy};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::ShardService;
@@ -150,4 +150,25 @@ fn keep_little_bulk_data_unapplied_at_the_target() {
     }
     assert!(target.context.applied_bytes > 2_500_000);
     assert!(callers.iter().all(|caller| target.context.responses.contains_key(caller)));
+}
+
+#[test]
+fn list_a_retired_copy_until_it_is_released() {
+    let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
+    start_move(source, target, 1);
+    let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    deliver_response(source, prepared);
+    let home = Home { shard: target.context.shard, epoch: 2 };
+    for expected in
+        [vec![RetiredCopy { database: source.database, name: "user_42".into(), epoch: 1, home }], Vec::new()]
+    {
+        let caller = source.send_lifecycle(LifecycleOperation::ListRetiredCopies);
+        source.send_lifecycle(LifecycleOperation::Release { source_epoch: 1 });
+        source.run_until_idle();
+        let response = &source.context.responses[&caller].0;
+        assert!(
+            matches!(response, Response::Lifecycle(LifecycleResponse::RetiredCopies { copies, next_database: None }) if *copies == expected),
+            "{response:?}"
+        );
+    }
 }
