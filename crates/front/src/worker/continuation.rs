@@ -70,7 +70,17 @@ impl Continuations {
         compute: impl FnOnce() -> T + Send + 'static,
         resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, T) + 'static,
     ) {
-        let job = context.spawn_job(Job::new(JobClass::Query, compute));
+        self.await_job_of_class(context, JobClass::Query, compute, resume);
+    }
+
+    pub fn await_job_of_class<T: Send + 'static>(
+        &mut self,
+        context: &mut dyn Context,
+        class: JobClass,
+        compute: impl FnOnce() -> T + Send + 'static,
+        resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, T) + 'static,
+    ) {
+        let job = context.spawn_job(Job::new(class, compute));
         let downcast = |output: JobOutput| *output.downcast().expect("a job's output has the type of its closure");
         self.jobs.insert(job, Box::new(move |worker, context, output| resume(worker, context, downcast(output))));
     }

@@ -15,6 +15,7 @@ use crate::input_buffer::BufferedMessage;
 use crate::operation_listing::find_current_op_stage;
 use crate::wire::ReplyHeader;
 use bson::raw::RawDocumentBuf;
+use hearthdb_base::JobClass;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, User};
 use hearthdb_protocol::worker::{ConnectionId, Context};
@@ -22,10 +23,14 @@ use hearthdb_query::{CommandClass, classify_command};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A larger message is validated and copied by a job. This size takes up to about 200 microseconds.
+/// A larger message is validated and copied by a job.
 const MAX_INLINE_MESSAGE_BYTES: usize = 64 << 10;
+/// Up to this size that job is short, and uses the read threads, so that it does not queue behind much larger messages.
+const MAX_SHORT_JOB_MESSAGE_BYTES: usize = 1 << 20;
 /// Bounds the work of a command that the worker's thread runs by itself. `endSessions` takes 10,000 ids of 40 bytes.
 const MAX_LOCAL_COMMAND_BYTES: usize = 512 << 10;
+/// The same for a control command of a user who administers no other users. A schema has up to 1 MiB.
+const MAX_TENANT_CONTROL_COMMAND_BYTES: usize = 2 << 20;
 
 /// The fields of a successful reply, other than `ok`.
 pub type ReplyFields = Result<RawDocumentBuf, CommandError>;
@@ -110,15 +115,13 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
     }
 }
 
-fn check_command_size(command: &Command<'_>, handler: Handler) -> Result<(), Failure> {
-    let length = command.body.as_bytes().len();
-    match handler {
-        Handler::Authenticated(AuthenticatedHandler::Statement(_) | AuthenticatedHandler::Control(..)) => Ok(()),
-        _ if length <= MAX_LOCAL_COMMAND_BYTES => Ok(()),
-        _ => {
-            let message = format!("{} has {length} bytes, above its limit of {MAX_LOCAL_COMMAND_BYTES}", command.name);
-            Err(Failure::new(ErrorCode::InvalidLength, message))
-        }
+fn check_command_size(command: &Command<'_>, max_length: usize) -> Result<(), Failure> {
+    match command.body.as_bytes().len() {
+        length if length <= max_length => Ok(()),
+        length => Err(Failure::new(
+            ErrorCode::InvalidLength,
+            format!("{} has {length} bytes, above its limit of {max_length}", command.name),
+        )),
     }
 }
 
@@ -161,15 +164,22 @@ impl FrontWorker {
         {
             return self.dispatch_parsed_command(context, request, Command::parse(message));
         }
+        let length = blocks.iter().map(|block| block.len()).sum();
+        let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
         let parse_message = move || {
-            let mut message = Vec::with_capacity(blocks.iter().map(|block| block.len()).sum());
+            let mut message = Vec::with_capacity(length);
             blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
             Command::parse(&message).map(Command::detach)
         };
-        self.continuations.await_job(context, parse_message, move |worker, context, result| match result {
-            Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
-            Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
-        });
+        self.continuations.await_job_of_class(
+            context,
+            class,
+            parse_message,
+            move |worker, context, result| match result {
+                Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
+                Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
+            },
+        );
     }
 
     /// Makes the message that starts with `prefix` the connection's request in progress.
@@ -235,7 +245,12 @@ impl FrontWorker {
         let handler = find_handler(&command, self.shared.settings.options.enable_test_commands)
             .ok_or_else(|| Failure::new(ErrorCode::CommandNotFound, format!("no such command: '{name:.100}'")))?;
         request.kind = classify_request(handler, command.role);
-        check_command_size(&command, handler)?;
+        if !matches!(
+            handler,
+            Handler::Authenticated(AuthenticatedHandler::Statement(_) | AuthenticatedHandler::Control(..))
+        ) {
+            check_command_size(&command, MAX_LOCAL_COMMAND_BYTES)?;
+        }
         if should_check_fail_point && let Some((delay, fault)) = self.trigger_fail_point(request, name) {
             self.inject_fault(*request, command.detach(), delay, fault);
             return Ok(());
@@ -301,6 +316,9 @@ impl FrontWorker {
                 return start_command(self, context, *request, &user, &command);
             }
             AuthenticatedHandler::Control(_, start_command) => {
+                if !user.has_any_role(&[Role::UserAdmin, Role::Restore]) {
+                    check_command_size(&command, MAX_TENANT_CONTROL_COMMAND_BYTES)?;
+                }
                 return Ok(self.run_control_command(context, *request, user, &command, start_command)?);
             }
             AuthenticatedHandler::Local(run_command) => run_command(self, context, &user, &command)?,

@@ -329,7 +329,10 @@ impl FrontWorker {
             DataResponse::Refused { code, message }
                 if has_other_delivery
                     && matches!(operation.action, DataOperation::Write { .. })
-                    && !matches!(ErrorCode::from_number(code), ErrorCode::TransactionTooOld | ErrorCode::Interrupted) =>
+                    && !matches!(
+                        ErrorCode::from_number(code),
+                        ErrorCode::TransactionTooOld | ErrorCode::Interrupted
+                    ) =>
             {
                 self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));
             }

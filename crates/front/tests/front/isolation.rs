@@ -199,6 +199,7 @@ fn reject_commands_whose_generic_part_would_occupy_the_worker() {
         add_fields(build_find(), many_fields),
         add_fields(build_find(), doc! { "readConcern": { "provenance": "x".repeat(100_000) } }),
         doc! { "killCursors": "entries", "cursors": vec![1_i64; 50_000], "$db": "alice_1" },
+        doc! { "usersInfo": vec!["alice"; 200_000], "$db": "admin" },
     ] {
         assert_failure(&front.run_command(connection, command), 16, &[]);
     }
