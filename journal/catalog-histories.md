@@ -1,0 +1,41 @@
+# Histories of the catalog
+
+## Problem
+Ids and feed positions were counters in the catalog's own state. After `--lost-nodes` on a node that lagged, a second user's
+new databases got the ids of the first user's, and showed their documents in 8 of 8 cases. Directories were ahead of the
+catalog, took its new changes for duplicates, and confirmed them: `dropUser` returned and had no effect.
+
+## Options
+| Option | Why not, or why |
+| --- | --- |
+| Random ids | Stops the reuse, but routes and moves are ordered by id, and the feeds stay confused. |
+| A new history only after an override | Old or empty disks on all nodes look like an ordinary start, also to Raft. |
+| The Raft term as the history | A wiped group starts at term 1 again. |
+| The catalog wins, and directories reload | Discards acknowledged databases and revocations that still exist in every region. |
+| A number claimed from a majority of directories in every term, and a copy back from them | Chosen. |
+
+The directories are full replicas of the entries, and a revocation is acknowledged by a majority of them, so they are a
+better witness than the catalog's disk. The claim is the first phase of Paxos. Copying back uses the code with which a
+directory follows the feeds, so the batches keep their boundaries and no directory or front has to reload.
+
+Every term starts a history, because a loss is undetectable when only an unreachable region holds the lost changes. That
+region finds out when it returns, by comparing the lists of starts. Its changes are merged by rule, not replayed: a lost
+creation of a user is dropped, since a `dropUser` in between has answered "not found", which counts as a revocation.
+
+## Details that the design needed
+- A claim is committed before it is sent. Otherwise a replaced leader that is rejected would claim a higher number.
+- A change of a user is in both feeds, and the control feed can be ahead. The recovery then writes one batch that repeats
+  those changes and skips to the position that the control feed names.
+- A database's id is its offset in the names feed. An overridden shard can therefore be told "dropped" or "lost", and
+  deletes data only for the first.
+- Moves are cancelled after a loss: the lost commits may have finished them, and a repetition would move a database back.
+
+## What went wrong
+- The first recovery expired both generations of command outcomes. Fronts still had the old generation for 100 ms, so the
+  first commands failed with an unknown outcome. Positions (see `late-commands.md`) already stop every old command.
+- Removing that also removed the only write of the first commit, and a wiped catalog, which serves after that commit, never
+  served. The cluster test found it.
+
+## Cost and evidence
+An election takes two more commits and one more round trip between regions; this was not timed. Random rollbacks,
+partitions and commands passed 300 seeds of `all_directories_agree_with_the_catalog_after_random_losses`.

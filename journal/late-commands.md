@@ -1,0 +1,27 @@
+# Control commands that arrive late
+
+## Problem
+A `dropDatabase` timed out at an isolated front. The database was dropped and created again through another front, the
+network healed, and the first command deleted the new database. Command ids made it run at most once, but it had never run.
+
+## Options
+| Option | Why not, or why |
+| --- | --- |
+| Send the database's id with the drop | Covers only drops. A late create, move or password change has no id to compare. |
+| A deadline in the command | Needs synchronized clocks, and a client can give up at any time. |
+| A version in every entry | Needs tombstones for absent names, and a new format for 30 million rows. |
+| Always read a position first | Doubles the latency of every `createDatabase`. |
+| Send the last known position, and get a new one on a conflict | Chosen. |
+
+The rule needs no clock: a position obtained while the client waited is below that of every command that starts after it
+gave up. A stale position only causes a conflict, so fronts learn it with their revocation proofs. The leader keeps the last
+position of recent names in memory. A new leader's positions are above all old ones, so nothing is stored.
+
+Commands that change nothing count too. "`dropUser`: not found", followed by a late `createUser`, would leave a user that
+the operator believes gone.
+
+A plain retry would let a stream of password changes starve a `dropUser` from a distant region. A conflict therefore
+reserves a position, and reservations of one name run in order. One that is abandoned delays the name by at most 1.5 s.
+
+Not solvable here: a request that the network between a client and its front delivers late, together with no sign that the
+client has gone.
