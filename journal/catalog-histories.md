@@ -29,8 +29,12 @@ creation of a user is dropped, since a `dropUser` in between has answered "not f
 - A database's id is its offset in the names feed. An overridden shard can therefore be told "dropped" or "lost", and
   deletes data only for the first.
 - Moves are cancelled after a loss: the lost commits may have finished them, and a repetition would move a database back.
+- No directory knows a move whose end was lost, but its source still has the retired copy. A scan of the data shards after
+  a loss finds those moves. Publishing the start of every move would have doubled the feed's volume in a wave.
 
 ## What went wrong
+- A loss that no feed shows went unnoticed. The simulator lost only the cancellation of a move, and the catalog then asked
+  the source for ever. An override now always counts as a loss, and the source's answer ends a cancelled move.
 - The first recovery expired both generations of command outcomes. Fronts still had the old generation for 100 ms, so the
   first commands failed with an unknown outcome. Positions (see `late-commands.md`) already stop every old command.
 - Removing that also removed the only write of the first commit, and a wiped catalog, which serves after that commit, never

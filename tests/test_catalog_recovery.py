@@ -52,6 +52,23 @@ def test_timed_out_drop_spares_the_next_database_of_that_name(small_cluster: Clu
     assert database.entries.distinct("_id") == ["new"]
 
 
+def test_timed_out_change_of_a_region_is_not_made_late(small_cluster: Cluster) -> None:
+    admin, remote_admin = (small_cluster.connect_client(region).admin for region in (REGIONS[0], REGIONS[2]))
+    shard_count = len(remote_admin.command("describeRegion", REGIONS[0])["shards"])
+    small_cluster.isolate_target(small_cluster.list_nodes("front", REGIONS[2])[0].name)
+    with pytest.raises(ExecutionTimeout):
+        remote_admin.command("configureRegion", REGIONS[0], minShards=shard_count + 5, maxTimeMS=50)
+    admin.command("configureRegion", REGIONS[0], minShards=1)
+    small_cluster.heal_network()
+
+    def list_outcomes() -> list[str]:
+        return [record["outcome"] for record in list_audit_records(small_cluster, command="configureRegion")]
+
+    wait_until(lambda: len(list_outcomes()) == 2, "the other front has finished its command too")
+    assert sorted(list_outcomes()) == ["Interrupted", "ok"]
+    assert len(admin.command("describeRegion", REGIONS[0])["shards"]) == shard_count
+
+
 # The override leaves one catalog node, so it runs last.
 @pytest.mark.parametrize("loss", ["empty_disks", "override"])
 def test_names_and_revocations_survive_lost_commits(small_cluster: Cluster, loss: str) -> None:

@@ -1,6 +1,7 @@
 //! Majorities of regions, on which revocations and their proofs intersect.
 
 use hearthdb_base::RegionId;
+use hearthdb_protocol::service::LeaderContext;
 use hearthdb_protocol::topology::{RegionDescriptor, Topology};
 
 /// Returns the highest value that a majority of `regions` has reached. The first region breaks a tie.
@@ -20,6 +21,11 @@ pub fn find_majority_value<T: Ord + Copy>(
 /// before the catalog does, and they must not forget it while they replay older versions.
 pub fn should_adopt_topology(current: &Topology, candidate: &Topology) -> bool {
     candidate.version > current.version && candidate.regions.len() >= current.regions.len()
+}
+
+/// Returns the term of the last quorum override of the context's shard, or 0.
+pub fn get_last_override_term(context: &dyn LeaderContext) -> u64 {
+    context.list_quorum_overrides().last().map_or(0, |quorum_override| quorum_override.term)
 }
 
 #[cfg(test)]

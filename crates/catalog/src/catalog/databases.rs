@@ -183,7 +183,10 @@ impl Catalog {
                 self.fail_move_waiters(context, &task);
             }
             (Step::Move { move_id, target }, NotHere) => {
-                let message = format!("shard {} does not hold database {:?}", task.home.shard, task.name);
+                let message = format!(
+                    "shard {} does not hold database {:?}, or has cancelled its move",
+                    task.home.shard, task.name
+                );
                 let cause = build_refusal(ErrorCode::NamespaceNotFound, message);
                 self.tasks
                     .put_task(&mut self.state, Task { step: Step::CancelMove { move_id, target, cause }, ..task });

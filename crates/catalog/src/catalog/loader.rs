@@ -5,6 +5,7 @@
 //! The rows of schema failures are deleted: a database that still fails reports that again when it is used.
 
 use super::commands::build_refusal;
+use super::lost_moves::LostMoveScan;
 use super::moves::Move;
 use super::ordering::CommandOrdering;
 use super::service::CatalogSettings;
@@ -116,6 +117,7 @@ impl ServiceLoader for CatalogLoader {
             state: State::new(stored.metadata),
             tasks: Tasks::new(stored.tasks),
             ordering: CommandOrdering::new(first_id),
+            lost_move_scan: LostMoveScan::new(context.get_time()),
             next_generation_time: context.get_time() + GENERATION_DURATION,
             ..Catalog::default()
         };
@@ -192,5 +194,6 @@ impl Catalog {
         );
         metadata.move_count = running_moves.len() as u64;
         metadata.has_lost_commits = false;
+        metadata.unscanned_regions = metadata.topology.regions.iter().map(|region| region.id).collect();
     }
 }

@@ -11,6 +11,7 @@ mod databases;
 mod format_tests;
 mod loader;
 mod location;
+mod lost_moves;
 mod moves;
 mod ordering;
 mod queries;
@@ -29,13 +30,14 @@ pub use service::{CatalogService, CatalogSettings};
 
 use crate::reader::Reader;
 use crate::rows::Table;
-use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, RegionId};
+use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, CatalogStatus, PerFeed, Reply};
-use hearthdb_protocol::lifecycle::LifecycleResponse;
+use hearthdb_protocol::lifecycle::{LifecycleResponse, RetiredCopy};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
 use hearthdb_protocol::topology::{NodeDescriptor, Topology};
 use hearthdb_storage::ReadMode;
+use lost_moves::LostMoveScan;
 use ordering::CommandOrdering;
 use regions::Regions;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -73,6 +75,7 @@ enum Work {
     /// Drops the staged database with this name, whose lease has expired.
     DropStaged(String),
     MergeLostChanges(RegionId),
+    ResumeMove(ShardId, RetiredCopy),
 }
 
 #[derive(Default)]
@@ -83,6 +86,7 @@ struct Catalog {
     regions: Regions,
     waiters: Waiters,
     ordering: CommandOrdering,
+    lost_move_scan: LostMoveScan,
     reader: Reader,
     /// Work whose row the next read job fetches.
     unread_work: Vec<(RowKey, Work)>,
@@ -121,6 +125,7 @@ impl Catalog {
                 self.blocked_move_queues.remove(regions);
             }),
             Work::DropStaged(name) => self.drop_expired_database(context, name),
+            Work::ResumeMove(shard, copy) => self.resume_move(context, *shard, copy),
             Work::MergeLostChanges(region) => self.merge_lost_changes(context, *region),
         };
         match (result, work) {
@@ -272,6 +277,7 @@ impl Catalog {
         self.tasks.resend_steps(context, self.state.get_applied_commit_number());
         self.ordering.expire_reservations(now);
         self.advance_salvages(context);
+        self.advance_lost_move_scan(context);
         // A command with a reservation waits for those with earlier ones.
         self.deferred_work.sort_by_key(|work| match work {
             Work::Request { request: CatalogRequest::Command { order, .. }, .. } => order.position,
@@ -349,6 +355,7 @@ impl ShardService for Catalog {
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
         match result {
+            _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),
             Err(error) if self.tasks.find_caller(call).is_some() => self.tasks.repeat_step(call, error.to_string()),
             result => {

@@ -11,7 +11,7 @@
 //! - A claim is sent only after it is committed, so a replaced leader cannot outbid its successor.
 
 use super::state::{Metadata, read_metadata};
-use crate::quorum::find_majority_value;
+use crate::quorum::{find_majority_value, get_last_override_term};
 use crate::replica::Replica;
 use crate::rows::{HISTORY_KEY, METADATA_KEY, Table, encode_value, read_entry};
 use bytes::Bytes;
@@ -256,6 +256,10 @@ impl Recovery {
     }
 
     fn start_history(&mut self, context: &mut dyn LeaderContext, reports: &BTreeMap<RegionId, ClaimReport>) {
+        // The lost commits of an override may have changed only tasks and moves, of which no directory knows.
+        let override_term = get_last_override_term(context);
+        self.metadata.has_lost_commits |=
+            std::mem::replace(&mut self.metadata.override_term, override_term) < override_term;
         let (number, sequences) = (self.metadata.claimed_number, self.metadata.get_sequences());
         self.propose_update(context, |replica, writes| {
             let missing_batch = build_missing_user_batch(replica, reports);

@@ -58,8 +58,12 @@ pub struct Metadata {
     pub schema_failure_count: u64,
     /// The highest number that a leader has claimed for its history.
     pub claimed_number: u64,
-    /// Entries were recovered from a directory, and the other tables and the counters do not reflect them yet.
+    /// Set from a loss of commits until the counters, tasks and moves agree with the recovered entries.
     pub has_lost_commits: bool,
+    /// The term of the last quorum override of the catalog that has been treated as a loss of commits.
+    pub override_term: u64,
+    /// The regions whose data shards may have decided moves in lost commits.
+    pub unscanned_regions: Vec<RegionId>,
     pub history: Arc<History>,
     /// A copy of the stored entry.
     pub topology: Arc<Topology>,
@@ -68,7 +72,7 @@ pub struct Metadata {
 define_struct_layout!(Metadata {
     feeds, last_user_change_sequence, region_addition_sequence, generation, last_database_id, last_user_id, last_move_id,
     last_task_id, database_count, user_count, root_user_count, move_count, move_queues, schema_failure_count,
-    claimed_number, has_lost_commits; history, topology
+    claimed_number, has_lost_commits, override_term, unscanned_regions; history, topology
 });
 
 impl Row for Metadata {
@@ -79,7 +83,7 @@ impl Row for Metadata {
         let mut read_feed = || FeedLog::read_version_1(input).map(FeedState::from_log);
         let mut upgraded = Vec::new();
         PerFeed { control: read_feed()?, names: read_feed()? }.write(&mut upgraded);
-        upgraded.extend(std::mem::take(input).iter().chain(&[0; 3]));
+        upgraded.extend(std::mem::take(input).iter().chain(&[0; 5]));
         let mut upgraded = &upgraded[..];
         Self::read(&mut upgraded).filter(|_| version == 1 && upgraded.is_empty())
     }

@@ -10,7 +10,7 @@
 mod peers;
 mod replicator;
 
-use crate::quorum::should_adopt_topology;
+use crate::quorum::{get_last_override_term, should_adopt_topology};
 use crate::reader::Reader;
 use crate::replica::Replica;
 use crate::rows::{HISTORY_KEY, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value, encode_value, read_value};
@@ -91,10 +91,6 @@ struct Directory {
     clock: CatalogClock,
     clock_expiry_time: Instant,
     next_tick_time: Instant,
-}
-
-fn get_last_override_term(context: &dyn LeaderContext) -> u64 {
-    context.list_quorum_overrides().last().map_or(0, |quorum_override| quorum_override.term)
 }
 
 impl Directory {

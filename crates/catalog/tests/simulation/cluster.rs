@@ -6,7 +6,7 @@ use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_catalog::{CatalogService, CatalogSettings, DirectoryClient, DirectoryEvent, DirectoryService, Ticket};
 use hearthdb_protocol::catalog::{Actor, Command, Reply, ScramVerifier, User};
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::placement::PlacementResponse;
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionStatus, ShardStatus};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ShardService};
 use hearthdb_protocol::topology::{RegionDescriptor, Topology};
 use rand::rngs::StdRng;
@@ -249,6 +249,19 @@ impl Cluster {
                 let is_copied = self.random.random_bool(self.copy_completion_probability);
                 let can_finish_copy = |target| is_copied && is_isolated(target) == is_isolated(shard.region);
                 Response::Lifecycle(self.data_shards.handle_request(shard, request, can_finish_copy))
+            }
+            Request::Placement(PlacementRequest::Describe) => {
+                let describe_shard = |index| ShardStatus {
+                    id: ShardId { index, ..shard },
+                    leader: None,
+                    replicas: Vec::new(),
+                    size_bytes: 0,
+                    requests_per_second: 0,
+                    waiting_for: None,
+                };
+                let status =
+                    RegionStatus { replica_count: 1, stores: Vec::new(), shards: (0..5).map(describe_shard).collect() };
+                Response::Placement(PlacementResponse::Described(Box::new(status)))
             }
             Request::Placement(_) => {
                 let shards = (2..5).map(|index| ShardId { index, ..shard }).collect();

@@ -7,6 +7,7 @@ use crate::requests::{
 };
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_protocol::catalog::{DirectoryRequest, Feed, Reply};
+use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::message::Request;
 use rand::Rng;
 
@@ -104,6 +105,38 @@ fn changes_that_only_an_unreachable_directory_holds_are_merged_when_it_returns()
         cluster.run_request(region, |client, _| client.resolve_schema("journal"));
         let schema = cluster.get_front(region).client.get_cached_schema("journal").unwrap();
         assert_eq!((schema.version, &schema.collections[..]), (2, &b"current"[..]));
+    }
+}
+
+#[test]
+fn moves_that_only_the_data_shards_know_are_finished() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::new(3, 5);
+        let names: Vec<_> = (0..50).map(|index| format!("user_{index}")).collect();
+        names.iter().for_each(|name| _ = cluster.start_command(1, build_create(name, 1)));
+        cluster.run_for_ms(2000);
+        let surviving_index = if is_wiped { 0 } else { cluster.get_applied_index(ShardId::CATALOG) };
+        // Neither the new routes nor the releases of the old copies arrive.
+        cluster.filter_request = Box::new(|_, request| match request {
+            Request::Directory(DirectoryRequest::Push(push)) => {
+                push.batches.names.clear();
+                true
+            }
+            Request::Lifecycle(request) => !matches!(request.operation, LifecycleOperation::Release { .. }),
+            _ => !matches!(request, Request::Directory(DirectoryRequest::ReadFeed { .. })),
+        });
+        names.iter().for_each(|name| _ = cluster.start_command(1, build_move(name, 2, false)));
+        cluster.run_for_ms(10_000);
+        cluster.stop_leader(ShardId::CATALOG);
+        // The model resends the calls of a stopped leader until they time out.
+        cluster.run_for_ms(11_000);
+        cluster.filter_request = Box::new(|_, _| true);
+
+        cluster.roll_back(ShardId::CATALOG, surviving_index);
+        assert!(cluster.list_databases("", 100).iter().all(|database| database.region == "1"));
+        cluster.elect_leader(ShardId::CATALOG);
+        cluster.run_for_ms(20_000);
+        assert!(cluster.check_converged().iter().all(|database| database.region == "2"));
     }
 }
 

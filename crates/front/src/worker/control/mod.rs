@@ -149,8 +149,7 @@ impl FrontWorker {
         receive: Continuation<Result<Reply>>,
     ) {
         if !self.is_client_waiting(&client) {
-            let message = "the client stopped waiting: the command was not executed";
-            return receive(self, context, Err(CommandError::new(ErrorCode::Interrupted, message)));
+            return receive(self, context, Err(build_abandoned_error()));
         }
         let ticket = match order {
             Some(order) => self.directory.resubmit_command(self.now, order, command.clone()),
@@ -178,6 +177,10 @@ fn build_reply_fields(reply: Reply) -> ReplyFields {
         Reply::Status(status) => regions::build_catalog_status(&status),
         _ => return Err(build_unexpected_reply_error()),
     })
+}
+
+fn build_abandoned_error() -> CommandError {
+    CommandError::new(ErrorCode::Interrupted, "the client has stopped waiting, so the command is not sent")
 }
 
 fn build_unexpected_reply_error() -> CommandError {

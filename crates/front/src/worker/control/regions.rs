@@ -1,8 +1,8 @@
 //! The operator's commands for regions, stores and the catalog.
 
 use super::{
-    Continuation, ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error,
-    split_continuation, validate_name,
+    ClientRequest, ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_abandoned_error,
+    build_unexpected_reply_error, split_continuation, validate_name,
 };
 use crate::arguments::Arguments;
 use crate::authorization::{CATALOG_READER_ROLES, require_monitor};
@@ -28,7 +28,7 @@ pub fn describe_region(worker: &mut FrontWorker, context: &mut dyn Context, requ
         worker.router.get_topology(),
         Arguments::from_command(&request.command.body, &[])?.get_required("describeRegion")?,
     )?;
-    call_placement(worker, context, region, PlacementRequest::Describe, request.respond);
+    describe_placement(worker, context, region, request.respond);
     Ok(())
 }
 
@@ -59,7 +59,7 @@ pub fn describe_cluster(worker: &mut FrontWorker, context: &mut dyn Context, req
     });
     worker.run_catalog_query(Query::GetStatus, responders.remove(ids.len()));
     for (region, respond) in ids.into_iter().zip(responders) {
-        call_placement(worker, context, region, PlacementRequest::Describe, respond);
+        describe_placement(worker, context, region, respond);
     }
     Ok(())
 }
@@ -111,7 +111,7 @@ pub fn configure_region(worker: &mut FrontWorker, context: &mut dyn Context, req
         (None, Some(shard_count)) => PlacementRequest::SetMinShardCount { shard_count },
         _ => return Err(CommandError::new(ErrorCode::BadValue, "configureRegion takes one of replicas and minShards")),
     };
-    call_placement(worker, context, region, change, request.respond);
+    change_placement(worker, context, request.client, region, change, request.respond);
     Ok(())
 }
 
@@ -123,7 +123,7 @@ pub fn decommission_store(worker: &mut FrontWorker, context: &mut dyn Context, r
         store: validate_name("store", arguments.get_required("decommissionStore")?)?,
         is_decommissioned: arguments.get_optional("cancel")? != Some(true),
     };
-    call_placement(worker, context, region, change, request.respond);
+    change_placement(worker, context, request.client, region, change, request.respond);
     Ok(())
 }
 
@@ -173,14 +173,8 @@ fn build_contention_reply(results: Vec<Result<Response>>, limit: u32) -> RawDocu
     rawdoc! { "databases": documents.collect::<RawArrayBuf>(), "errors": errors }
 }
 
-fn call_placement(
-    worker: &mut FrontWorker,
-    context: &mut dyn Context,
-    region: RegionId,
-    request: PlacementRequest,
-    respond: Responder,
-) {
-    let convert_response = |response| match response {
+fn build_placement_reply(response: Response) -> ReplyFields {
+    match response {
         Response::Placement(PlacementResponse::Described(status)) => {
             build_region_status(&status).map_err(convert_bson_error)
         }
@@ -189,8 +183,48 @@ fn call_placement(
             Err(CommandError::new(ErrorCode::BadValue, reason))
         }
         _ => Err(build_unexpected_reply_error()),
-    };
-    let receive: Continuation<Result<Response>> =
-        Box::new(move |worker, context, result| respond(worker, context, result.and_then(convert_response)));
-    call_shard(worker, context, ShardId::for_placement(region), Request::Placement(request), receive);
+    }
+}
+
+fn call_placement(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    request: PlacementRequest,
+    receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<Response>) + 'static,
+) {
+    call_shard(worker, context, ShardId::for_placement(region), Request::Placement(request), Box::new(receive));
+}
+
+fn describe_placement(worker: &mut FrontWorker, context: &mut dyn Context, region: RegionId, respond: Responder) {
+    call_placement(worker, context, region, PlacementRequest::Describe, |worker, context, result| {
+        respond(worker, context, result.and_then(build_placement_reply));
+    });
+}
+
+/// Sends `change` with a reservation that was made while its client was waiting, so that it cannot follow a change that
+/// started after the client gave up.
+fn change_placement(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    client: ClientRequest,
+    region: RegionId,
+    change: PlacementRequest,
+    respond: Responder,
+) {
+    call_placement(worker, context, region, PlacementRequest::ReserveChange, move |worker, context, result| {
+        let request = match result {
+            _ if !worker.is_client_waiting(&client) => return respond(worker, context, Err(build_abandoned_error())),
+            Ok(Response::Placement(PlacementResponse::Reserved(reservation))) => {
+                PlacementRequest::ChangeInOrder { reservation, change: Box::new(change.clone()) }
+            }
+            result => return respond(worker, context, result.and(Err(build_unexpected_reply_error()))),
+        };
+        call_placement(worker, context, region, request, move |worker, context, result| match result {
+            Ok(Response::Placement(PlacementResponse::Outdated)) => {
+                change_placement(worker, context, client, region, change, respond);
+            }
+            result => respond(worker, context, result.and_then(build_placement_reply)),
+        });
+    });
 }
