@@ -5,7 +5,7 @@
 
 use crate::{DatabaseId, Instant};
 use std::any::Any;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 /// Selects the thread pool, so that slow work never queues ahead of urgent work.
@@ -62,6 +62,18 @@ type DropHandler = Box<dyn Fn(Box<dyn Send>)>;
 
 thread_local! {
     static DROP_HANDLER: OnceCell<DropHandler> = const { OnceCell::new() };
+    static YIELD_HANDLER: Cell<fn() -> bool> = const { Cell::new(|| true) };
+}
+
+/// Makes `yield_cpu` call `handler` on the calling thread.
+pub fn set_yield_handler(handler: fn() -> bool) {
+    YIELD_HANDLER.set(handler);
+}
+
+/// Offers the CPU of a job's thread to the threads that wait for it. Returns false if the thread has a priority at which
+/// it hardly runs any more. The job should then end, and be spawned again. Does nothing in the simulator.
+pub fn yield_cpu() -> bool {
+    YIELD_HANDLER.get()()
 }
 
 /// Makes `drop_in_background` pass the calling thread's values to `handler`. Only the first call has an effect.

@@ -3,6 +3,7 @@
 //! Threads start on demand and block on a condition variable. Channel libraries spin before they block, which costs
 //! more CPU time than a short job does. The code that spawns jobs bounds how many are in flight.
 
+mod cpu_load;
 mod queue;
 
 use crate::clock;
@@ -13,19 +14,66 @@ use hearthdb_base::{DatabaseId, Job, JobClass, JobId, WorkClock};
 use queue::JobQueue;
 use rustix::time::{ClockId, clock_gettime};
 use std::num::NonZeroU16;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// Workers and jobs evaluate nested documents and expressions recursively. Untouched stack pages cost no memory.
 pub const THREAD_STACK_BYTES: usize = 8 << 20;
-/// Beside a worker or log thread on the same CPU, a query thread gets a tenth of the time.
-const QUERY_NICE_INCREMENT: i32 = 10;
-const BACKGROUND_NICE_INCREMENT: i32 = 5;
+/// Beside a worker or log thread on the same CPU, a niced thread gets a quarter of the time.
+const NICE_INCREMENT: i32 = 5;
+/// A thread of the idle class that waits this long for a CPU is starved.
+const STARVATION_DELAY: Duration = Duration::from_millis(300);
+const STARVATION_BACKOFF: Duration = Duration::from_secs(60);
 /// The query pool grows to this multiple of `query_threads` for databases that have no running job. The kernel then
 /// shares the CPUs between them, so a short statement does not wait for the long statements of other databases.
 const QUERY_OVERFLOW_FACTOR: usize = 8;
 
 pub const WORK_CLOCK: WorkClock = WorkClock { get_time: clock::get_time, get_thread_cpu_time };
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    Normal,
+    Niced,
+    /// See `cpu_load`.
+    Idle,
+}
+
+/// Until this time in microseconds, no job starts in the idle class.
+static STARVED_UNTIL_US: AtomicU64 = AtomicU64::new(0);
+
+/// On Linux the nice value and the scheduling class belong to the calling thread.
+fn set_thread_priority(priority: Priority) -> std::io::Result<()> {
+    if priority != Priority::Normal {
+        rustix::process::nice(NICE_INCREMENT)?;
+        hearthdb_base::set_yield_handler(yield_in_normal_class);
+    }
+    if priority == Priority::Idle {
+        cpu_load::enter_idle_class()?;
+        hearthdb_base::set_yield_handler(yield_in_idle_class);
+    }
+    Ok(())
+}
+
+fn yield_in_normal_class() -> bool {
+    std::thread::yield_now();
+    true
+}
+
+fn yield_in_idle_class() -> bool {
+    let start = clock::get_time();
+    std::thread::yield_now();
+    let end = clock::get_time();
+    let is_starved = end - start >= STARVATION_DELAY;
+    if is_starved {
+        STARVED_UNTIL_US.store((end + STARVATION_BACKOFF).as_micros(), Ordering::Relaxed);
+    }
+    !is_starved
+}
+
+fn can_use_idle_class() -> bool {
+    cpu_load::has_spare_cpu_time() && clock::get_time().as_micros() >= STARVED_UNTIL_US.load(Ordering::Relaxed)
+}
 
 fn get_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
@@ -36,6 +84,8 @@ pub struct JobPools {
     log: Arc<JobPool>,
     read: Arc<JobPool>,
     query: Arc<JobPool>,
+    /// Takes the databases' query jobs while the CPUs have spare time.
+    idle_query: Arc<JobPool>,
     background: Arc<JobPool>,
     /// Frees memory, so it must not queue behind other work.
     drop: Arc<JobPool>,
@@ -44,14 +94,16 @@ pub struct JobPools {
 impl JobPools {
     /// Returns an unbounded sequence with one item per worker.
     pub fn create_for_workers(settings: &RuntimeSettings) -> impl Iterator<Item = Self> + use<> {
-        let read = JobPool::new("read", settings.read_threads.unwrap_or(MAX_DEFAULT_READ_THREADS), 1, 0);
-        let query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, QUERY_NICE_INCREMENT);
-        let background = JobPool::new("background", settings.background_threads, 1, BACKGROUND_NICE_INCREMENT);
-        let drop = JobPool::new("drop", settings.background_threads, 1, BACKGROUND_NICE_INCREMENT);
+        let read = JobPool::new("read", settings.read_threads.unwrap_or(MAX_DEFAULT_READ_THREADS), 1, Priority::Normal);
+        let query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, Priority::Niced);
+        let idle_query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, Priority::Idle);
+        let background = JobPool::new("background", settings.background_threads, 1, Priority::Niced);
+        let drop = JobPool::new("drop", settings.background_threads, 1, Priority::Niced);
         std::iter::repeat_with(move || Self {
-            log: JobPool::new("log", NonZeroU16::MIN, 1, 0),
+            log: JobPool::new("log", NonZeroU16::MIN, 1, Priority::Normal),
             read: read.clone(),
             query: query.clone(),
+            idle_query: idle_query.clone(),
             background: background.clone(),
             drop: drop.clone(),
         })
@@ -67,6 +119,7 @@ impl JobPools {
         let pool = match job.class {
             JobClass::Log => &self.log,
             JobClass::Read => &self.read,
+            JobClass::Query if job.owner.is_some() && can_use_idle_class() => &self.idle_query,
             JobClass::Query => &self.query,
             JobClass::Background => &self.background,
         };
@@ -86,7 +139,7 @@ struct State {
 
 struct JobPool {
     name: &'static str,
-    nice_increment: i32,
+    priority: Priority,
     state: Mutex<State>,
     job_available: Condvar,
     job_counter: metrics::Counter,
@@ -94,12 +147,12 @@ struct JobPool {
 }
 
 impl JobPool {
-    fn new(name: &'static str, thread_count: NonZeroU16, overflow_factor: usize, nice_increment: i32) -> Arc<Self> {
+    fn new(name: &'static str, thread_count: NonZeroU16, overflow_factor: usize, priority: Priority) -> Arc<Self> {
         let thread_count = usize::from(thread_count.get());
         let queue = JobQueue::new(thread_count, thread_count * overflow_factor);
         Arc::new(Self {
             name,
-            nice_increment,
+            priority,
             state: Mutex::new(State { queue, thread_count: 0 }),
             job_available: Condvar::new(),
             job_counter: metrics::counter!("hearthdb_jobs_total", "class" => name),
@@ -111,7 +164,7 @@ impl JobPool {
         self.job_counter.increment(1);
         let mut state = self.lock_state();
         let is_admitted = state.queue.push_job(owner, job);
-        self.queue_length_gauge.set(state.queue.get_length() as f64);
+        self.queue_length_gauge.increment(1);
         if state.thread_count < state.queue.get_admitted_count() {
             state.thread_count += 1;
             drop(state);
@@ -125,8 +178,7 @@ impl JobPool {
     }
 
     fn run_jobs(&self) {
-        // On Linux the nice value belongs to the calling thread.
-        if let Err(error) = rustix::process::nice(self.nice_increment) {
+        if let Err(error) = set_thread_priority(self.priority) {
             tracing::warn!(pool = self.name, %error, "cannot lower the priority of a job thread");
         }
         let mut state = self.lock_state();
@@ -135,7 +187,7 @@ impl JobPool {
                 state = self.job_available.wait(state).expect("a panic ends the process");
                 continue;
             };
-            self.queue_length_gauge.set(state.queue.get_length() as f64);
+            self.queue_length_gauge.decrement(1);
             drop(state);
             match job {
                 QueuedJob::Run { id, job, inbox } => {

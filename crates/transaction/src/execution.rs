@@ -160,7 +160,8 @@ impl Execution {
         let mut access = Access::new(&self.settings, &self.view, &mut self.read_write_set, &meter);
         access.move_to_job(class, &self.control, grant);
         self.result = access.run_program(&self.program, &mut QueryCache::default());
-        if class == JobClass::Query && matches!(self.result, Err(Interruption::NeedsQueryThread)) {
+        if class == JobClass::Query && !meter.is_starved() && matches!(self.result, Err(Interruption::NeedsQueryThread))
+        {
             let message = format!("the statement needs more CPU time than max_transaction_duration_ms={limit_ms}");
             self.result = Ok(build_error_output(&CommandError::new(ErrorCode::MaxTimeMSExpired, message)));
         }

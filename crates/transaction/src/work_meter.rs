@@ -7,6 +7,11 @@ use hearthdb_base::{Instant, WorkClock};
 use std::cell::Cell;
 use std::time::Duration;
 
+/// A job offers its CPU this often, because the kernel would let it finish a time slice of milliseconds first.
+const YIELD_INTERVAL: Duration = Duration::from_micros(100);
+/// After a long wait for its CPU, a job keeps it for this fraction of the wait, so that it progresses under any load.
+const MIN_CPU_SHARE_DIVISOR: u32 = 8;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TimeLimitExceeded;
 
@@ -16,6 +21,8 @@ pub(crate) struct WorkMeter {
     /// Set if only CPU time counts, and not the waits for the disk or for a CPU.
     initial_cpu_time: Option<Duration>,
     deadline: Cell<Instant>,
+    next_yield_at: Cell<Instant>,
+    is_starved: Cell<bool>,
     estimated_ns: Cell<u64>,
     next_check_ns: Cell<u64>,
 }
@@ -31,6 +38,8 @@ impl WorkMeter {
             limit,
             initial_cpu_time: None,
             deadline: Cell::new(start + limit),
+            next_yield_at: Cell::new(start + YIELD_INTERVAL),
+            is_starved: Cell::new(false),
             estimated_ns: Cell::new(0),
             next_check_ns: Cell::new(Self::CHECK_INTERVAL_NS),
         }
@@ -49,6 +58,11 @@ impl WorkMeter {
         let estimated_ns = self.estimated_ns.get().saturating_add(duration_ns);
         self.estimated_ns.set(estimated_ns);
         if estimated_ns < self.next_check_ns.get() { Ok(()) } else { self.check_time(duration_ns) }
+    }
+
+    /// Returns whether the work was stopped before its limit, in order to start again on another thread.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved.get()
     }
 
     /// Returns the time that the work has taken although no clock shows it.
@@ -74,6 +88,14 @@ impl WorkMeter {
 
     fn has_measured_time(&self, clock: WorkClock, next_step: Duration) -> bool {
         let now = (clock.get_time)();
+        if self.initial_cpu_time.is_some() && now >= self.next_yield_at.get() {
+            self.is_starved.set(self.is_starved.get() || !hearthdb_base::yield_cpu());
+            let resumed_at = (clock.get_time)();
+            self.next_yield_at.set(resumed_at + YIELD_INTERVAL.max((resumed_at - now) / MIN_CPU_SHARE_DIVISOR));
+        }
+        if self.is_starved.get() {
+            return false;
+        }
         if now + next_step < self.deadline.get() {
             return true;
         }

@@ -18,7 +18,6 @@ pub struct JobQueue<T> {
     startable: VecDeque<(Owner, T)>,
     /// The other jobs, with their arrival numbers. No queue is empty.
     waiting: BTreeMap<Owner, VecDeque<(u64, T)>>,
-    waiting_count: usize,
     last_arrival: u64,
 }
 
@@ -31,14 +30,8 @@ impl<T> JobQueue<T> {
             admitted_counts: FxHashMap::default(),
             startable: VecDeque::new(),
             waiting: BTreeMap::new(),
-            waiting_count: 0,
             last_arrival: 0,
         }
-    }
-
-    /// Returns the number of jobs that have not started.
-    pub fn get_length(&self) -> usize {
-        self.startable.len() + self.waiting_count
     }
 
     /// Returns the number of threads that the pool needs.
@@ -52,7 +45,7 @@ impl<T> JobQueue<T> {
         if is_admitted {
             self.admit_job(owner, job);
         } else {
-            (self.last_arrival, self.waiting_count) = (self.last_arrival + 1, self.waiting_count + 1);
+            self.last_arrival += 1;
             self.waiting.entry(owner).or_default().push_back((self.last_arrival, job));
         }
         is_admitted
@@ -76,7 +69,6 @@ impl<T> JobQueue<T> {
         if jobs.is_empty() {
             self.waiting.remove(&owner);
         }
-        self.waiting_count -= 1;
         self.admit_job(owner, job);
     }
 
@@ -122,6 +114,6 @@ mod tests {
             queue.finish_job(owner);
         }
         assert_eq!(start_order, [0, 1, 4, 2, 3]);
-        assert_eq!((queue.get_length(), queue.get_admitted_count()), (0, 0));
+        assert_eq!(queue.get_admitted_count(), 0);
     }
 }

@@ -69,7 +69,8 @@ impl Entry {
     }
 
     fn has_write_priority(&self) -> bool {
-        matches!(&self.state, TaskState::Job(JobStage::QueuedStatement(_, reservation)) if reservation.has_write_priority)
+        let TaskState::Job(JobStage::QueuedStatement(_, reservation)) = &self.state else { return false };
+        reservation.has_write_priority
     }
 }
 

@@ -295,7 +295,7 @@ impl ServingCopy {
         }
     }
 
-    /// Undoes what the cancelled `task` has started. Aborts its transaction if a job has taken the read/write set, or if
+    /// Undoes what the cancelled `task` has started. Aborts its transaction if a job has its read/write set, or if
     /// `must_abort`, and returns whether it did.
     pub fn cancel_operation(&mut self, operation: &DataOperation, task: TaskId, must_abort: bool) -> bool {
         if let DataOperation::Begin { id, .. } = operation {

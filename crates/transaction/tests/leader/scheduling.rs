@@ -219,3 +219,17 @@ fn repair_a_long_transaction_in_a_job_ahead_of_other_commits() {
         assert_eq!(read_count(shard, 0), 2 + i32::from(expected_error.is_none()));
     }
 }
+
+#[test]
+fn start_a_statement_again_if_its_thread_is_starved() {
+    let shard = &mut create_habits(Limits::default(), 1000);
+    let get_time = || Instant::from_micros(50 * (SCANNED_ROW_COUNTS.get().0 + SCANNED_ROW_COUNTS.get().1) as u64);
+    shard.context.clock = Some(WorkClock { get_time, get_thread_cpu_time: Duration::default });
+    let caller = shard.send_operation(build_read(&doc! {"count": "habits", "query": {"title": "run"}}));
+    hearthdb_base::set_yield_handler(|| false);
+    shard.run_next_job();
+    hearthdb_base::set_yield_handler(|| true);
+    assert!(shard.get_response(caller).is_none());
+    shard.run_next_job();
+    assert_eq!(decode_reply(&shard.get_response(caller).unwrap()).get_i32("n").unwrap(), 1000);
+}
