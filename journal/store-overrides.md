@@ -44,5 +44,9 @@ serve yet.
 Each override also adds one to the step between epochs, so that no later attempt prepares an epoch that a lost decision
 revealed. That matters only if the target has lost its copy too.
 
+We first trusted a record that said "moved". The simulator showed that the survivor can be a cut-off leader whose
+decision only the override commits, after a later attempt has replaced the target's copy. Such a decision now stands
+only if the target confirms it. It also showed that the most complete survivor can be a learner, which now campaigns.
+
 A target that has lost a decided copy used to confirm the activation, and the catalog then deleted the last copy. It now
 returns the database to the source. Once the source has deleted its copy, the database is lost, with an error that says so.

@@ -36,6 +36,8 @@ pub struct ProbeReply {
 pub struct ProbeAnswer {
     pub term: u64,
     pub is_recovered: bool,
+    /// Whether the replica knows of a committed entry, which shows that the group has been founded.
+    pub has_commits: bool,
     pub incarnation: Incarnation,
     pub leader: Option<NodeId>,
 }
@@ -72,7 +74,13 @@ impl TermClaim {
     ) -> ClaimVerdict {
         let (mut agreeing_count, mut recovered_count, mut verdict) = (0, 0, ClaimVerdict::Undecided);
         for &(voter, incarnation) in &self.voters {
-            let own_answer = ProbeAnswer { term: self.term, is_recovered: true, incarnation, leader: Some(leader) };
+            let own_answer = ProbeAnswer {
+                term: self.term,
+                is_recovered: true,
+                has_commits: true,
+                incarnation,
+                leader: Some(leader),
+            };
             match if voter == leader { Some(own_answer) } else { get_answer(voter) } {
                 Some(answer) if answer.term > self.term => verdict = ClaimVerdict::Superseded,
                 Some(answer) if !answer.is_recovered || incarnation.matches(answer.incarnation) => {

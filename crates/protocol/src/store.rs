@@ -33,7 +33,7 @@ pub enum StoreMessage {
         /// The end of the sender's log.
         position: LogPosition,
     },
-    /// `position` is the end of the sender's log, if it has a replica that can campaign.
+    /// `position` is the end of the sender's log, if it has a replica with data.
     OverrideReply {
         shard: ShardId,
         position: Option<LogPosition>,

@@ -220,7 +220,7 @@ impl Replication {
 
     /// For one minute, lets this replica win an election with the votes of all voters except `lost_nodes`, which it
     /// then removes. Commits that only those nodes held are lost. Returns `false` if the group has a leader, or if this
-    /// replica cannot campaign. It has no effect while a lost node still answers with data.
+    /// replica has no data. It has no effect while a lost node still answers with data.
     pub fn override_quorum(&mut self, shard: ShardId, lost_nodes: &[NodeId]) -> bool {
         self.update_group(shard, |group, host| group.override_quorum(host, lost_nodes))
     }
@@ -230,10 +230,9 @@ impl Replication {
         self.groups.entry(shard).and_modify(Group::cancel_quorum_override);
     }
 
-    /// Returns the last entry of the replica if it is a voter that can campaign.
-    pub fn get_candidate_position(&self, shard: ShardId) -> Option<LogPosition> {
-        let group = self.groups.get(&shard).filter(|group| group.can_campaign(self.host.node))?;
-        Some(group.entries.get_last_position())
+    /// Returns the last entry of the replica, if it has data.
+    pub fn get_last_position(&self, shard: ShardId) -> Option<LogPosition> {
+        self.find_replica(shard).map(|group| group.entries.get_last_position())
     }
 
     /// Describes the state after the last entry that `take_committed_entry` returned. Apart from the index, it changes

@@ -131,6 +131,7 @@ impl Fixture {
         let answers = vec![Some(ProbeAnswer {
             term,
             is_recovered,
+            has_commits: true,
             incarnation: INCARNATION,
             leader: Some(NodeId::from_name(leader)),
         })];
@@ -310,8 +311,13 @@ fn probe_a_reported_leader_that_becomes_known_later() {
     let leader = NodeId::from_name("newest");
     fixture.start_call(true);
     let id = fixture.flush_probes();
-    let answers =
-        vec![Some(ProbeAnswer { term: 6, is_recovered: true, incarnation: INCARNATION, leader: Some(leader) })];
+    let answers = vec![Some(ProbeAnswer {
+        term: 6,
+        is_recovered: true,
+        has_commits: true,
+        incarnation: INCARNATION,
+        leader: Some(leader),
+    })];
     let reply = ProbeReply { id, answers };
     fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply });
     fixture.router.add_connected_store(SHARD.region, leader);
@@ -358,7 +364,13 @@ fn count_a_superseded_instance_toward_no_quorum() {
     let call = fixture.start_call(true);
     let id = fixture.flush_probes();
     fixture.deliver_claim("a", call, 1);
-    let answers = vec![Some(ProbeAnswer { term: 1, is_recovered: true, incarnation: Incarnation(2), leader: None })];
+    let answers = vec![Some(ProbeAnswer {
+        term: 1,
+        is_recovered: true,
+        has_commits: true,
+        incarnation: Incarnation(2),
+        leader: None,
+    })];
     fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
     assert!(fixture.router.poll_completion().is_none(), "it is part of a majority");
     fixture.deliver_answer("c", id, 1, "a", false);

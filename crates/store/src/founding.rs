@@ -1,8 +1,8 @@
 //! Creates the first group of a region, its placement shard, or the catalog's group. Placement creates all others.
 //!
 //! A founder creates its replica only after every node of its configured topology has answered a probe without
-//! knowing a term of the group. A wiped or newly configured node therefore joins the existing group instead. The first
-//! election needs all founders, so no node knows a term before each of them has created its replica.
+//! knowing a committed entry of the group. A wiped or newly configured node therefore joins the existing group instead.
+//! A founder that is wiped during the first election creates its replica again, because that election needs it.
 
 use crate::host::Host;
 use hearthdb_base::{Address, NodeId, ShardId};
@@ -52,7 +52,7 @@ impl Founding {
 
     /// Returns whether founding has ended, with or without a new replica.
     pub fn handle_reply(&mut self, host: &mut Host, node: NodeId, reply: &ProbeReply) -> bool {
-        if reply.answers.iter().flatten().any(|answer| answer.term > 0) {
+        if reply.answers.iter().flatten().any(|answer| answer.has_commits) {
             tracing::info!(shard = %self.shard, "the group exists; this empty node waits for its leader");
             return true;
         }

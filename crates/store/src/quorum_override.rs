@@ -1,12 +1,12 @@
 //! Carries out the operator's declaration that nodes are permanently lost.
 //!
 //! The override can lose commits, so it applies as narrowly as possible: only shortly after the start that was given
-//! `lost_nodes`, and only to groups that cannot elect a leader while one of those nodes is unreachable or empty.
+//! `lost_nodes`, and only to groups that have one of those nodes as a voter and cannot elect a leader by the usual rule.
 //!
 //! # Invariants
-//! - A replica may override only while no other node reports a later end of the shard's log. A survivor that lags
-//!   does not know the newest members, and each of two memberships would otherwise elect a leader of its own. So every
-//!   node that is neither lost nor decommissioned must answer, not only the voters.
+//! - A replica may override only while no other node reports a later end of the shard's log, or the same end and a
+//!   higher node id. A survivor that lags does not know the newest members, and each of two memberships would otherwise
+//!   elect a leader of its own. So every node that is neither lost nor decommissioned must answer, not only the voters.
 
 use crate::host::Host;
 use hearthdb_base::{Instant, NodeId, ShardId};
@@ -14,7 +14,6 @@ use hearthdb_protocol::replication::LogPosition;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Context;
-use hearthdb_replication::WaitReason;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -27,8 +26,6 @@ const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 struct Survey {
     declared_nodes: Vec<NodeId>,
     expiry_time: Instant,
-    /// The declared nodes that this replica waits for. It sends no query while there are none.
-    lost_voters: Vec<NodeId>,
     positions: BTreeMap<NodeId, Option<LogPosition>>,
     next_log_time: Instant,
 }
@@ -62,7 +59,6 @@ impl QuorumOverride {
         self.surveys.entry(shard).or_insert_with(|| Survey {
             declared_nodes: declared_nodes.to_vec(),
             expiry_time: now + duration,
-            lost_voters: Vec::new(),
             positions: BTreeMap::new(),
             next_log_time: now + WAIT_LOG_INTERVAL,
         });
@@ -72,7 +68,7 @@ impl QuorumOverride {
     pub fn handle_message(&mut self, context: &mut dyn Context, host: &mut Host, from: NodeId, message: StoreMessage) {
         let (shard, position) = match message {
             StoreMessage::OverrideQuery { shard, lost_nodes, remaining_time, position } => {
-                let own_position = host.replication.get_candidate_position(shard);
+                let own_position = host.replication.get_last_position(shard);
                 if own_position.is_some() {
                     self.start_survey(shard, &lost_nodes, context.get_time(), remaining_time);
                 }
@@ -87,7 +83,7 @@ impl QuorumOverride {
             *known_position = position.max(*known_position);
         }
         // The sender may rely on the reply at once, so an election in progress must not complete.
-        if position > host.replication.get_candidate_position(shard) {
+        if (position, from) > (host.replication.get_last_position(shard), host.address.node) {
             host.replication.cancel_quorum_override(shard);
         }
     }
@@ -96,23 +92,17 @@ impl QuorumOverride {
 impl Survey {
     fn advance_survey(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
         let (Some(position), Some(status)) =
-            (host.replication.get_candidate_position(shard), host.replication.get_status(shard))
+            (host.replication.get_last_position(shard), host.replication.get_status(shard))
         else {
             return;
         };
-        if let (true, Some(WaitReason::Quorum { unreachable, empty, .. })) =
-            (self.lost_voters.is_empty(), status.wait_reason)
-        {
-            let declared_nodes = self.declared_nodes.iter().copied();
-            self.lost_voters =
-                declared_nodes.filter(|node| unreachable.contains(node) || empty.contains(node)).collect();
-        }
-        if self.lost_voters.is_empty() {
+        let voters = &status.membership.voters;
+        if !voters.iter().any(|voter| self.declared_nodes.contains(voter)) {
             return;
         }
         let now = context.get_time();
         let mut blocking_nodes = Vec::new();
-        for node in self.list_surveyed_nodes(host, &status.membership.voters) {
+        for node in self.list_surveyed_nodes(host, voters) {
             let (lost_nodes, remaining_time) = (self.declared_nodes.clone(), self.expiry_time - now);
             host.send_to_peer(
                 context,
@@ -120,12 +110,19 @@ impl Survey {
                 StoreMessage::OverrideQuery { shard, lost_nodes, remaining_time, position },
             );
             let is_optional = host.get_map().get_store(node).is_some_and(|store| store.is_decommissioned);
-            if self.positions.get(&node).map_or(!is_optional, |other| *other > Some(position)) {
+            if self
+                .positions
+                .get(&node)
+                .map_or(!is_optional, |other| (*other, node) > (Some(position), host.address.node))
+            {
                 blocking_nodes.push(node);
             }
         }
         if blocking_nodes.is_empty() {
-            host.replication.override_quorum(shard, &self.lost_voters);
+            // A voter without data may have been removed in the lost entries, and then refuses its vote.
+            let is_lost = |node: &NodeId| self.declared_nodes.contains(node) || self.positions.get(node) == Some(&None);
+            let lost_voters: Vec<_> = voters.iter().copied().filter(is_lost).collect();
+            host.replication.override_quorum(shard, &lost_voters);
         } else if now >= self.next_log_time {
             self.next_log_time = now + WAIT_LOG_INTERVAL;
             let nodes: Vec<_> = blocking_nodes.iter().map(|node| host.get_node_name(*node)).collect();

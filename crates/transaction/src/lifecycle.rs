@@ -153,8 +153,7 @@ impl Database {
 
     fn complete_move(&mut self, shard: &mut Shard<'_>, epoch: u64, source: Home) -> Result<LifecycleResponse, Blocked> {
         self.activate_if_prepared(shard, epoch)?;
-        let is_copy_lost = !shard.context.list_quorum_overrides().is_empty()
-            && self.record.residence != Residence::Dropped
+        let is_copy_lost = self.record.residence != Residence::Dropped
             && self.record.get_home(shard.context.get_shard()).is_none_or(|home| home.epoch < epoch);
         // Two shards that have both lost the database would otherwise return it to each other indefinitely.
         if is_copy_lost && !self.record.is_returned {

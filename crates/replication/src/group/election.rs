@@ -64,7 +64,10 @@ impl Group {
         (!matches!(self.role, Role::Leader(_))).then_some(self.campaign_time)
     }
 
-    pub fn can_campaign(&self, node: NodeId) -> bool {
+    fn can_campaign(&self, node: NodeId) -> bool {
+        if self.override_permission.is_some() {
+            return self.has_data();
+        }
         let voters = &self.entries.get_membership().voters;
         // The first election needs every voter, so it loses nothing by having one candidate.
         self.has_data()
@@ -293,7 +296,8 @@ impl Group {
         let recovered_count = grants.clone().filter(|reply| reply.state == ReplicaState::Recovered).count();
         let empty_count = grants.clone().filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
         if is_quorum(voters.len(), grants.count(), recovered_count) && empty_count <= voters.len() / 2 {
-            return Some(Victory::Quorum);
+            // A learner campaigns only for an override, which is not needed if the voters have a quorum.
+            return voters.contains(&host.node).then_some(Victory::Quorum);
         }
         let OverridePermission { lost_nodes, expiry_time } = self.override_permission.as_ref()?;
         let is_settled = |node: &NodeId| {

@@ -51,6 +51,10 @@ impl Group {
         let is_newly_registered = self.add_registration(&mut membership, host.node, self.incarnation);
         if matches!(victory, Victory::Override { .. }) {
             tracing::warn!(shard = %self.shard, ?lost_nodes, "quorum overridden; commits that only the lost nodes held are gone");
+            if !membership.voters.contains(&host.node) {
+                membership.learners.retain(|learner| *learner != host.node);
+                membership.voters.push(host.node);
+            }
             let surviving_term = self.entries.get_last_position().term;
             membership.overrides.push(QuorumOverride { term: self.term, surviving_term });
             self.append_membership(host, membership);

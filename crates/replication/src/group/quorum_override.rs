@@ -1,5 +1,7 @@
 //! Elects a leader without the voters that an operator has declared lost.
 //!
+//! The candidate needs the votes of all other voters. It may be a learner, which can hold the most complete log.
+//!
 //! # Invariants
 //! - Such an election has a term far above the last surviving entry's. The lost replicas may have held elections that
 //!   no survivor saw, and positions, keyspace ids and map versions are unique only while terms are.
@@ -31,7 +33,7 @@ fn is_separated_by_override(earlier_term: u64, later_term: u64) -> bool {
 
 impl Group {
     pub fn override_quorum(&mut self, host: &mut Host, lost_nodes: &[NodeId]) -> bool {
-        if self.has_active_leader(host) || !self.can_campaign(host.node) || lost_nodes.contains(&host.node) {
+        if self.has_active_leader(host) || !self.has_data() || lost_nodes.contains(&host.node) {
             return false;
         }
         let expiry_time = host.now + PERMISSION_DURATION;

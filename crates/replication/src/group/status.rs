@@ -21,6 +21,7 @@ impl Group {
         ProbeAnswer {
             term: self.term,
             is_recovered: self.state == ReplicaState::Recovered,
+            has_commits: self.commit_index > 0,
             incarnation: self.incarnation,
             leader: self.get_leader(host),
         }

@@ -282,3 +282,22 @@ fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     cluster.wait_for_convergence(SHARD);
     assert_eq!((cluster.find_leader(SHARD), cluster.history.get_leader_term(SHARD)), (Some(C), term));
 }
+
+#[test]
+fn let_a_learner_override_only_if_the_voters_have_no_quorum() {
+    let mut cluster = Cluster::with_group(14);
+    cluster.change_membership(MembershipChange::AddLearner(D));
+    cluster.wait_for_convergence(SHARD);
+    cluster.kill_node(A);
+    cluster.advance_time(2);
+    assert_eq!(cluster.update_replication(D, |replication| replication.override_quorum(SHARD, &[A])), Some(true));
+    cluster.advance_time(5000);
+    let leader = cluster.find_leader(SHARD).unwrap();
+    assert_eq!(cluster.get_status(leader, SHARD).unwrap().membership.overrides, []);
+
+    [B, C].into_iter().for_each(|node| cluster.kill_node(node));
+    cluster.advance_time(1000);
+    cluster.update_replication(D, |replication| replication.override_quorum(SHARD, &[A, B, C]));
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(D));
+    assert_eq!(*cluster.get_status(D, SHARD).unwrap().membership.voters, [D]);
+}

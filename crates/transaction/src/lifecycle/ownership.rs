@@ -10,7 +10,7 @@
 
 use super::reconciliation::reconcile_record;
 use crate::database::Database;
-use crate::record::DatabaseRecord;
+use crate::record::{DatabaseRecord, Residence};
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, TaskKind};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -34,12 +34,18 @@ pub(crate) enum OwnershipCheck {
     #[default]
     Idle,
     Locating(CallId),
-    /// The record is reconciled with the catalog, but not proposed.
-    Resolving(CallId, Box<DatabaseRecord>),
+    Resolving(CallId, Box<Resolution>),
     Failed {
         reason: String,
         retry_at: Instant,
     },
+}
+
+pub(crate) struct Resolution {
+    /// Reconciled with the catalog, but not proposed.
+    record: DatabaseRecord,
+    /// The shards that may have taken the database over and are not asked yet, each with the attempts to complete.
+    targets: Vec<(ShardId, Range<AttemptId>)>,
 }
 
 impl OwnershipCheck {
@@ -94,6 +100,10 @@ impl Database {
         match &self.ownership_check {
             OwnershipCheck::Locating(_) | OwnershipCheck::Resolving(..) => {}
             OwnershipCheck::Failed { reason, retry_at } if shard.now < *retry_at => {
+                // Nobody repeats these tasks, and the copy starts no other while one of them is unfinished.
+                if matches!(task, TaskKind::Maintain(_) | TaskKind::AdoptSchema { .. }) {
+                    return Err(Blocked::WaitUntil(*retry_at));
+                }
                 fail_task(shard, task, reason);
                 return Ok(false);
             }
@@ -113,11 +123,17 @@ impl Database {
             (_, Ok(Response::Catalog(CatalogResponse::Completed(Ok(Reply::Location(location)))))) => {
                 return self.handle_location(shard, location.as_ref());
             }
-            (OwnershipCheck::Resolving(_, mut record), Ok(Response::Lifecycle(response))) => {
-                if let LifecycleResponse::Moved(home) = response {
-                    record.retire_copy(home);
+            (OwnershipCheck::Resolving(_, mut resolution), Ok(Response::Lifecycle(response))) => {
+                let record = &mut resolution.record;
+                match (response, record.get_serving_copy()) {
+                    // The target has lost its copy too, and has returned the database.
+                    (LifecycleResponse::Moved(home), Some(copy)) if home.shard == shard.context.get_shard() => {
+                        record.activate_copy(copy.keyspace, home.epoch, shard.context.get_applied_index());
+                    }
+                    (LifecycleResponse::Moved(home), _) => record.retire_copy(home),
+                    _ => {}
                 }
-                return self.finish_ownership_check(shard, *record);
+                return self.ask_next_target(shard, resolution);
             }
             (OwnershipCheck::Resolving(..), _) => "the target of the database's move does not answer".to_owned(),
             (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => refusal.message,
@@ -129,18 +145,42 @@ impl Database {
 
     fn handle_location(&mut self, shard: &mut Shard<'_>, location: Option<&DatabaseLocation>) {
         let (own_shard, applied_index) = (shard.context.get_shard(), shard.context.get_applied_index());
-        let record = reconcile_record(self.record.clone(), location, own_shard, applied_index);
-        match location {
-            Some(&DatabaseLocation { home, running_move: Some((move_id, target)), .. })
-                if home.shard == own_shard && record.get_home(own_shard) == Some(home) =>
-            {
-                let attempts = self.list_possibly_decided_attempts(shard, move_id);
-                let operation = LifecycleOperation::ResolveMove { source_epoch: home.epoch, attempts };
-                let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
-                self.ownership_check = OwnershipCheck::Resolving(start_call(shard, target, request), Box::new(record));
-            }
-            _ => self.finish_ownership_check(shard, record),
+        let mut record = reconcile_record(self.record.clone(), location, own_shard, applied_index);
+        let Some(&DatabaseLocation { home, running_move, .. }) = location else {
+            return self.finish_ownership_check(shard, record);
+        };
+        let mut targets = Vec::new();
+        if let (Residence::Moved(decided_home), Some(copy)) = (record.residence, record.retired)
+            && copy.epoch >= home.epoch
+        {
+            // Only the override may have committed this decision, and the lost leaders may have replaced the target's
+            // copy since. So the decision stands only if a target confirms it.
+            (record.residence, record.retired) = (Residence::Serving(copy), None);
+            let no_attempt = AttemptId { move_id: MoveId::default(), source_term: 0, serial: 0 };
+            targets.push((decided_home.shard, no_attempt..no_attempt));
         }
+        if let Some((move_id, target)) =
+            running_move.filter(|_| record.get_home(own_shard) == Some(home) && home.shard == own_shard)
+        {
+            let mut attempts = self.list_possibly_decided_attempts(shard, move_id);
+            if !targets.is_empty() {
+                // No commit follows a decision, whatever its term.
+                attempts.start = AttemptId { source_term: 0, serial: 0, ..attempts.end };
+            }
+            targets.retain(|(other, _)| *other != target);
+            targets.push((target, attempts));
+        }
+        self.ask_next_target(shard, Box::new(Resolution { record, targets }));
+    }
+
+    fn ask_next_target(&mut self, shard: &mut Shard<'_>, mut resolution: Box<Resolution>) {
+        let Some(((target, attempts), copy)) = resolution.targets.pop().zip(resolution.record.get_serving_copy())
+        else {
+            return self.finish_ownership_check(shard, resolution.record);
+        };
+        let operation = LifecycleOperation::ResolveMove { source_epoch: copy.epoch, attempts };
+        let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
+        self.ownership_check = OwnershipCheck::Resolving(start_call(shard, target, request), resolution);
     }
 
     /// Returns the attempts whose decision may be among the lost entries. No surviving commit follows their freeze, so

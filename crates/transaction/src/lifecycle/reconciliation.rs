@@ -16,7 +16,12 @@ pub(super) fn reconcile_record(
         return DatabaseRecord::build_dropped_record();
     };
     // A record can also be ahead of the catalog, which learns of a move after its source and its target.
-    if record.get_home(own_shard).is_none_or(|known| known.epoch < home.epoch) {
+    let is_outdated = match record.residence {
+        // The override may have committed a decision that the lost leaders had replaced with a move to another shard.
+        Residence::Moved(known) => known.epoch <= home.epoch && known != home,
+        _ => record.get_home(own_shard).is_none_or(|known| known.epoch < home.epoch),
+    };
+    if is_outdated {
         let prepared = record.get_prepared_copy().filter(|(epoch, _)| *epoch <= home.epoch);
         if home.shard != own_shard {
             record.retire_copy(home);

@@ -254,3 +254,23 @@ fn check_idle_databases_in_the_background_until_a_pass_succeeds() {
     assert_eq!(run_sweep(shard, None), [DatabaseId(300)]);
     assert_eq!(run_sweep(shard, None), []);
 }
+
+#[test]
+fn keep_a_decision_that_only_the_override_has_committed_if_the_target_confirms_it() {
+    for has_target_copy in [true, false] {
+        let (source, target) = &mut create_shards();
+        increment_count(source);
+        start_move(source, target, 1);
+        let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        deliver_response(source, prepared);
+        if !has_target_copy {
+            run_lifecycle(target, LifecycleOperation::Discard { move_id: MoveId(1) });
+        }
+        source.replace_leader();
+        override_quorum(source);
+        let (response, _) = check_running_move(source, target);
+        assert_eq!(matches!(response, DataResponse::Moved(_)), has_target_copy, "{response:?}");
+        target.route_epoch = 2;
+        assert_eq!(read_count(if has_target_copy { target } else { source }, 0), 1);
+    }
+}
