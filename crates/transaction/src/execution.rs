@@ -6,6 +6,7 @@ pub(crate) use access::Access;
 
 use crate::empty_ranges::EmptyRanges;
 use crate::memory::{MemoryGrant, MemoryUsage};
+use crate::outcome::{MAX_INLINE_REPLY_BYTES, build_reply_key};
 use crate::read_set::ReadSet;
 use crate::task::MaintenanceStep;
 use crate::view::View;
@@ -14,6 +15,7 @@ use crate::write_set::{UndoLog, WriteSet};
 use bytes::Bytes;
 use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{Cursor, QueryCache, StatementOutput};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -54,6 +56,8 @@ pub(crate) struct Program {
     pub random_seed: u64,
     pub in_transaction: bool,
     pub is_retryable_write: bool,
+    /// The session whose outcome record will store the reply.
+    pub reply_session: Option<SessionKey>,
 }
 
 /// A statement and the reply that its client has seen.
@@ -167,7 +171,11 @@ impl Execution {
         }
         let writes = &mut self.read_write_set.writes;
         let output_bytes = self.result.as_ref().map_or(0, |output| {
-            if !self.program.in_transaction && writes.is_large(&self.settings.limits) {
+            let limits = &self.settings.limits;
+            let is_reply_large = output.reply.len() > limits.max_inline_write_set_bytes.max(MAX_INLINE_REPLY_BYTES);
+            if let Some(session) = self.program.reply_session.filter(|_| is_reply_large && !output.is_unfinished) {
+                writes.encode_parts_with_reply(build_reply_key(session.0), Bytes::copy_from_slice(&output.reply));
+            } else if !self.program.in_transaction && writes.is_large(limits) {
                 writes.encode_parts();
             }
             output.reply.len() + writes.get_memory_bytes().saturating_sub(initial_write_bytes)

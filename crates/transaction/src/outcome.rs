@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 const BUCKET_PREFIX: [u8; 2] = [0, 1];
 const REPLY_PREFIX: [u8; 2] = [0, 2];
 const MAX_BUCKET_RECORD_COUNT: usize = 8;
-const MAX_INLINE_REPLY_BYTES: usize = 96;
+pub(crate) const MAX_INLINE_REPLY_BYTES: usize = 96;
 const SCAN_BATCH_BUCKET_COUNT: usize = 64;
 
 /// Orders the states of one database across its moves.
@@ -120,7 +120,7 @@ fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
     key
 }
 
-fn build_reply_key(session: [u8; 16]) -> Bytes {
+pub(crate) fn build_reply_key(session: [u8; 16]) -> Bytes {
     Bytes::copy_from_slice(&build_key(REPLY_PREFIX, &session))
 }
 

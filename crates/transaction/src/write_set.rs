@@ -43,6 +43,8 @@ pub(crate) struct EncodedWrites {
     pub parts: Vec<Bytes>,
     /// The few writes that were added after the encoding, such as the outcome record.
     pub later_writes: Vec<(Bytes, Option<Bytes>)>,
+    /// The key of a stored reply that `parts` already have. The outcome record's writes to it are not added again.
+    reply_key: Option<Bytes>,
 }
 
 /// The latest write to each key. `None` is a deletion.
@@ -59,7 +61,7 @@ pub(crate) struct WriteSet {
 impl WriteSet {
     /// Returns the write that this one replaces.
     pub fn insert(&mut self, key: Bytes, value: Option<Bytes>) -> Option<Option<Bytes>> {
-        if let Some(encoded) = &mut self.encoded {
+        if let Some(encoded) = self.encoded.as_mut().filter(|encoded| encoded.reply_key.as_ref() != Some(&key)) {
             encoded.later_writes.push((key.clone(), value.clone()));
         }
         let (deletion_bytes, is_data) = (compute_write_bytes(&key, None), is_data_key(&key));
@@ -138,7 +140,14 @@ impl WriteSet {
     pub fn encode_parts(&mut self) {
         let rows = self.entries.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let parts = hearthdb_storage::encode_staged_parts(rows);
-        self.encoded = Some(Box::new(EncodedWrites { parts, later_writes: Vec::new() }));
+        self.encoded = Some(Box::new(EncodedWrites { parts, later_writes: Vec::new(), reply_key: None }));
+    }
+
+    /// Also encodes the row in which the commit's outcome record will store its large reply.
+    pub fn encode_parts_with_reply(&mut self, reply_key: Bytes, reply: Bytes) {
+        self.insert(reply_key.clone(), Some(reply));
+        self.encode_parts();
+        self.encoded.as_mut().expect("the writes were encoded above").reply_key = Some(reply_key);
     }
 
     pub fn get_encoded(&self) -> Option<&EncodedWrites> {

@@ -37,6 +37,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         random_seed: shard.context.generate_random(),
         in_transaction: false,
         is_retryable_write: false,
+        reply_session: None,
     }
 }
 

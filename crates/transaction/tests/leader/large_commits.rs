@@ -143,3 +143,22 @@ fn validate_against_a_long_history_in_steps() {
         assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), expected_error);
     }
 }
+
+#[test]
+fn stage_a_large_stored_reply_and_return_it_to_a_retry() {
+    let (shard, mut session) = (&mut TestShard::with_database(Limits::default()), Session::new(1));
+    for id in 0..2 {
+        Session::new(2 + id).run_write(shard, &build_insert([doc! {"text": id.to_string().repeat(3 << 20)}]));
+        let write = session.build_write(&doc! {"findAndModify": "habits", "remove": true}, Default::default());
+        let caller = shard.send_operation(write.clone());
+        while shard.get_response(caller).is_none() {
+            shard.run_jobs();
+            assert!(shard.context.unapplied.iter().all(|batch| batch.get_size_bytes() < 200 << 10));
+            shard.apply_proposals();
+        }
+        let reply = decode_reply(&shard.get_response(caller).unwrap());
+        assert_eq!(reply.get_document("value").unwrap().get_str("text").unwrap().len(), 3 << 20);
+        shard.replace_leader();
+        assert!(decode_reply(&shard.run_operation(write)) == reply);
+    }
+}
