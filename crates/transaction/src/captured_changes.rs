@@ -79,3 +79,34 @@ impl CapturedChanges {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+    use std::collections::BTreeMap;
+
+    #[test]
+    fn reproduce_the_newest_state_from_small_and_shared_commits() {
+        let (mut changes, mut random) = (CapturedChanges::default(), SmallRng::seed_from_u64(1));
+        let (mut source, mut target) = (BTreeMap::new(), BTreeMap::new());
+        for commit_index in 0..2000u32 {
+            let mut writes = WriteSet::default();
+            for _ in 0..random.random_range(0..20) {
+                let value = random.random_bool(0.8).then(|| Bytes::from(commit_index.to_string()));
+                writes.insert(vec![random.random_range(0..50)].into(), value);
+            }
+            source.extend(writes.iter().map(|(key, value)| (key.clone(), value.clone())));
+            match random.random_bool(0.2) {
+                true => changes.add_shared_writes(Arc::new(writes)),
+                false => changes.add_small_commit(&writes),
+            }
+            target.extend(changes.remove_first(random.random_range(0..1500)));
+            if commit_index % 20 == 0 {
+                target.extend(changes.remove_first(changes.get_size_bytes()));
+                assert!(changes.is_empty());
+                assert_eq!(target, source, "commit_index={commit_index}");
+            }
+        }
+    }
+}

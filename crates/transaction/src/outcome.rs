@@ -17,7 +17,8 @@
 //!   written at or after the transaction's read version.
 
 use crate::record::{decode_value, encode_value};
-use crate::view::{View, WriteSet};
+use crate::view::View;
+use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::Document;

@@ -1,7 +1,7 @@
 //! What the data shards of one worker thread share: limits, the query cache, memory accounting and metrics.
 
 use crate::memory::StoreMemory;
-use crate::refused_writes::RefusedWrites;
+use crate::rejected_writes::RejectedWrites;
 use crate::scheduler::ThreadSharing;
 use hearthdb_base::Instant;
 use hearthdb_protocol::limits::Limits;
@@ -37,7 +37,7 @@ impl WorkerResources {
             other_worker_bytes: Cell::new(0),
             statement_bytes_gauge: gauge!("hearthdb_statement_bytes"),
             unsent_reply_bytes_gauge: gauge!("hearthdb_unsent_reply_bytes"),
-            refused_writes: RefCell::default(),
+            rejected_writes: RefCell::default(),
             query_cache: RefCell::default(),
             thread_sharing: ThreadSharing::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
@@ -68,7 +68,7 @@ pub(crate) struct Resources {
     other_worker_bytes: Cell<usize>,
     statement_bytes_gauge: Gauge,
     unsent_reply_bytes_gauge: Gauge,
-    pub refused_writes: RefCell<RefusedWrites>,
+    pub rejected_writes: RefCell<RejectedWrites>,
     pub query_cache: RefCell<QueryCache>,
     pub thread_sharing: ThreadSharing,
     pub transaction_bytes: Rc<Account>,
@@ -103,9 +103,9 @@ impl Resources {
             || store_bytes > self.store_memory.snapshots.limit_bytes / 100 * percent
     }
 
-    /// Returns whether a database with `memory_bytes` of snapshots is one of those that give way at the limit.
-    pub fn is_large_consumer(&self, memory_bytes: usize, now: Instant) -> bool {
-        memory_bytes > self.store_memory.snapshots.report_database(memory_bytes, now) / 2
+    /// Reports a database with `memory_bytes` of snapshots, and returns the size above which one gives way at a limit.
+    pub fn compute_large_consumer_bytes(&self, memory_bytes: usize, now: Instant) -> usize {
+        self.store_memory.snapshots.report_database(memory_bytes, now) / 2
     }
 
     /// Returns whether eviction has fallen so far behind that no transaction of a database may start or grow.
@@ -119,7 +119,7 @@ impl Resources {
         self.exceeds_memory_limit(125, exempt_bytes) && {
             // The largest consumer may not have been found yet, so a small database is spared for longer.
             let memory_bytes = compute_bytes();
-            self.is_large_consumer(memory_bytes, now)
+            memory_bytes > self.compute_large_consumer_bytes(memory_bytes, now)
                 && (memory_bytes > MAX_SMALL_DATABASE_BYTES || self.exceeds_memory_limit(200, usize::MAX))
         }
     }

@@ -127,22 +127,21 @@ impl DataService {
         let retention = Duration::from_millis(self.resources.0.limits.outcome_retention_ms);
         self.state.sample_applied_index(now, context.get_applied_index(), retention);
         if let Some(max_age) = self.resources.0.update_eviction_age(now) {
-            let resources = self.resources.0.clone();
-            let compute_bytes = |database: &Database| database.get_copy().map_or(0, ServingCopy::compute_memory_bytes);
-            resources.is_large_consumer(
-                self.databases.values().map(|database| compute_bytes(database)).max().unwrap_or(0),
-                now,
-            );
-            self.dispatch_to_matching(
-                context,
-                |database| {
-                    Some(compute_bytes(database))
-                        .is_some_and(|bytes| bytes > 0 && resources.is_large_consumer(bytes, now))
-                },
-                |database, shard| database.copy.iter_mut().for_each(|copy| copy.release_memory(shard, max_age)),
-            );
+            self.release_memory(context, max_age, now);
         }
         self.resources.0.publish_gauges();
+    }
+
+    /// Makes the large consumers among this shard's databases end their snapshots that are at least `max_age` old.
+    fn release_memory(&mut self, context: &mut dyn LeaderContext, max_age: Duration, now: Instant) {
+        let compute_bytes = |database: &Database| database.get_copy().map_or(0, ServingCopy::compute_memory_bytes);
+        let largest_bytes = self.databases.values().map(|database| compute_bytes(database)).max().unwrap_or(0);
+        let threshold_bytes = self.resources.0.compute_large_consumer_bytes(largest_bytes, now);
+        self.dispatch_to_matching(
+            context,
+            |database| compute_bytes(database) > threshold_bytes,
+            |database, shard| database.copy.iter_mut().for_each(|copy| copy.release_memory(shard, max_age)),
+        );
     }
 
     fn check_drain(&mut self, context: &mut dyn LeaderContext) {

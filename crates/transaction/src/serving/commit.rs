@@ -11,7 +11,7 @@ use crate::execution::{Interruption, ProgramKind};
 use crate::outcome::{LogPosition, SessionOutcome};
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Progress};
-use crate::view::{WriteSet, append_write};
+use crate::write_set::{WriteSet, append_write};
 use bytes::Bytes;
 use hearthdb_protocol::data::{DataResponse, TransactionHandle, TransactionId};
 use hearthdb_protocol::service::ProposalId;

@@ -6,7 +6,8 @@ use crate::execution::{Program, ProgramKind, ReadWriteSet, build_error_output};
 use crate::outcome::SessionOutcome;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
-use crate::view::{View, WriteSet};
+use crate::view::View;
+use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
 use hearthdb_protocol::service::WritePressure;
@@ -50,7 +51,7 @@ impl ServingCopy {
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(reject_old_number(id.number, latest_number));
         }
-        if shard.resources.refused_writes.borrow().contains_write(id) {
+        if shard.resources.rejected_writes.borrow().contains_write(id) {
             return Ok(HandlerResult::RespondWhenApplied(
                 build_rejection(self.build_disk_full_error()),
                 Validity::CurrentTerm,
@@ -78,7 +79,7 @@ impl ServingCopy {
         };
         if let Err(error) = admission {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
-                shard.resources.refused_writes.borrow_mut().add_write(id);
+                shard.resources.rejected_writes.borrow_mut().add_write(id);
                 return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::CurrentTerm));
             }
             (output, writes) = (build_error_output(&error), WriteSet::default());

@@ -185,7 +185,7 @@ fn select_the_thread_by_measured_time_and_not_by_the_estimate() {
     fn get_slow_time() -> Instant {
         Instant::from_micros(50 * SCANNED_ROW_COUNTS.get().0 as u64)
     }
-    let (slow_clock, stopped_clock): (fn() -> Instant, fn() -> Instant) = (get_slow_time, Instant::default);
+    let [slow_clock, stopped_clock]: [fn() -> Instant; 2] = [get_slow_time, Instant::default];
     for (get_time, habit_count, expects_job) in [(slow_clock, 1000, true), (stopped_clock, 20_000, false)] {
         let shard = &mut create_habits(Limits::default(), habit_count);
         shard.context.clock = Some(WorkClock { get_time, get_thread_cpu_time: Duration::default });

@@ -1,4 +1,4 @@
-//! Remembers the writes that were refused on a full disk, where no outcome record can be stored.
+//! Remembers the writes that were rejected on a full disk, where no outcome record can be stored.
 //!
 //! Their clients were told that nothing was written, so a delayed duplicate must not run once space returns. The
 //! leaders of later terms need not know, because such a write names its term.
@@ -6,16 +6,16 @@
 use hearthdb_protocol::data::TransactionId;
 use rustc_hash::FxHashSet;
 
-/// At least this many of the latest refusals are remembered.
+/// At least this many of the latest rejections are remembered.
 const GENERATION_LENGTH: usize = 100_000;
 
 #[derive(Default)]
-pub(crate) struct RefusedWrites {
+pub(crate) struct RejectedWrites {
     current: FxHashSet<TransactionId>,
     previous: FxHashSet<TransactionId>,
 }
 
-impl RefusedWrites {
+impl RejectedWrites {
     pub fn add_write(&mut self, id: TransactionId) {
         if self.current.len() == GENERATION_LENGTH {
             self.previous = std::mem::take(&mut self.current);

@@ -1,0 +1,56 @@
+# One scheduler per database, and work bounded by measured time
+
+## The problem
+
+The worker thread trusted estimates of work, and several kinds of work had no estimate at all. A transaction that deleted
+100,000 documents and then upserted 100 compared every deletion with the row it hid once per statement, uncharged, and
+caused elections. A commit of a million rows was encoded, indexed, copied and freed in single calls. A task could wait in
+seven containers, which four functions listed by hand, and a 10 ms poll ran all waiting tasks again. Statements had a
+limit of 100 MiB each and no total. At the limit for cursors, every database got error 462.
+
+## Decisions
+
+| Subject | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Waiting | One table of tasks with one state each. Other modules hold only ids | A queue per cause: that was the old design |
+| Missed wake-ups | Once a second a task that has waited that long runs again. If it finishes, a debug build panics and a release build logs a warning | The poll. Reading the old code found one case that it hid: a single write that replaced a held retry slot did not wake the commits that the slot delayed |
+| Budget | One credit of measured time per database, which limits both a statement and the number of requests per iteration | The time slice and the token bucket, which measured the same thing in two units |
+| Clock | Estimates decide when the clock is read, every 4 µs of estimated work. A job checks elapsed time, and CPU time only at its deadline | CPU time at every check: it is a system call |
+| Own deletions | The transaction records the ranges that it has emptied | Separate maps for puts and deletions: each scan would still read the hidden rows from storage |
+| Large commits | A job encodes them, and the parts enter the log while the database's other commits wait. The write set is then shared, never merged into the history | Letting the database's commits overtake the parts: validation would have to be repeated, and could lose forever |
+| Freeing | `Drop` hands large structures to another thread | An explicit job at each place that frees one: there are many, and the end of a term has no context to spawn from |
+| Statement memory | Three size classes. A statement that cannot grow frees everything and queues. A smaller one can preempt a long one | Blocking a job until memory is free: it deadlocks, and the simulator has one thread. Reserving 100 MiB for every job: two statements would fill the pool |
+| Totals | Per store | Per worker thread: the default is one worker per CPU, and each must admit one largest statement |
+| Retries | A retry takes the slots of all its ranges at once, and waits only for older holders | One slot per conflict: two holders delayed each other's commit until both expired |
+
+With those, 60 transfers between two accounts took 0.4 s in both orders and 0.5 s in one, where they had taken 10 s.
+The slowest bystander request was 25 ms beside the deletions and upserts, 40 ms beside an update and a deletion of a
+million documents, 16 ms beside abandoned cursors, and 29 ms beside 48 statements of 100 MiB. Each is one run of the
+`quick` profile on a 32-core AMD EPYC virtual machine.
+
+## The wrong guess: a nice value protects the workers
+
+With all of the above, the generator of expensive statements still raised the bystanders' p99 to 77 ms.
+`/proc/*/schedstat` showed that each worker waited for a CPU as long as it ran, 12 s in a run of 25 s, although query
+threads had nice 10. The kernel lets a running thread finish its slice, up to a 4 ms tick, and a transaction needs a
+wake-up at each hop of each round trip.
+
+Six expensive tenants beside 2,000 transactions a second, servers on 12 cores, data on tmpfs, one run each:
+
+| Query threads | Seconds | p50, ms | p99, ms | A store worker's wait for a CPU, s |
+| --- | --- | --- | --- | --- |
+| Nice 10 | 25 | 15.7 | 71.8 | 12.0 |
+| Nice 10, workers with a slice of 0.1 ms | 15 | 5.6 | 25.3 | 6.4 |
+| Nice 10, `sched_yield` every 0.1 ms | 15 | 5.2 | 20.2 | 5.4 |
+| Both | 15 | 5.3 | 25.4 | 6.4 |
+| `SCHED_IDLE` | 15 | 4.3 | 19.1 | 0.6 |
+| `SCHED_IDLE`, no huge pages | 15 | 4.0 | 11.2 | 0.5 |
+| As committed | 25 | 4.1 | 16.7 | 1.7 |
+
+Only the idle class removes the wait, because the kernel then also places a waking worker as if those CPUs were free. But
+its weight is 3 against 1,024, so on saturated CPUs a statement would hardly run, and an unprivileged thread cannot
+leave the class. So there are two pools. Jobs go to the idle one while a quarter of the CPU time is spare, both yield
+between rows, where they hold no lock, and a statement that is starved starts again in the other pool.
+
+The longest remaining stalls, up to 180 ms, were first touches of huge pages, at several milliseconds each on this
+virtual machine. Turning huge pages off cost the main job 4 to 8% more CPU time per commit at a fixed rate, so they stay.
