@@ -33,6 +33,9 @@ creation of a user is dropped, since a `dropUser` in between has answered "not f
   a loss finds those moves. Publishing the start of every move would have doubled the feed's volume in a wave.
 
 ## What went wrong
+- The survivor of an override can be a replaced leader, whose last entries no majority ever had. The recovery discarded
+  their routes but kept their outcomes, so a resent `createDatabase` was acknowledged without a database. The simulator
+  found it. After meeting a newer history, the catalog now ignores its stored outcomes and withdraws unfinished drops.
 - A loss that no feed shows went unnoticed. The simulator lost only the cancellation of a move, and the catalog then asked
   the source for ever. An override now always counts as a loss, and the source's answer ends a cancelled move.
 - The first recovery expired both generations of command outcomes. Fronts still had the old generation for 100 ms, so the

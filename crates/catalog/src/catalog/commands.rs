@@ -71,8 +71,10 @@ impl Catalog {
         age: Duration,
     ) -> Result<Outcome, Blocked> {
         let table = Table::Outcomes { generation: id.generation };
-        let key = (u128::from(id.client) << 64 | u128::from(id.serial)).to_be_bytes();
-        if let Some(outcome) = self.state.read_row(context, table, &key)? {
+        let numbers = [id.client, id.serial, self.state.metadata.outcome_history_number];
+        let key = numbers.map(u64::to_be_bytes);
+        let key = key[..if numbers[2] == 0 { 2 } else { 3 }].as_flattened();
+        if let Some(outcome) = self.state.read_row(context, table, key)? {
             return Ok(outcome);
         }
         let is_user_change = may_revoke_credential(command);
@@ -96,7 +98,7 @@ impl Catalog {
             // A refusal waits too: a client that repeats `dropUser` takes "not found" as its acknowledgement.
             outcome.conditions.push(Condition::ControlAcknowledged(self.state.get_last_sequence(Feed::Control)));
         }
-        self.state.put_row(table, &key, &outcome);
+        self.state.put_row(table, key, &outcome);
         Ok(outcome)
     }
 

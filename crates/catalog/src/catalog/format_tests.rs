@@ -116,7 +116,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         decode_row::<Metadata>,
         &format!("01 0102 0304 {counters}"),
         &format!(
-            "Metadata PerFeed FeedState FeedLog 1 2 0 None 0 0 FeedState FeedLog 3 4 0 None 0 0 {counter_values} 0 0 false 0 \
+            "Metadata PerFeed FeedState FeedLog 1 2 0 None 0 0 FeedState FeedLog 3 4 0 None 0 0 {counter_values} 0 0 false 0 false 0 \
              {unstored} Topology 0"
         ),
     );
@@ -125,8 +125,8 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     let feed_values = format!("PerFeed FeedState FeedLog 1 2 3 None 4 5 FeedState FeedLog 6 7 8 {load} 10 11");
     add_row(
         decode_row::<Metadata>,
-        &format!("02 {feeds} {counters} 10 11 01 12 0113"),
-        &format!("Metadata {feed_values} {counter_values} 16 17 true 18 RegionId 19 {unstored} Topology 0"),
+        &format!("02 {feeds} {counters} 10 11 01 12 0113 01 14"),
+        &format!("Metadata {feed_values} {counter_values} 16 17 true 18 RegionId 19 true 20 {unstored} Topology 0"),
     );
     let (users, user_values) = ("01 010162 00 07 0c 0d", r#"Change User "b" None 7 12 13"#);
     add_row(

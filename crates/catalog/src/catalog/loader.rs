@@ -10,7 +10,7 @@ use super::moves::Move;
 use super::ordering::CommandOrdering;
 use super::service::CatalogSettings;
 use super::state::{Metadata, State};
-use super::tasks::{Step, Task, Tasks};
+use super::tasks::{Completion, Step, Task, Tasks};
 use super::users::is_root;
 use super::{Catalog, GENERATION_DURATION};
 use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, scan_rows};
@@ -73,8 +73,10 @@ impl StoredCatalog {
             _ => metadata.database_count += u64::from(!key[1..].starts_with(STAGED_NAME_PREFIX.as_bytes())),
         })?;
         for task in &self.tasks {
-            let entry = read_entry(names, &EntryKey::Route(task.name.clone()), ReadMode::Blocking)?;
-            self.task_routes.extend(entry.and_then(Entry::into_route).map(|route| (task.name.clone(), route)));
+            for name in task.get_staged_name().into_iter().chain([&*task.name]) {
+                let entry = read_entry(names, &EntryKey::Route(name.to_owned()), ReadMode::Blocking)?;
+                self.task_routes.extend(entry.and_then(Entry::into_route).map(|route| (name.to_owned(), route)));
+            }
         }
         visit_rows(moves, &[], |name, moves| self.moves.push((String::from_utf8_lossy(name).into_owned(), moves)))
     }
@@ -160,8 +162,17 @@ impl Catalog {
         let mut tasks: Vec<_> = self.tasks.list_tasks().filter(|task| !task.is_cleanup()).cloned().collect();
         tasks.sort_by_key(|task| task.id);
         let mut running_moves = BTreeMap::new();
-        for task in tasks {
-            let route = routes.get(&task.name).filter(|route| route.database == task.database);
+        let may_have_diverged = std::mem::take(&mut self.state.metadata.may_have_diverged);
+        if may_have_diverged {
+            self.state.metadata.outcome_history_number = self.state.metadata.history.get_number();
+        }
+        for mut task in tasks {
+            // A drop that the later leader never had must not follow its commands, nor a switch follow an abort.
+            if task.get_staged_name().map_or(may_have_diverged, |name| !routes.contains_key(name)) {
+                task.completion = Completion::Keep;
+            }
+            let is_withdrawn = matches!(task.step, Step::Drop) && !task.is_dropping();
+            let route = routes.get(&task.name).filter(|route| route.database == task.database && !is_withdrawn);
             let (home, step) = match (route, &task.step, task.get_move()) {
                 (None, &Step::Activate { source }, _) => (task.home, Step::Release { source }),
                 (None, ..) => {
@@ -177,7 +188,7 @@ impl Catalog {
                     let cause = build_refusal(ErrorCode::Interrupted, message);
                     (task.home, Step::CancelMove { move_id, target, cause })
                 }
-                _ => continue,
+                (_, step, None) => (task.home, step.clone()),
             };
             self.tasks.put_task(&mut self.state, Task { home, step, ..task });
         }

@@ -206,6 +206,7 @@ impl Recovery {
 
         let reports = std::mem::take(reports);
         tracing::warn!(sequences = ?replica.get_sequences(), "the catalog has lost commits, and copies them from a directory");
+        self.metadata.may_have_diverged |= newer_history.is_some();
         // An earlier recovery, whose source failed, may have left a snapshot unfinished.
         let has_stale_load = !std::mem::replace(&mut self.metadata.has_lost_commits, true)
             && Feed::ALL.into_iter().any(|feed| replica.feeds[feed].snapshot_load.is_some());

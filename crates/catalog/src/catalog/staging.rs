@@ -181,9 +181,7 @@ impl Catalog {
     fn is_switching(&self, name: &str) -> bool {
         let replaced = StagedName::parse(name).and_then(|staged_name| staged_name.replaced);
         let task = replaced.and_then(|(database, _)| self.tasks.find_task(database));
-        task.is_some_and(
-            |task| matches!(&task.completion, Completion::Replace { staged_name, .. } if staged_name == name),
-        )
+        task.is_some_and(|task| task.get_staged_name() == Some(name))
     }
 
     pub(super) fn build_database_reply(&self, name: &str, route: Route) -> Reply {

@@ -64,6 +64,11 @@ pub struct Metadata {
     pub override_term: u64,
     /// The regions whose data shards may have decided moves in lost commits.
     pub unscanned_regions: Vec<RegionId>,
+    /// Set with `has_lost_commits` if a later leader had existed. The last commits may then be ones that this node had
+    /// only logged, and that the later leader never had.
+    pub may_have_diverged: bool,
+    /// The history in which the catalog last stopped trusting its stored outcomes, or 0. Their keys end with it.
+    pub outcome_history_number: u64,
     pub history: Arc<History>,
     /// A copy of the stored entry.
     pub topology: Arc<Topology>,
@@ -72,7 +77,8 @@ pub struct Metadata {
 define_struct_layout!(Metadata {
     feeds, last_user_change_sequence, region_addition_sequence, generation, last_database_id, last_user_id, last_move_id,
     last_task_id, database_count, user_count, root_user_count, move_count, move_queues, schema_failure_count,
-    claimed_number, has_lost_commits, override_term, unscanned_regions; history, topology
+    claimed_number, has_lost_commits, override_term, unscanned_regions, may_have_diverged,
+    outcome_history_number; history, topology
 });
 
 impl Row for Metadata {
@@ -83,7 +89,7 @@ impl Row for Metadata {
         let mut read_feed = || FeedLog::read_version_1(input).map(FeedState::from_log);
         let mut upgraded = Vec::new();
         PerFeed { control: read_feed()?, names: read_feed()? }.write(&mut upgraded);
-        upgraded.extend(std::mem::take(input).iter().chain(&[0; 5]));
+        upgraded.extend(std::mem::take(input).iter().chain(&[0; 7]));
         let mut upgraded = &upgraded[..];
         Self::read(&mut upgraded).filter(|_| version == 1 && upgraded.is_empty())
     }

@@ -94,6 +94,11 @@ impl Task {
         }
     }
 
+    /// Returns the name of the staged database that replaces the task's database.
+    pub fn get_staged_name(&self) -> Option<&str> {
+        if let Completion::Replace { staged_name, .. } = &self.completion { Some(staged_name) } else { None }
+    }
+
     pub fn is_dropping(&self) -> bool {
         self.completion != Completion::Keep
     }

@@ -2,6 +2,7 @@
 
 use crate::data_shards::DataShards;
 use crate::shard::{Output, Shard};
+use bytes::Bytes;
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_catalog::{CatalogService, CatalogSettings, DirectoryClient, DirectoryEvent, DirectoryService, Ticket};
 use hearthdb_protocol::catalog::{Actor, Command, Reply, ScramVerifier, User};
@@ -132,8 +133,16 @@ impl Cluster {
 
     /// Elects a leader that has only the commits up to `index`.
     pub fn roll_back(&mut self, id: ShardId, index: u64) {
+        self.replace_log(id, self.copy_log(id)[..index as usize].to_vec());
+    }
+
+    pub fn copy_log(&self, id: ShardId) -> Vec<Bytes> {
+        self.shards[&id].0.applied_batches.clone()
+    }
+
+    pub fn replace_log(&mut self, id: ShardId, batches: Vec<Bytes>) {
         self.stop_leader(id);
-        self.shards.get_mut(&id).unwrap().0.roll_back(index);
+        self.shards.get_mut(&id).unwrap().0.replace_log(batches);
         self.elect_leader(id);
     }
 

@@ -6,7 +6,8 @@ use crate::requests::{
     get_password,
 };
 use hearthdb_base::{RegionId, ShardId};
-use hearthdb_protocol::catalog::{DirectoryRequest, Feed, Reply};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::{CatalogRequest, DirectoryRequest, Feed, Reply};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::message::Request;
 use rand::Rng;
@@ -138,6 +139,47 @@ fn moves_that_only_the_data_shards_know_are_finished() {
         cluster.run_for_ms(20_000);
         assert!(cluster.check_converged().iter().all(|database| database.region == "2"));
     }
+}
+
+#[test]
+fn commands_that_only_a_replaced_leader_logged_are_neither_acknowledged_nor_carried_out() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.run_command(1, build_create("kept", 1)).unwrap();
+    cluster.run_for_ms(1000);
+    let common_index = cluster.get_applied_index(ShardId::CATALOG);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    cluster.filter_request = Box::new(move |_, request| match request {
+        Request::Catalog(_) => sender.send(request.clone()).is_ok(),
+        _ => !matches!(request, Request::Lifecycle(_) | Request::Directory(DirectoryRequest::Push(_))),
+    });
+    for command in [build_create("unknown", 1), build_drop("kept")] {
+        cluster.start_command(1, command);
+    }
+    cluster.run_for_ms(500);
+    let diverged_log = cluster.copy_log(ShardId::CATALOG);
+    cluster.stop_leader(ShardId::CATALOG);
+    cluster.run_for_ms(11_000);
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.roll_back(ShardId::CATALOG, common_index);
+    cluster.run_for_ms(2000);
+    cluster.run_command(2, build_create("kept", 1)).unwrap();
+
+    cluster.replace_log(ShardId::CATALOG, diverged_log);
+    cluster.run_for_ms(3000);
+    for request in receiver.try_iter() {
+        let Request::Catalog(CatalogRequest::Command { id, order, .. }) = request else { panic!() };
+        // A new command with the old id and order is answered from the stored outcome, if that is still trusted.
+        cluster.filter_request = Box::new(move |_, request| {
+            if let Request::Catalog(CatalogRequest::Command { id: new_id, order: new_order, .. }) = request
+                && !new_order.is_reserved
+            {
+                (*new_id, *new_order) = (id, order);
+            }
+            true
+        });
+        assert_eq!(cluster.run_command(1, build_drop("unknown")).unwrap_err().code, ErrorCode::NamespaceNotFound);
+    }
+    assert_eq!(list_names(&mut cluster), ["kept"]);
 }
 
 #[test]

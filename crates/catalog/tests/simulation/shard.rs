@@ -53,7 +53,7 @@ pub struct Shard {
     engine: Box<dyn Engine>,
     random: StdRng,
     topology: Topology,
-    applied_batches: Vec<Bytes>,
+    pub applied_batches: Vec<Bytes>,
     quorum_overrides: Vec<QuorumOverride>,
     last_id: u64,
     last_proposal: u64,
@@ -115,13 +115,11 @@ impl Shard {
         self.applied_batches.push(batch);
     }
 
-    /// Loses the commits after `index`. The term must have ended.
-    pub fn roll_back(&mut self, index: u64) {
+    /// The term must have ended.
+    pub fn replace_log(&mut self, batches: Vec<Bytes>) {
         self.engine = create_engine(self.id, self.random.random());
-        std::mem::take(&mut self.applied_batches)
-            .into_iter()
-            .take(index as usize)
-            .for_each(|batch| self.apply_batch(batch));
+        self.applied_batches.clear();
+        batches.into_iter().for_each(|batch| self.apply_batch(batch));
         self.quorum_overrides.push(QuorumOverride { term: self.term, surviving_term: 0 });
     }
 

@@ -13,7 +13,7 @@ use crate::execution::ProgramKind;
 use crate::record::{decode_value, encode_value};
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
-use crate::view::WriteSet;
+use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_document::ErrorCode;
