@@ -156,3 +156,19 @@ def test_overridden_shards_follow_the_catalog(two_region_cluster: Cluster) -> No
     cluster.wait_for_replicas(HOME)
     for database in (kept, moved_out):
         check_entries(database, acknowledged[database.name])
+
+
+def test_lost_catalog_nodes_vote_again_when_they_return() -> None:
+    with run_cluster(arguments=["--rtt-ms", "2-4"]) as cluster:
+        *lost_nodes, survivor = (node.name for node in cluster.list_nodes("catalog"))
+        wait_until(lambda: all(map(is_ready, cluster.list_nodes("catalog"))), "the catalog nodes have recovered")
+        cluster.kill_nodes(*lost_nodes)
+        run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_nodes))
+        wait_until(lambda: is_ready(cluster.get_node(survivor)), "the survivor leads")
+        for name in lost_nodes:
+            cluster.restart_node(name)
+        log_path = Path(cluster.get_node(survivor).log_file)
+        wait_until(lambda: log_path.read_text().count("PromoteLearner") == 2, "both nodes are promoted")
+        database = cluster.create_database()
+        cluster.kill_nodes(survivor)
+        assert database.client.admin.command("describeDatabase", database.name)["region"] == HOME

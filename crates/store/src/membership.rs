@@ -1,12 +1,14 @@
 //! Moves a led group's membership towards its target, one change at a time.
 
-use hearthdb_base::NodeId;
+use crate::host::Host;
+use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::Membership;
+use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_replication::MembershipChange;
 
 /// Returns the changes to try, in order. A voter is removed only once every node of `target` votes, so the group never
 /// has fewer complete copies than before.
-pub(crate) fn list_next_changes(membership: &Membership, target: &[NodeId]) -> Vec<MembershipChange> {
+fn list_next_changes(membership: &Membership, target: &[NodeId]) -> Vec<MembershipChange> {
     let learner_changes = membership.learners.iter().map(|&node| {
         if target.contains(&node) { MembershipChange::PromoteLearner(node) } else { MembershipChange::RemoveNode(node) }
     });
@@ -17,6 +19,24 @@ pub(crate) fn list_next_changes(membership: &Membership, target: &[NodeId]) -> V
         .chain(additions.map(MembershipChange::AddLearner))
         .chain(removals.map(MembershipChange::RemoveNode))
         .collect()
+}
+
+/// Takes one step toward `target` if this worker leads `shard`. Returns whether it did.
+pub(crate) fn advance_membership(host: &mut Host, shard: ShardId, target: &[NodeId]) -> bool {
+    let Some(status) = host.replication.get_status(shard) else { return false };
+    let mut changes = list_next_changes(&status.membership, target).into_iter();
+    let change = changes.find(|change| host.replication.change_membership(shard, *change).is_ok());
+    change.inspect(|change| tracing::info!(%shard, ?change, "changing membership")).is_some()
+}
+
+/// Adds the catalog nodes that a quorum override has dropped. No placement shard does that for the catalog.
+pub(crate) fn restore_catalog_members(host: &mut Host) {
+    let Some(status) = host.replication.get_status(ShardId::CATALOG) else { return };
+    if !status.membership.overrides.is_empty() {
+        let catalog_nodes = host.router.get_topology().catalog_nodes.iter().map(NodeDescriptor::get_id);
+        let target: Vec<_> = catalog_nodes.chain(status.membership.voters).collect();
+        advance_membership(host, ShardId::CATALOG, &target);
+    }
 }
 
 pub(crate) fn is_target_voting(membership: &Membership, target: &[NodeId]) -> bool {

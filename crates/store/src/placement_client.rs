@@ -2,7 +2,7 @@
 
 use crate::host::{CallOwner, Host};
 use crate::leaders::Leaders;
-use crate::membership::list_next_changes;
+use crate::membership::advance_membership;
 use crate::status::create_shard_report;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_placement::HEARTBEAT_INTERVAL;
@@ -73,15 +73,8 @@ impl PlacementClient {
     ) {
         let now = context.get_time();
         for shard in leaders.list_shards() {
-            if let (Some(target), Some(status)) =
-                (self.get_target(host, shard, now), host.replication.get_status(shard))
-            {
-                let mut changes = list_next_changes(&status.membership, &target).into_iter();
-                if let Some(change) = changes.find(|change| host.replication.change_membership(shard, *change).is_ok())
-                {
-                    tracing::info!(%shard, ?change, "changing membership");
-                    self.is_heartbeat_urgent = true;
-                }
+            if let Some(target) = self.get_target(host, shard, now) {
+                self.is_heartbeat_urgent |= advance_membership(host, shard, &target);
             }
         }
         let elapsed = now - self.last_heartbeat_time;

@@ -9,6 +9,7 @@ use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use crate::leader::send_response;
 use crate::leaders::Leaders;
+use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
 use crate::rebuild::RebuildArbiter;
@@ -325,6 +326,7 @@ impl Worker for StoreWorker {
         let now = context.get_time();
         if now >= self.next_tick_time {
             self.host.assert_invariants();
+            restore_catalog_members(&mut self.host);
             self.handle_tick(context, now);
         }
         let host = &mut self.host;

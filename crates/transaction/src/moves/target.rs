@@ -79,7 +79,7 @@ impl Database {
                     batch.ingest_chunk(keyspace, chunk);
                 }
                 for (key, value) in &part.changes {
-                    crate::view::append_write(batch, keyspace, key, value.as_ref());
+                    crate::write_set::append_write(batch, keyspace, key, value.as_ref());
                 }
             });
         }
