@@ -130,17 +130,21 @@ pub fn configure_allocator() {
 
 const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Starts a thread that returns freed memory to the kernel early whenever the process is about to exceed `budget_bytes`.
+/// Starts a thread that returns freed memory to the kernel early whenever the process exceeds `budget_bytes`.
 ///
 /// mimalloc reuses little freed memory across size classes, so within `PURGE_DELAY_MS` a store would grow to the sum of
 /// the peaks of all classes: more than twice its live bytes. See `journal/resident-memory.md`.
 pub fn limit_resident_memory(budget_bytes: usize) {
     let check_periodically = move || {
+        let mut threshold_bytes = budget_bytes;
         while let Some(resident_bytes) = hearthdb_runtime::read_resident_bytes() {
-            if resident_bytes > budget_bytes / 16 * 15 {
+            if resident_bytes > threshold_bytes {
                 // SAFETY: Any thread may call it. It releases the free pages of the whole process.
                 unsafe { libmimalloc_sys::mi_collect(true) }
+                threshold_bytes = hearthdb_runtime::read_resident_bytes().unwrap_or(0) + budget_bytes / 16;
             }
+            // While live memory exceeds the budget, purging at every check would only cause page faults.
+            threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(budget_bytes);
             std::thread::sleep(RESIDENT_CHECK_INTERVAL);
         }
     };
@@ -160,6 +164,23 @@ mod tests {
         }
         assert_eq!(find_size_class(Layout::from_size_align(MAX_CACHED_BLOCK_BYTES + 1, 1).unwrap()), None);
         assert_eq!(find_size_class(Layout::from_size_align(64, 64).unwrap()), None);
+    }
+
+    #[test]
+    fn return_freed_memory_above_the_budget() {
+        const PEAK_BYTES: usize = 256 << 20;
+        configure_allocator();
+        let read_resident_bytes = || hearthdb_runtime::read_resident_bytes().unwrap();
+        let budget_bytes = read_resident_bytes() + PEAK_BYTES / 2;
+        drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; PEAK_BYTES >> 20]));
+        assert!(read_resident_bytes() > budget_bytes);
+        limit_resident_memory(budget_bytes);
+        // Without the limit, the memory would stay for `PURGE_DELAY_MS`, which is three times this timeout.
+        let is_released = (0..400).any(|_| {
+            std::thread::sleep(RESIDENT_CHECK_INTERVAL);
+            read_resident_bytes() < budget_bytes
+        });
+        assert!(is_released, "resident_bytes={} budget_bytes={budget_bytes}", read_resident_bytes());
     }
 
     #[test]
