@@ -1,0 +1,107 @@
+"""Dropped, moved, deleted, overwritten and expired documents leave every file of the stores."""
+
+import base64
+import contextlib
+import datetime
+import os
+import threading
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import Cluster, Database, Node, run_cluster, wait_until
+from region_helpers import REGION, list_stores, run_region
+
+OTHER_REGION = "eu-west"
+SHORT_DEADLINE = "storage.erasure_deadline_seconds=8"
+
+
+def list_marked_files(nodes: Iterable[Node], marker: bytes) -> list[Path]:
+    """Lists the files again if one disappears, because its contents may have moved to a new file."""
+    paths = [Path(root, name) for node in nodes for root, _, names in os.walk(node.data_dir) for name in names]
+    try:
+        return [path for path in paths if marker in path.read_bytes()]
+    except FileNotFoundError:
+        return list_marked_files(nodes, marker)
+
+
+def store_marker(cluster: Cluster) -> tuple[Database, bytes]:
+    """Creates a database that holds a random marker, in a document and in an index key."""
+    database, marker = cluster.create_database(), base64.b64encode(os.urandom(18))
+    database.notes.create_index("text")
+    database.notes.insert_many({"padding": os.urandom(1000)} for _ in range(30))
+    # Compression could replace the start or the end of the text by a reference, so the search omits both.
+    text = f"{os.urandom(4).hex()}{marker.decode()}{os.urandom(4).hex()}"
+    now = datetime.datetime.now(datetime.UTC)
+    database.notes.insert_one({"_id": "secret", "text": text, "created_at": now})
+    return database, marker
+
+
+def wait_for_checkpoints(stores: list[Node], markers: Iterable[bytes]) -> None:
+    def is_in_segments(marker: bytes) -> bool:
+        return all(any(path.suffix == ".segment" for path in list_marked_files([store], marker)) for store in stores)
+
+    wait_until(lambda: all(map(is_in_segments, markers)), "every store has each marker in a segment", interval_s=0.3)
+
+
+def wait_for_erasure(stores: list[Node], markers: Mapping[str, bytes]) -> None:
+    def list_remaining_names() -> list[str]:
+        return [name for name, marker in markers.items() if list_marked_files(stores, marker)]
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not list_remaining_names(), "no file holds a marker", interval_s=0.3)
+    assert list_remaining_names() == []
+
+
+def write_until_stopped(database: Database, stop_event: threading.Event) -> None:
+    while not stop_event.wait(0.02):
+        database.load.replace_one({"_id": 1}, {"padding": os.urandom(20_000)}, upsert=True)
+
+
+def test_erased_documents_leave_a_busy_region_and_a_store_that_was_down() -> None:
+    with run_cluster([REGION, OTHER_REGION], ["--fronts", 1, "--set", SHORT_DEADLINE]) as cluster:
+        names = ["dropped", "moved", "deleted", "overwritten", "expired", "retained"]
+        stored = {name: store_marker(cluster) for name in names}
+        databases = {name: database for name, (database, _) in stored.items()}
+        markers = {name: marker for name, (_, marker) in stored.items()}
+        stores = cluster.list_nodes("store", REGION)
+        wait_for_checkpoints(stores, markers.values())
+        retained_marker = markers.pop("retained")
+        cluster.wait_for_replicas(REGION)
+        cluster.kill_nodes(stores[0].name)
+
+        stop_event = threading.Event()
+        with ThreadPoolExecutor(1) as pool:
+            writer = pool.submit(write_until_stopped, databases["retained"], stop_event)
+            try:
+                client = cluster.connect_client()
+                client.drop_database(databases["dropped"].name)
+                client.admin.command("moveDatabase", databases["moved"].name, toRegion=OTHER_REGION)
+                databases["deleted"].notes.delete_one({"_id": "secret"})
+                databases["overwritten"].notes.find_one_and_update({"_id": "secret"}, {"$set": {"text": "other"}})
+                databases["expired"].notes.create_index("created_at", expireAfterSeconds=0)
+                for name in ("deleted", "overwritten", "expired"):
+                    databases[name].command("compact", "notes")
+                wait_for_erasure(stores[1:], markers)
+            finally:
+                stop_event.set()
+            writer.result()
+
+        cluster.restart_node(stores[0].name)
+        wait_for_erasure(stores, markers)
+        wait_for_checkpoints(stores, [retained_marker])
+        document_counts = {name: databases[name].notes.count_documents({}) for name in names[1:]}
+        assert document_counts == {"moved": 31, "deleted": 30, "overwritten": 31, "expired": 30, "retained": 31}
+
+
+def test_deleted_document_of_an_idle_database_leaves_without_compact() -> None:
+    with run_region("storage.purge_period_seconds=16") as cluster:
+        database, marker = store_marker(cluster)
+        stores = cluster.list_nodes("store", REGION)
+        wait_for_checkpoints(stores, [marker])
+        database.notes.delete_one({"_id": "secret"})
+        cluster.kill_nodes(*list_stores(cluster))
+        for store in stores:
+            cluster.restart_node(store.name)
+        wait_for_erasure(stores, {"deleted": marker})
+        assert database.notes.count_documents({}) == 30
