@@ -5,6 +5,7 @@ mod users;
 
 use crate::driver::{Driver, get_integer};
 use crate::executor::Simulation;
+use crate::history::MoveRequest;
 use crate::layout::{ADDED_REGION, Layout, REGION_NAMES, ROOT_USER};
 use crate::network::SECOND;
 use crate::workload::{COLLECTION, EXPIRING_COLLECTION};
@@ -74,10 +75,15 @@ pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u
             }
             kind => doc! {"moveDatabase": &name, "toRegion": region, "wait": kind > 5},
         };
+        let edit_move_requests = |edit: &dyn Fn(&mut Vec<MoveRequest>)| {
+            if command.contains_key("moveDatabase") {
+                edit(&mut simulation.history.borrow_mut().databases.get_mut(&name).unwrap().move_requests);
+            }
+        };
+        edit_move_requests(&|requests| requests.push(MoveRequest { region, start_time, end_time: u64::MAX }));
         let result = driver.run_command("admin", &command).await;
-        if command.contains_key("moveDatabase") {
-            let period = start_time..=if result.is_ok() { simulation.get_time() } else { u64::MAX };
-            simulation.history.borrow_mut().databases.get_mut(&name).unwrap().move_requests.push((region, period));
+        if result.is_ok() {
+            edit_move_requests(&|requests| requests.last_mut().unwrap().end_time = simulation.get_time());
         }
         if let Some(home) = result.ok().as_ref().and_then(parse_home) {
             assert!(

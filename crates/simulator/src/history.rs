@@ -6,7 +6,6 @@
 use crate::network::MILLISECOND;
 use crate::node::compute_unix_time_ms;
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 pub type Key = i64;
 pub type Value = i64;
@@ -76,13 +75,19 @@ impl Attempt {
     }
 }
 
+/// A `moveDatabase` command, and the period in which the catalog may have received it.
+pub struct MoveRequest {
+    pub region: &'static str,
+    pub start_time: u64,
+    pub end_time: u64,
+}
+
 #[derive(Default)]
 pub struct DatabaseHistory {
     pub attempts: Vec<Attempt>,
     pub last_value: Value,
     pub first_region: &'static str,
-    /// The target of each `moveDatabase`, and the period in which the catalog may have received the command.
-    pub move_requests: Vec<(&'static str, RangeInclusive<u64>)>,
+    pub move_requests: Vec<MoveRequest>,
     /// The expiring keys whose inserts have been acknowledged.
     pub expiring_keys: Vec<Key>,
     /// The expiry date that was written together with each value of an expiring key.
@@ -150,10 +155,9 @@ impl History {
         let (home, rest_time) =
             loss.resting_databases.get(name).map_or((*first_region, 0), |(home, time)| (home, *time));
         let moves =
-            move_requests.iter().filter(|(_, period)| *period.end() >= rest_time && *period.start() <= loss.end_time);
-        let is_affected = Vec::from_iter(
-            [home].into_iter().chain(moves.map(|(region, _)| *region)).map(|region| loss.region == Some(region)),
-        );
+            move_requests.iter().filter(|request| request.end_time >= rest_time && request.start_time <= loss.end_time);
+        let regions = [home].into_iter().chain(moves.map(|request| request.region));
+        let is_affected = Vec::from_iter(regions.map(|region| loss.region == Some(region)));
         match is_affected.iter().position(|is_affected| !is_affected) {
             Some(index) if is_affected[index..].contains(&true) => Exposure::AllCommits,
             _ if is_affected[0] => Exposure::LatestCommits,

@@ -63,6 +63,8 @@ pub struct Network {
     pub blocked_links: FxHashSet<(NodeIndex, NodeIndex)>,
     /// Until these times, the links of a node hold their messages, as TCP does while it retransmits.
     pub stall_end_times: FxHashMap<NodeIndex, u64>,
+    /// When the last job that a slow disk has delayed will run.
+    pub last_slow_job_time: u64,
     queue: BTreeMap<(u64, u64), SimulationEvent>,
     pub event_count: u64,
     node_regions: Vec<usize>,
@@ -79,6 +81,7 @@ impl Network {
             link_faults: LinkFaults::default(),
             blocked_links: FxHashSet::default(),
             stall_end_times: FxHashMap::default(),
+            last_slow_job_time: 0,
             queue: BTreeMap::new(),
             event_count: 0,
             node_regions,

@@ -215,6 +215,9 @@ impl Context for NodeContext<'_> {
             JobClass::Query | JobClass::Background => 30 * MILLISECOND,
         };
         let delay = self.network.random.random_range(0..max_delay) * self.machine.slowdown;
+        if self.machine.slowdown > 1 {
+            self.network.last_slow_job_time = self.network.last_slow_job_time.max(get_work_time() + delay);
+        }
         self.state.queued_jobs.insert(id, job);
         self.schedule_event(delay, WorkerEvent::RunJob(id));
         id

@@ -39,7 +39,9 @@ struct NameClient {
     start_time: u64,
     last_id: i64,
     expected_ids: Vec<i64>,
-    /// Of the documents that were written since the last `record_erasure`.
+    /// Counts the commands that may still take effect.
+    unknown_count: u64,
+    /// Of the documents that have not been erased.
     markers: Vec<Marker>,
 }
 
@@ -52,6 +54,7 @@ impl NameClient {
             start_time: simulation.get_time(),
             last_id: 0,
             expected_ids: Vec::new(),
+            unknown_count: 0,
             markers: Vec::new(),
         }
     }
@@ -72,9 +75,9 @@ impl NameClient {
         false
     }
 
-    /// Demands that the markers leave the files of every region except `home_region`.
-    fn record_erasure(&mut self, cause: &str, home_region: Option<&str>) {
-        let markers = std::mem::take(&mut self.markers);
+    /// Demands that the markers from `first_index` on leave the files of every region except `home_region`.
+    fn record_erasure(&mut self, first_index: usize, cause: &str, home_region: Option<&str>) {
+        let markers = self.markers.split_off(first_index);
         if !self.is_exposed_to_override() {
             self.simulation.history.borrow_mut().erased_markers.extend(markers.into_iter().map(|marker| {
                 ErasedMarker {
@@ -91,7 +94,9 @@ impl NameClient {
         if self.simulation.draw_bool(0.5) {
             command.insert("maxTimeMS", self.simulation.choose_value(&[100, 1000]));
         }
-        self.drivers[index].run_command(database, &command).await
+        let result = self.drivers[index].run_command(database, &command).await;
+        self.unknown_count += u64::from(result.as_ref().is_err_and(Failure::is_indeterminate));
+        result
     }
 
     /// Repeats `command` while it fails transiently or with one of `retried_codes`.
@@ -191,7 +196,7 @@ impl NameClient {
             result => drop(result?),
         }
         self.expected_ids.clear();
-        self.record_erasure("the drop", None);
+        self.record_erasure(0, "the drop", None);
         match self.run_once(&name, doc! {"find": COLLECTION}).await {
             Ok(reply) => Err(Interruption::Anomaly(format!("is served after its drop: {:?}", self.parse_ids(&reply)))),
             Err(failure) if failure.is_transient() || failure.get_code() == Some(NAMESPACE_NOT_FOUND) => Ok(()),
@@ -247,26 +252,29 @@ impl NameClient {
         self.drop_database().await
     }
 
-    /// Deletes and compacts documents, and then moves the remaining one. The database stays.
+    /// Deletes and compacts documents, and then moves the remaining ones. The database stays.
     async fn erase_documents(&mut self, end_time: u64) -> StepResult {
         let name = self.name.clone();
         self.create_database().await?;
         while self.simulation.get_time() < end_time {
-            self.simulation.sleep_up_to(3 * SECOND).await;
-            let delete = doc! {"q": {"_id": {"$lte": self.last_id}}, "limit": 0};
-            self.run_until_decided(&name, doc! {"delete": COLLECTION, "deletes": [delete]}, &[NAMESPACE_NOT_FOUND])
-                .await?;
-            self.run_until_decided(&name, doc! {"compact": COLLECTION}, &[NAMESPACE_NOT_FOUND]).await?;
-            self.expected_ids.clear();
-            self.record_erasure("a delete and the compaction", None);
+            let unknown_count = self.unknown_count;
             self.add_document().await?;
             if self.simulation.draw_bool(0.2) {
                 self.start_move().await?;
             }
+            self.simulation.sleep_up_to(3 * SECOND).await;
+            // An earlier copy of the write could insert the document again.
+            if self.unknown_count > unknown_count {
+                continue;
+            }
+            let delete = doc! {"delete": COLLECTION, "deletes": [{"q": {"_id": self.expected_ids.pop()}, "limit": 1}]};
+            self.run_until_decided(&name, delete, &[NAMESPACE_NOT_FOUND]).await?;
+            self.run_until_decided(&name, doc! {"compact": COLLECTION}, &[NAMESPACE_NOT_FOUND]).await?;
+            self.record_erasure(self.markers.len() - 1, "a delete and the compaction", None);
         }
         let region = choose_home_region(&self.simulation);
         self.run_until_decided("admin", doc! {"moveDatabase": &name, "toRegion": region, "wait": false}, &[]).await?;
-        self.record_erasure("the move", Some(region));
+        self.record_erasure(0, "the move", Some(region));
         Ok(())
     }
 
