@@ -66,6 +66,10 @@ pub fn get_integer(document: &Document, field: &str) -> Option<i64> {
     document.get(field).and_then(|value| value.as_i64().or(value.as_i32().map(i64::from)))
 }
 
+pub fn list_documents<'a>(document: &'a Document, field: &str) -> impl Iterator<Item = &'a Document> + use<'a> {
+    document.get_array(field).into_iter().flatten().filter_map(|item| item.as_document())
+}
+
 pub struct Driver {
     pub simulation: Rc<Simulation>,
     pub socket_timeout: u64,

@@ -31,7 +31,7 @@ const SPIKE_PROFILE: Profile = Profile {
 };
 /// The share of seeds with each fault that occurs once. It is low because those make a run slower, and an override
 /// relaxes the checks for some seconds.
-const SINGLE_FAULT_PROBABILITY: f64 = 0.08;
+const SINGLE_FAULT_PROBABILITY: f64 = 0.06;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumString, VariantArray)]
 pub enum Fault {
@@ -61,6 +61,7 @@ pub enum Fault {
     DuplicateNode,
     OverrideStores,
     OverrideCatalog,
+    ReplaceCatalogDisks,
     AddStore,
     DecommissionStore,
     ConfigureRegion,
@@ -69,12 +70,12 @@ pub enum Fault {
 
 impl Fault {
     fn occurs_once(self) -> bool {
-        self.is_override() || self == Self::AddRegion
+        self.loses_commits() || self == Self::AddRegion
     }
 
-    /// Returns whether the fault destroys a majority of a group.
-    pub fn is_override(self) -> bool {
-        matches!(self, Self::OverrideStores | Self::OverrideCatalog)
+    /// Returns whether the fault destroys the data of a majority of a group.
+    pub fn loses_commits(self) -> bool {
+        matches!(self, Self::OverrideStores | Self::OverrideCatalog | Self::ReplaceCatalogDisks)
     }
 }
 
@@ -90,6 +91,8 @@ struct Injector {
     simulation: Rc<Simulation>,
     groups: Vec<Group>,
     moving_databases: Vec<String>,
+    /// No other fault may then bring back an older disk of the catalog.
+    replaces_catalog_disks: bool,
     end_time: u64,
 }
 
@@ -104,7 +107,12 @@ pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
     let draw_probability = |fault: Fault| if fault.occurs_once() { SINGLE_FAULT_PROBABILITY } else { share };
     let extra_fault = simulation.choose_value(Fault::VARIANTS);
     let is_drawn = |fault: &Fault| *fault == extra_fault || simulation.draw_bool(draw_probability(*fault));
-    Fault::VARIANTS.iter().copied().filter(is_drawn).collect()
+    let mut faults = Vec::from_iter(Fault::VARIANTS.iter().copied().filter(is_drawn));
+    // Both destroy the same nodes' data.
+    if faults.contains(&Fault::OverrideCatalog) {
+        faults.retain(|fault| *fault != Fault::ReplaceCatalogDisks);
+    }
+    faults
 }
 
 /// Starts random ones of `faults` until `end_time`. Each is undone by then, or shortly after.
@@ -115,7 +123,14 @@ pub async fn inject_faults(simulation: Rc<Simulation>, faults: &[Fault], moving_
         .chain([Some(ADDED_REGION), None])
         .map(|region| draw_group(&simulation, region))
         .collect();
-    let injector = Rc::new(Injector { simulation: simulation.clone(), groups, moving_databases, end_time });
+    let replaces_catalog_disks = faults.contains(&Fault::ReplaceCatalogDisks);
+    let injector = Rc::new(Injector {
+        simulation: simulation.clone(),
+        groups,
+        moving_databases,
+        replaces_catalog_disks,
+        end_time,
+    });
     let start_fault = |fault, delay| {
         let injector = injector.clone();
         simulation.spawn_task(async move {
@@ -163,8 +178,8 @@ impl Injector {
         };
         let group_region = match fault {
             Fault::OverrideStores => Some(region),
-            Fault::OverrideCatalog => None,
-            _ => simulation.draw_bool(0.85).then_some(region),
+            Fault::OverrideCatalog | Fault::ReplaceCatalogDisks => None,
+            _ => (simulation.draw_bool(0.85) || self.replaces_catalog_disks).then_some(region),
         };
         let group = self.groups.iter().find(|group| group.region == group_region).unwrap();
         let all_nodes = simulation.get_world().find_nodes(|_| true);
@@ -254,6 +269,7 @@ impl Injector {
                     return;
                 }
             }
+            Fault::ReplaceCatalogDisks => self.replace_catalog_disks(group).await,
             Fault::AddRegion => self.add_region().await,
             Fault::AddStore | Fault::DecommissionStore | Fault::ConfigureRegion => {
                 if !self.change_membership(fault, region).await {

@@ -140,6 +140,12 @@ pub struct History {
 }
 
 impl History {
+    /// Returns its index.
+    pub fn add_loss(&mut self, loss: Loss) -> usize {
+        self.losses.push(loss);
+        self.losses.len() - 1
+    }
+
     /// Returns whether an override may lose something that was committed between `start_time` and now.
     pub fn may_have_lost_commit(&self, start_time: u64) -> bool {
         self.losses.iter().any(|loss| start_time <= loss.end_time)

@@ -102,6 +102,15 @@ impl Network {
         self.queue.insert((time, self.event_count), event);
     }
 
+    pub fn drop_messages_between(&mut self, nodes: &[NodeIndex]) {
+        self.queue.retain(|_, event| {
+            let SimulationEvent::Worker { node, event: WorkerEvent::Message { sender, .. }, .. } = event else {
+                return true;
+            };
+            !(nodes.contains(node) && nodes.contains(sender))
+        });
+    }
+
     pub fn pop_event(&mut self) -> Option<SimulationEvent> {
         let ((time, _), event) = self.queue.pop_first()?;
         self.now = time;

@@ -1,23 +1,20 @@
 //! The course of one seed: start the cluster, run load and faults, wait for recovery, check the history.
 
 use crate::Random;
-use crate::checker::check_database;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
 use crate::counters::Counters;
-use crate::driver::{DATABASE_LOST, Driver, RECOVERY_TIMEOUT, get_integer};
+use crate::driver::{Driver, list_documents};
 use crate::erasure::check_erasure;
 use crate::executor::Simulation;
 use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
-use crate::history::{DatabaseHistory, Exposure, Lists};
-use crate::layout::{
-    ADDED_REGION, REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS,
-};
+use crate::history::DatabaseHistory;
+use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS};
 use crate::network::{MILLISECOND, SECOND};
-use crate::node::compute_unix_time_ms;
 use crate::replicas::compare_replicas;
-use crate::workload::{COLLECTION, Client, EXPIRING_COLLECTION, Profile, parse_lists};
+use crate::verification::{verify_database, wait_for_recovery};
+use crate::workload::{Client, Profile};
 use crate::world::World;
-use bson::{DateTime, Document, doc};
+use bson::doc;
 use hearthdb_base::planted_bug::{PlantedBug, set_planted_bug};
 use rand::SeedableRng;
 use std::collections::BTreeMap;
@@ -25,8 +22,8 @@ use std::rc::Rc;
 use std::sync::Mutex;
 
 const LOAD_DURATION: u64 = 15 * SECOND;
-/// Leaves time for load after the override has taken effect.
-const OVERRIDE_LOAD_DURATION: u64 = 22 * SECOND;
+/// Leaves time for load after a quorum override has taken effect.
+const LOAD_DURATION_WITH_LOSS: u64 = 22 * SECOND;
 
 /// What happened in a run that passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,44 +86,18 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     if faults.is_empty() {
         faults = draw_faults(&simulation);
     }
-    let names = start_cluster(&simulation, &faults).await;
-    let has_override = faults.iter().any(|fault| fault.is_override());
-    let end_time = simulation.get_time() + if has_override { OVERRIDE_LOAD_DURATION } else { LOAD_DURATION };
-    let has_ttl_index = simulation.get_world().layout.has_ttl_index;
-    let outcome_retention_ms = simulation.get_world().layout.limits.outcome_retention_ms;
+    let mut driver = start_cluster(&simulation).await;
+    let names = create_databases(&mut driver, &faults).await;
+    let has_loss = faults.iter().any(|fault| fault.loses_commits());
+    let end_time = simulation.get_time() + if has_loss { LOAD_DURATION_WITH_LOSS } else { LOAD_DURATION };
+    // The lost commits may include drops, and the deletions that follow moves.
     let erasure_deadline_seconds = simulation.get_world().layout.storage.erasure_deadline_seconds;
-    let profile = Profile {
-        max_idle_time: simulation.choose_value(&[50, 150, 400]) * MILLISECOND,
-        max_think_time: simulation.choose_value(&[2, 10, 60]) * MILLISECOND,
-        max_padding_bytes: simulation.choose_value(&[10, 10, 2_000, 2_000, 40_000]),
-        expiry_probability: if has_ttl_index { 0.7 } else { 0.0 },
-        late_retry_probability: if outcome_retention_ms == SHORT_OUTCOME_RETENTION_MS { 0.5 } else { 0.02 },
-    };
-    for _ in 0..simulation.draw_number(4..10) {
-        let region = if simulation.draw_bool(0.8) {
-            choose_home_region(&simulation)
-        } else {
-            simulation.choose_value(&REGION_NAMES)
-        };
-        simulation.spawn_task(
-            Client::new(Driver::new(&simulation, region, ROOT_USER), profile).run_until(names.clone(), end_time),
-        );
-    }
-    for name in &names {
-        simulation.spawn_task(control::move_database(simulation.clone(), name.clone(), end_time));
-    }
-    simulation.spawn_task(control::recreate_databases(simulation.clone(), end_time));
-    // An override may lose the drops, and keeps the data of a database that the catalog has lost.
-    let checks_erasure = erasure_deadline_seconds == SHORT_ERASURE_DEADLINE_SECONDS && !has_override;
+    let checks_erasure = erasure_deadline_seconds == SHORT_ERASURE_DEADLINE_SECONDS && !has_loss;
+
+    start_data_clients(&simulation, &names, end_time);
+    start_control_clients(&simulation, &names, has_loss, end_time);
     if checks_erasure {
         simulation.spawn_task(control::erase_documents(simulation.clone(), end_time));
-    }
-    if has_override {
-        simulation.spawn_task(control::create_lasting_databases(simulation.clone(), end_time));
-    }
-    for index in 0..if has_override { 4 } else { 1 } {
-        let (user, latest_time) = (format!("user_{index}"), end_time - 9 * SECOND);
-        simulation.spawn_task(control::revoke_user(simulation.clone(), user, names[0].clone(), latest_time));
     }
     inject_faults(simulation.clone(), &faults, names, end_time).await;
     while simulation.get_unfinished_task_count() > 1 {
@@ -134,7 +105,7 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     }
 
     simulation.get_world().replace_lost_stores();
-    let mut driver = create_root_driver(&simulation);
+    driver.close_connection();
     wait_for_recovery(&mut driver).await;
     let names = Vec::from_iter(simulation.history.borrow().databases.keys().cloned());
     for name in &names {
@@ -147,39 +118,8 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     }
 }
 
-/// Checks that the database accepts writes, and that its final state and its history keep the promises.
-async fn verify_database(driver: &mut Driver, name: &str) {
-    let simulation = driver.simulation.clone();
-    if let Err(failure) = driver.run_until_decided(name, &doc! {"insert": "other", "documents": [{}]}).await {
-        let may_be_lost = simulation.history.borrow().determine_exposure(name) == Exposure::AllCommits;
-        assert!(may_be_lost && failure.get_code() == Some(DATABASE_LOST), "{name} fails with {failure:?}");
-        driver.run_until(name, &doc! {"dropDatabase": 1}, |_| true).await;
-        return simulation.count_event("DatabaseLost");
-    }
-    let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
-    let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
-    parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
-    let retention = simulation.get_world().layout.limits.outcome_retention_ms * MILLISECOND;
-    if let Err(problem) =
-        check_database(&simulation.history.borrow(), name, final_lists, retention, simulation.get_time())
-    {
-        panic!("database {name}: {problem}");
-    }
-    if simulation.get_world().layout.has_ttl_index {
-        wait_for_expiry(driver, name).await;
-    }
-}
-
-/// Waits until `database` has no document that has expired on every clock.
-async fn wait_for_expiry(driver: &mut Driver, database: &str) {
-    let min_offset_ms = driver.simulation.get_world().nodes.iter().map(|node| node.machine.clock_offset_ms).min();
-    let date = DateTime::from_millis(compute_unix_time_ms(driver.simulation.get_time()) + min_offset_ms.unwrap());
-    let count = doc! {"count": EXPIRING_COLLECTION, "query": {"expiresAt": {"$lt": date}}};
-    driver.run_until(database, &count, |reply| get_integer(reply, "n") == Some(0)).await;
-}
-
-/// Returns the names of the workload's databases.
-async fn start_cluster(simulation: &Rc<Simulation>, faults: &[Fault]) -> Vec<String> {
+/// Returns a driver of the root user.
+async fn start_cluster(simulation: &Rc<Simulation>) -> Driver {
     let max_skew_ms = simulation.choose_value(&[0, 20, 500]);
     let node_count = simulation.get_world().nodes.len();
     for node in 0..node_count {
@@ -190,63 +130,60 @@ async fn start_cluster(simulation: &Rc<Simulation>, faults: &[Fault]) -> Vec<Str
     simulation.count_event(format!("RunsWith{replica_count}Replicas"));
     let mut driver = create_root_driver(simulation);
     wait_for_recovery(&mut driver).await;
-    driver.run_until("admin", &control::build_apply_schema(simulation), |_| true).await;
-    let names: Vec<_> = (0..simulation.draw_number(1..4)).map(|index| format!("journal_{index}")).collect();
+    driver
+}
+
+/// Returns the names of the databases that the workload uses and moves.
+async fn create_databases(driver: &mut Driver, faults: &[Fault]) -> Vec<String> {
+    let simulation = driver.simulation.clone();
+    driver.run_until("admin", &control::build_apply_schema(&simulation), |_| true).await;
+    let mut create_in_region = async |names: Vec<String>, first_region| {
+        let command = doc! {"createDatabases": &names, "region": first_region, "schema": SCHEMA_NAME};
+        driver.run_until("admin", &command, |reply| list_documents(reply, "errors").next().is_none()).await;
+        let histories = names.into_iter().map(|name| (name, DatabaseHistory { first_region, ..Default::default() }));
+        simulation.history.borrow_mut().databases.extend(histories);
+    };
+    let names = Vec::from_iter((0..simulation.draw_number(1..4)).map(|index| format!("journal_{index}")));
     for name in &names {
-        let first_region = choose_home_region(simulation);
-        let command = doc! {"createDatabase": name, "region": first_region, "schema": SCHEMA_NAME};
-        driver.run_until("admin", &command, |_| true).await;
-        simulation
-            .history
-            .borrow_mut()
-            .databases
-            .insert(name.clone(), DatabaseHistory { first_region, ..Default::default() });
+        create_in_region(vec![name.clone()], choose_home_region(&simulation)).await;
     }
     if faults.contains(&Fault::LoadSpike) {
-        let names = Vec::from_iter(list_spike_databases());
-        let command = doc! {"createDatabases": &names, "region": REGION_NAMES[0], "schema": SCHEMA_NAME};
-        driver.run_until("admin", &command, |reply| list_documents(reply, "errors").next().is_none()).await;
-        simulation.history.borrow_mut().databases.extend(
-            names
-                .into_iter()
-                .map(|name| (name, DatabaseHistory { first_region: REGION_NAMES[0], ..Default::default() })),
-        );
+        create_in_region(list_spike_databases().collect(), REGION_NAMES[0]).await;
     }
     // A fault right after a create may make the name unknown for some seconds, which the workload does not expect.
     simulation.sleep_for(500 * MILLISECOND).await;
     names
 }
 
-fn list_documents<'a>(document: &'a Document, field: &str) -> impl Iterator<Item = &'a Document> + use<'a> {
-    document.get_array(field).into_iter().flatten().filter_map(|item| item.as_document())
+fn start_data_clients(simulation: &Rc<Simulation>, names: &[String], end_time: u64) {
+    let has_ttl_index = simulation.get_world().layout.has_ttl_index;
+    let outcome_retention_ms = simulation.get_world().layout.limits.outcome_retention_ms;
+    let profile = Profile {
+        max_idle_time: simulation.choose_value(&[50, 150, 400]) * MILLISECOND,
+        max_think_time: simulation.choose_value(&[2, 10, 60]) * MILLISECOND,
+        max_padding_bytes: simulation.choose_value(&[10, 10, 2_000, 2_000, 40_000]),
+        expiry_probability: if has_ttl_index { 0.7 } else { 0.0 },
+        late_retry_probability: if outcome_retention_ms == SHORT_OUTCOME_RETENTION_MS { 0.8 } else { 0.02 },
+    };
+    for _ in 0..simulation.draw_number(4..10) {
+        let is_local = simulation.draw_bool(0.8);
+        let region = if is_local { choose_home_region(simulation) } else { simulation.choose_value(&REGION_NAMES) };
+        let client = Client::new(Driver::new(simulation, region, ROOT_USER), profile);
+        simulation.spawn_task(client.run_until(names.to_vec(), end_time));
+    }
 }
 
-/// Waits until every node is ready, every shard has the configured number of healthy replicas, and every move has ended.
-async fn wait_for_recovery(driver: &mut Driver) {
-    let simulation = driver.simulation.clone();
-    let deadline = simulation.get_time() + RECOVERY_TIMEOUT;
-    let find_problem = || simulation.get_world().find_unready_node();
-    while let Some(problem) = find_problem() {
-        assert!(simulation.get_time() < deadline, "no recovery: {problem}");
-        simulation.sleep_for(200 * MILLISECOND).await;
+/// With `has_loss`, more names and users are created, so that some are among the lost commits.
+fn start_control_clients(simulation: &Rc<Simulation>, names: &[String], has_loss: bool, end_time: u64) {
+    for name in names {
+        simulation.spawn_task(control::move_database(simulation.clone(), name.clone(), end_time));
     }
-    let fixed_replica_count = {
-        let layout = &simulation.get_world().layout;
-        (!layout.may_change_replica_count).then_some(layout.replica_count as usize)
-    };
-    let is_region_healthy = |reply: &Document| {
-        let replica_count = get_integer(reply, "replicaCount").expect("a region has a replica count") as usize;
-        let is_shard_healthy = |shard| {
-            let states = Vec::from_iter(list_documents(shard, "replicas").map(|replica| replica.get_str("state").ok()));
-            states == vec![Some("healthy"); replica_count]
-        };
-        fixed_replica_count.is_none_or(|count| count == replica_count)
-            && list_documents(reply, "shards").next().is_some()
-            && list_documents(reply, "shards").all(is_shard_healthy)
-    };
-    let added_region = simulation.get_world().layout.has_added_region.then_some(ADDED_REGION);
-    for region in REGION_NAMES.into_iter().chain(added_region) {
-        driver.run_until("admin", &doc! {"describeRegion": region}, is_region_healthy).await;
+    simulation.spawn_task(control::recreate_databases(simulation.clone(), end_time));
+    if has_loss {
+        simulation.spawn_task(control::create_lasting_databases(simulation.clone(), end_time));
     }
-    driver.run_until("admin", &doc! {"listMoves": 1}, |reply| list_documents(reply, "moves").next().is_none()).await;
+    for index in 0..if has_loss { 4 } else { 1 } {
+        let (user, latest_time) = (format!("user_{index}"), end_time - 9 * SECOND);
+        simulation.spawn_task(control::revoke_user(simulation.clone(), user, names[0].clone(), latest_time));
+    }
 }

@@ -1,6 +1,6 @@
-//! Loses a majority of a group for good, and follows the operator's procedure of `docs/recovery.md`.
+//! Loses the data of a majority of a group, and follows the operator's procedure of `docs/recovery.md`.
 
-use super::{Group, Injector};
+use super::{Group, Injector, remove_limits};
 use crate::control::{create_root_driver, read_resting_region};
 use crate::history::Loss;
 use crate::network::{MILLISECOND, NodeIndex, SECOND};
@@ -52,9 +52,8 @@ impl Injector {
                 .extend(read_resting_region(&mut driver, name).await.map(|region| (name.clone(), (region, time))));
         }
         let Some(start_time) = self.wait_for_survivors(&all_nodes, &survivors).await else { return false };
-        let loss_index = simulation.history.borrow().losses.len();
         let loss = Loss { region: group.region, start_time, end_time: u64::MAX, resting_databases };
-        simulation.history.borrow_mut().losses.push(loss);
+        let loss_index = simulation.history.borrow_mut().add_loss(loss);
 
         let links = self.block_links(&survivors, lost_nodes, true);
         simulation.sleep_up_to(simulation.choose_value(&[SECOND, 6 * SECOND, 6 * SECOND])).await;
@@ -70,6 +69,29 @@ impl Injector {
             }
         }
         true
+    }
+
+    /// Restarts all catalog nodes on empty disks, or on copies from one earlier moment. This needs no override.
+    pub(super) async fn replace_catalog_disks(&self, group: &Group) {
+        let simulation = &self.simulation;
+        let is_rollback = simulation.draw_bool(0.5);
+        let draw_disk =
+            |node: &NodeIndex| if is_rollback { self.get_disk(*node).copy_disk() } else { self.create_empty_disk() };
+        let disks = Vec::from_iter(group.nodes.iter().map(draw_disk));
+        // Only the directories hold what the catalog has lost, and nothing shows how far they have caught up.
+        let loss = Loss { region: None, start_time: 0, end_time: u64::MAX, resting_databases: BTreeMap::new() };
+        let loss_index = simulation.history.borrow_mut().add_loss(loss);
+        simulation.sleep_up_to(6 * SECOND).await;
+        group.nodes.iter().for_each(|node| simulation.get_world().destroy_node(*node));
+        simulation.history.borrow_mut().losses[loss_index].end_time = simulation.get_time();
+        simulation.sleep_up_to(SECOND).await;
+        let mut world = simulation.get_world();
+        // The connections end with the processes, so the old nodes' messages cannot reach the new ones.
+        world.network.drop_messages_between(&group.nodes);
+        for (node, disk) in group.nodes.iter().zip(disks) {
+            remove_limits(&disk);
+            world.replace_destroyed_node(*node, disk);
+        }
     }
 
     /// Returns a time such that the survivors hold every commit that was acknowledged before it.

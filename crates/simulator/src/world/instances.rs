@@ -56,12 +56,16 @@ impl World {
     /// Starts the lost stores again, on empty disks.
     pub fn replace_lost_stores(&mut self) {
         for index in 0..self.layout.nodes.len() {
-            let node = &mut self.nodes[index];
-            if node.is_destroyed && node.descriptor.role == NodeRole::Store {
-                (node.is_destroyed, node.disk) = (false, Arc::new(MemoryFileSystem::new(self.network.random.random())));
-                self.assign_address(index);
-                self.start_process(index);
+            if self.nodes[index].is_destroyed && self.nodes[index].descriptor.role == NodeRole::Store {
+                let disk = MemoryFileSystem::new(self.network.random.random());
+                self.replace_destroyed_node(index, disk);
             }
         }
+    }
+
+    pub fn replace_destroyed_node(&mut self, index: NodeIndex, disk: MemoryFileSystem) {
+        (self.nodes[index].is_destroyed, self.nodes[index].disk) = (false, Arc::new(disk));
+        self.assign_address(index);
+        self.start_process(index);
     }
 }
