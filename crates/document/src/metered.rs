@@ -8,8 +8,8 @@ use crate::{ArrayWriter, CowValue, Document, Environment, MemoryReservation, Own
 
 /// A sort that is estimated to take no longer is one call of the standard library.
 const MAX_UNINTERRUPTED_SORT_NS: usize = 100_000;
-/// A longer sort merges runs of this many items.
-const RUN_LENGTH: usize = 64;
+/// A longer sort merges runs of at most `2^MAX_RUN_LENGTH_LOG` items.
+const MAX_RUN_LENGTH_LOG: usize = 9;
 /// An element's type, index and fixed-size part.
 const MAX_ELEMENT_OVERHEAD_BYTES: usize = 32;
 
@@ -33,12 +33,14 @@ impl Environment<'_> {
             items.sort_by(compare);
             return Ok(());
         }
-        for run in items.chunks_mut(RUN_LENGTH) {
+        let run_length = (MAX_UNINTERRUPTED_SORT_NS / (MAX_RUN_LENGTH_LOG * measure_item(&items[0])))
+            .clamp(2, 1 << MAX_RUN_LENGTH_LOG);
+        for run in items.chunks_mut(run_length) {
             self.charge_work(estimate_sort_ns(run))?;
             run.sort_by(&compare);
         }
-        self.merge_runs(items, RUN_LENGTH, |left, right| {
-            self.charge_work(measure_item(left).min(measure_item(right))).map(|()| compare(left, right))
+        self.merge_runs(items, run_length, |left, right| {
+            self.charge_work(measure_item(left)).map(|()| compare(left, right))
         })
     }
 

@@ -86,7 +86,9 @@ impl Regex {
     }
 
     pub(crate) fn is_match(&self, text: &[u8], environment: &Environment<'_>) -> Result<bool> {
-        Ok(text.starts_with(&self.literal_prefix) && self.find_match((to_text(text), 0), false, environment)?.is_some())
+        // `memcmp` on the dangling pointer of an empty vector is slower than most matches.
+        let has_prefix = self.literal_prefix.is_empty() || text.starts_with(&self.literal_prefix);
+        Ok(has_prefix && self.find_match((to_text(text), 0), false, environment)?.is_some())
     }
 
     /// Returns the byte ranges of the first match at or after `offset`, and of its groups.
