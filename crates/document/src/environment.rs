@@ -125,6 +125,7 @@ impl<'a> Environment<'a> {
         self.report_work(total_ns)
     }
 
+    #[cold]
     #[inline(never)]
     fn report_work(&self, duration_ns: usize) -> Result<()> {
         self.unreported_work_ns.set(0);

@@ -1,15 +1,17 @@
 //! `$jsonSchema`: draft 4 of JSON Schema with MongoDB's `bsonType`, and without references, formats and defaults.
 //!
 //! A keyword that is specific to one type accepts values of all other types. Comparisons ignore the collation.
+//! As in MongoDB, a name with a dot is a path in `required`, `properties` and `dependencies`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::ValueSet;
 use crate::filter::{TypeSet, try_all, try_any};
+use crate::path::follow_path;
 use crate::{
-    ArrayBuilder, Comparison, CowValue, Document, Regex, Result, Scope, Value, Writer, decimal, measure_key_comparison,
-    to_text,
+    ArrayBuilder, Comparison, CowValue, Document, Filter, Predicate, Regex, Result, Scope, Value, Writer, decimal,
+    measure_key_comparison, to_text,
 };
 
 pub struct JsonSchema<'a> {
@@ -30,7 +32,8 @@ enum Rule<'a> {
     },
     Pattern(Arc<Regex>),
     Required(Vec<&'a [u8]>),
-    Properties(BTreeMap<&'a [u8], JsonSchema<'a>>),
+    /// The schemas by name, and the names that are paths.
+    Properties(BTreeMap<&'a [u8], JsonSchema<'a>>, Vec<&'a [u8]>),
     PatternProperties(Vec<(Arc<Regex>, JsonSchema<'a>)>),
     AdditionalProperties(JsonSchema<'a>),
     Dependencies(Vec<(&'a [u8], JsonSchema<'a>)>),
@@ -143,9 +146,9 @@ impl<'a> JsonSchema<'a> {
             "required" => parse_required(keyword, value, scope)?,
             "properties" => {
                 let properties = value.require_document(keyword)?.iter();
-                Rule::Properties(
-                    properties.map(|(name, child)| Ok((name, parse_child(child)?))).collect::<Result<_>>()?,
-                )
+                let paths = properties.clone().map(|(name, _)| name).filter(|name| name.contains(&b'.')).collect();
+                let schemas = properties.map(|(name, child)| Ok((name, parse_child(child)?)));
+                Rule::Properties(schemas.collect::<Result<_>>()?, paths)
             }
             "patternProperties" => {
                 let properties = value.require_document(keyword)?.iter().map(|(pattern, child)| {
@@ -194,8 +197,7 @@ impl<'a> JsonSchema<'a> {
             let build_violation = || Violation { path: String::new(), keyword, specified_value };
             if let (Rule::Required(names), Value::Document(document)) = (rule, value) {
                 for name in names {
-                    scope.environment.charge_work(20 + (value.get_payload_bytes() + name.len()) / 32)?;
-                    if document.get(name).is_missing() {
+                    if !has_path(document, name, scope)? {
                         return Ok(Some(build_violation().prepend_component(name)));
                     }
                 }
@@ -224,10 +226,22 @@ impl<'a> JsonSchema<'a> {
             Ok(true)
         };
         match (rule, value) {
-            (Rule::Properties(schemas), Value::Document(document)) => try_any(document.iter(), |(name, child)| {
-                scope.environment.charge_work(20)?;
-                try_any(schemas.get(name), |schema| is_violated(schema, Some(name), child))
-            }),
+            (Rule::Properties(schemas, paths), Value::Document(document)) => {
+                let has_violating_field = try_any(document.iter(), |(name, child)| {
+                    scope.environment.charge_work(20)?;
+                    let schema = schemas.get(name).filter(|_| paths.is_empty() || !name.contains(&b'.'));
+                    try_any(schema, |schema| is_violated(schema, Some(name), child))
+                })?;
+                try_any(if has_violating_field { &[][..] } else { paths }, |&path| match follow_path(document, path) {
+                    _ if !has_path(document, path, scope)? => Ok(false),
+                    (child, None) => is_violated(&schemas[path], Some(path), child),
+                    _ => fail!(
+                        NotImplemented,
+                        "the $jsonSchema property '{}' leads through an array, which is not supported",
+                        to_text(path)
+                    ),
+                })
+            }
             (Rule::PatternProperties(schemas), Value::Document(document)) => {
                 try_any(document.iter(), |(name, child)| {
                     try_any(schemas, |(regex, schema)| {
@@ -241,8 +255,7 @@ impl<'a> JsonSchema<'a> {
                 })
             }
             (Rule::Dependencies(schemas), Value::Document(document)) => try_any(schemas, |(name, schema)| {
-                scope.environment.charge_work(10 + value.get_payload_bytes() / 32)?;
-                Ok(!document.get(name).is_missing() && is_violated(schema, None, value)?)
+                Ok(has_path(document, name, scope)? && is_violated(schema, None, value)?)
             }),
             (Rule::Items(start, schema), Value::Array(array)) => {
                 try_any(array.iter().skip(*start), |(name, child)| is_violated(schema, Some(name), child))
@@ -259,7 +272,7 @@ impl<'a> JsonSchema<'a> {
     fn declares_property(&self, name: &[u8], scope: &Scope<'_>) -> Result<bool> {
         scope.environment.charge_work(30)?;
         try_any(&self.rules, |(_, _, rule)| match rule {
-            Rule::Properties(schemas) => Ok(schemas.contains_key(name)),
+            Rule::Properties(schemas, _) => Ok(schemas.contains_key(name)),
             Rule::PatternProperties(schemas) => try_any(schemas, |(regex, _)| regex.is_match(name, scope.environment)),
             _ => Ok(false),
         })
@@ -277,7 +290,8 @@ impl Rule<'_> {
                 })?
             }
             (Self::Bound(comparison), _) if value.is_number() => {
-                !value.is_nan() && comparison.accepts_ordering(scope.compare_values(value, specified_value)?)
+                value.is_nan() == specified_value.is_nan()
+                    && comparison.accepts_ordering(scope.compare_values(value, specified_value)?)
             }
             (Self::MultipleOf, _) if value.is_number() => {
                 scope.environment.charge_work(1500)?;
@@ -306,6 +320,10 @@ impl Rule<'_> {
             _ => !matches!(self, Self::Reject),
         })
     }
+}
+
+fn has_path(document: Document<'_>, path: &[u8], scope: &Scope<'_>) -> Result<bool> {
+    Filter::Field(path, Predicate::Exists).matches_document(document, scope)
 }
 
 fn require_nonempty_array<'a>(keyword: &str, value: Value<'a>) -> Result<Document<'a>> {

@@ -113,9 +113,13 @@ impl<'a> Keyspace<'a> {
 
     #[inline]
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let value = self.call_access(|access| access.get(truncate_key(key)))?;
-        self.check_input_size(value.as_deref().unwrap_or_default())?;
-        Ok(value)
+        self.call_access(|access| {
+            let result = access.get(truncate_key(key));
+            if matches!(&result, Ok(Some(value)) if value.len() > MAX_NONBLOCKING_INPUT_BYTES) {
+                access.begin_blocking_call()?;
+            }
+            result
+        })
     }
 
     /// Precedes the first pass over a command or a row.

@@ -68,7 +68,9 @@ impl Scan {
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
         let memory = &mut source.scope.environment.create_reservation();
-        memory.grow(self.get_range_bytes() + self.visited_bytes)?;
+        if self.plan.ranges.spilled() || self.visited_bytes > 0 {
+            memory.grow(self.get_range_bytes() + self.visited_bytes)?;
+        }
         if !self.is_resumable() {
             return self.run_with_sort(source, selection, memory, sink);
         }

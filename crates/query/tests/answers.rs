@@ -142,6 +142,9 @@ fn answer_or_refuse_expensive_patterns() {
     assert_eq!(count_matches(&mut database, "^(?:(a|aa)+$|a*!)"), Ok(1));
     assert_eq!(count_matches(&mut database, r"^(a\g<1>?\g<1>?\g<1>?)?ab$"), Ok(1));
     assert!(count_matches(&mut database, r"^(a+)+\1$").unwrap_err().contains("match limit"));
+    database.keyspace.max_work_us = Some(1000);
+    assert_eq!(count_matches(&mut database, "(?=.*a)(?=.*b)"), Ok(1));
+    database.keyspace.max_work_us = None;
     // With callouts, the code of this pattern would be too large.
     let words: Vec<_> = (0..3000).map(|number| format!("w{number}")).collect();
     assert_eq!(count_matches(&mut database, &format!("{}|(?<=a)b", words.join("|"))), Ok(1));

@@ -250,7 +250,10 @@ fn report_work_and_reserve_memory_in_time() {
             // A case that is refused for its syntax would test nothing.
             if let Some(output) = output.ok().filter(|output| !output.keeps_writes) {
                 let reply = Document::from_reader(&output.reply[..]).unwrap();
-                assert!([146, 10334, 51091, 51156, 2, 72].contains(&reply.get_i32("code").unwrap()), "{name}: {reply}");
+                assert!(
+                    [146, 10334, 51091, 51156, 2, 16, 72].contains(&reply.get_i32("code").unwrap()),
+                    "{name}: {reply}"
+                );
                 assert!(reply.get_i32("code").unwrap() != 2 || name.contains("$regex"), "{name}: {reply}");
             }
             let [gap_us, blocking_gap_us] = observer.longest_gaps.map(|gap| gap.as_micros());

@@ -118,18 +118,22 @@ fn shift_date(call: &Call<'_>, sign: i64) -> Result<OwnedValue> {
 fn count_boundaries(call: &Call<'_>) -> Result<OwnedValue> {
     Calendar::evaluate(call, |calendar| {
         let (start_ms, end_ms) = (call.get_time_ms(0, 5166307)?, call.get_time_ms(2, 5166307)?);
+        let get_offset_ms = |time_ms| get_offset_seconds(time_ms, &calendar.zone) * 1000;
         let count_units = |time_ms: i64| match calendar.unit {
             TimeUnit::Milliseconds(size @ ..=1000) => Ok(time_ms.div_euclid(size)),
-            // Hours start at local boundaries, but a change of the UTC offset adds none.
-            TimeUnit::Milliseconds(size) => {
-                let offset_ms = get_offset_seconds(time_ms, &calendar.zone) * 1000;
-                Ok(time_ms.saturating_add(offset_ms.rem_euclid(size)).div_euclid(size))
-            }
+            TimeUnit::Milliseconds(size) => Ok(time_ms.saturating_add(get_offset_ms(time_ms)).div_euclid(size)),
             TimeUnit::Days(size) => calendar.count_days(time_ms).map(|count| count.div_euclid(size)),
             TimeUnit::Months(size) => calendar.count_months(time_ms).map(|count| count.div_euclid(size)),
         };
         let difference = count_units(end_ms)?.checked_sub(count_units(start_ms)?);
-        difference.map(Value::Int64).ok_or_else(|| build_error!(5166308, "$dateDiff overflows"))
+        // Hours and minutes start at local boundaries, but a change of the UTC offset adds none.
+        let skipped_count = match calendar.unit {
+            TimeUnit::Milliseconds(size @ 1001..) => (get_offset_ms(end_ms) - get_offset_ms(start_ms)) / size,
+            _ => 0,
+        };
+        difference
+            .map(|count| Value::Int64(count - skipped_count))
+            .ok_or_else(|| build_error!(5166308, "$dateDiff overflows"))
     })
 }
 

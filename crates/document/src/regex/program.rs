@@ -32,6 +32,8 @@ pub(super) struct Program {
     scan_ns_per_byte: usize,
     /// `\X` counts all preceding regional indicators at each one.
     has_grapheme_item: bool,
+    /// If it matches anywhere in a line, it matches at the start of that line.
+    matches_at_line_start: bool,
     /// The length of the pattern, if `VisitedStates` applies to it.
     memoizable_length: Option<usize>,
 }
@@ -68,6 +70,20 @@ fn estimate_range_width(pattern: &str) -> usize {
     pattern.match_indices('-').map(measure_range).sum()
 }
 
+/// Recognizes `(?=.*a)(?=.*b)`, the usual search for several words in any order. PCRE2 would try it at every start
+/// position, in quadratic time.
+fn is_conjunction_of_searches(pattern: &str) -> bool {
+    let is_simple_search = |part: &str| {
+        part.strip_suffix(')').is_some_and(|body| {
+            !body.contains(['(', ')', '|', '['])
+                && !body.ends_with('\\')
+                && ![r"\Q", r"\c"].iter().any(|escape| body.contains(escape))
+        })
+    };
+    let searches = pattern.strip_suffix(".*").unwrap_or(pattern).strip_prefix("(?=.*");
+    searches.is_some_and(|searches| searches.split("(?=.*").all(is_simple_search))
+}
+
 impl Program {
     pub fn compile(pattern: &str, options: &[u8], extra_options: u32, environment: &Environment<'_>) -> Result<Self> {
         let flags = convert_options(options)?;
@@ -101,9 +117,10 @@ impl Program {
         let property_count = [r"\p", r"\P", "[:"].iter().map(|marker| pattern.matches(marker).count()).sum::<usize>();
         let has_grapheme_item = pattern.contains(r"\X");
         let scan_ns_per_byte = 2 + 2 * property_count + if has_grapheme_item { 16 } else { 0 };
+        let matches_at_line_start = flags & PCRE2_EXTENDED == 0 && is_conjunction_of_searches(pattern);
         let memoizable_length =
             (has_callouts && flags & PCRE2_EXTENDED == 0 && is_memoizable(pattern)).then_some(pattern.len());
-        Ok(Self { code, has_callouts, scan_ns_per_byte, has_grapheme_item, memoizable_length })
+        Ok(Self { code, has_callouts, scan_ns_per_byte, has_grapheme_item, matches_at_line_start, memoizable_length })
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -160,6 +177,10 @@ impl Program {
                 if let Err(error) = environment.charge_work(callout_ns) {
                     meter_result = Err(error);
                     return Verdict::Stop;
+                }
+                let is_inside_line = || text_offset > offset && text.as_bytes()[text_offset - 1] != b'\n';
+                if self.matches_at_line_start && pattern_offset == 0 && is_inside_line() {
+                    return Verdict::Backtrack;
                 }
                 let is_new = visited_states.as_mut().is_none_or(|states| states.insert(pattern_offset, text_offset));
                 if is_new { Verdict::Continue } else { Verdict::Backtrack }

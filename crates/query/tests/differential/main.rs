@@ -132,4 +132,5 @@ define_listed_tests! {
     compare_listed_dates => "dates",
     compare_listed_stages => "stages",
     compare_listed_patterns => "patterns",
+    compare_listed_values => "values",
 }
