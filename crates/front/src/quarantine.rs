@@ -2,17 +2,19 @@
 //!
 //! A front cannot see why a leader was lost, so it goes by what the statement had in common with the loss:
 //!
-//! | Evidence | Lost leaders that withhold it |
+//! | Evidence | Lost leaders that convict it |
 //! | --- | --- |
 //! | The leader reported the statement as long-running | 1 |
-//! | An identical statement was in flight at an earlier loss, and none has been executed since | 1 |
-//! | None: any request can be in flight when a machine fails | 2 |
+//! | An identical statement was convicted, and none has been executed since | 1 |
+//! | None: any request can be in flight when a machine fails | 2 of one shard |
 //!
-//! The second row covers `withTransaction`, whose retry is a new request. A withheld statement gets an error that no
-//! driver retries, and identical ones are rejected for a period that grows with each repetition.
+//! A convicted statement gets an error that no driver retries, and identical ones are rejected for a period that grows
+//! with each conviction. A statement after a transaction's first cannot reach two leaders, but the driver's retry of
+//! the transaction does, so its losses are counted across identical statements.
 
 use crate::sharded_map::ShardedMap;
 use hearthdb_base::{DatabaseId, Instant};
+use hearthdb_protocol::data::TransactionHandle;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -29,8 +31,26 @@ type Fingerprint = (DatabaseId, u64);
 
 #[derive(Default)]
 struct Suspect {
+    /// The epoch and term of the last leader whose loss aborted the statement's transaction.
+    lost_leadership: Option<(u64, u64)>,
+    /// Zero until the first conviction.
     rejection_period: Duration,
     rejected_until: Instant,
+}
+
+impl Suspect {
+    fn is_expired(&self, now: Instant) -> bool {
+        now - self.rejected_until > SUSPICION_PERIOD
+    }
+
+    fn convict(&mut self, now: Instant) {
+        // Identical statements that were in flight together count once.
+        if now >= self.rejected_until {
+            self.rejection_period =
+                (self.rejection_period * REJECTION_PERIOD_FACTOR).clamp(MIN_REJECTION_PERIOD, MAX_REJECTION_PERIOD);
+            self.rejected_until = now + self.rejection_period;
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -45,14 +65,21 @@ pub struct Quarantine(ShardedMap<Fingerprint, Suspect>);
 
 impl Quarantine {
     pub fn judge_statement(&self, now: Instant, database: DatabaseId, command: &[u8]) -> Verdict {
-        let rejected_until = (self.0.get_entry_count() > 0).then(|| {
+        let conviction = (self.0.get_entry_count() > 0).then(|| {
             let key = compute_fingerprint(database, command);
-            self.0.update_partition(&key, |suspects| suspects.get(&key).map(|suspect| suspect.rejected_until))
+            self.0.update_partition(&key, |suspects| {
+                let suspect = suspects
+                    .get(&key)
+                    .filter(|suspect| !suspect.rejection_period.is_zero() && !suspect.is_expired(now));
+                suspect.map(|suspect| suspect.rejected_until)
+            })
         });
-        match rejected_until.flatten() {
-            Some(time) if now < time => Verdict::Reject { remaining_duration: time - now },
-            Some(time) if now - time <= SUSPICION_PERIOD => Verdict::Send { max_lost_leader_count: 1 },
-            _ => Verdict::Send { max_lost_leader_count: 2 },
+        match conviction.flatten() {
+            Some(rejected_until) if now < rejected_until => {
+                Verdict::Reject { remaining_duration: rejected_until - now }
+            }
+            Some(_) => Verdict::Send { max_lost_leader_count: 1 },
+            None => Verdict::Send { max_lost_leader_count: 2 },
         }
     }
 
@@ -64,27 +91,51 @@ impl Quarantine {
         }
     }
 
-    /// Records that a leader was lost while it held the statement, which was not executed afterwards.
-    pub fn record_loss(&self, now: Instant, database: DatabaseId, command: &[u8], was_withheld: bool) {
+    /// Records that the statement was withheld from a new leader.
+    pub fn convict_statement(&self, now: Instant, database: DatabaseId, command: &[u8]) {
+        self.update_suspect(now, database, command, |suspect| suspect.convict(now));
+    }
+
+    /// Records that the leader of `handle` was lost while it held the statement. Returns whether that convicts it.
+    pub fn record_lost_transaction(
+        &self,
+        now: Instant,
+        database: DatabaseId,
+        command: &[u8],
+        handle: TransactionHandle,
+    ) -> bool {
+        self.update_suspect(now, database, command, |suspect| {
+            let previous_leadership = suspect.lost_leadership.replace((handle.epoch, handle.term));
+            let is_convicted =
+                previous_leadership.is_some_and(|(epoch, term)| epoch == handle.epoch && term < handle.term);
+            if is_convicted {
+                suspect.convict(now);
+            }
+            suspect.rejected_until = suspect.rejected_until.max(now);
+            is_convicted
+        })
+    }
+
+    fn update_suspect<R>(
+        &self,
+        now: Instant,
+        database: DatabaseId,
+        command: &[u8],
+        update: impl FnOnce(&mut Suspect) -> R,
+    ) -> R {
         let key = compute_fingerprint(database, command);
         self.0.update_partition(&key, |suspects| {
-            let Suspect { rejection_period, rejected_until } = suspects.entry(key).or_default();
-            // Identical statements that were in flight together count once.
-            if now < *rejected_until {
-                return;
+            let suspect = suspects.entry(key).or_default();
+            if suspect.is_expired(now) {
+                *suspect = Suspect::default();
             }
-            *rejected_until = now;
-            if was_withheld {
-                *rejection_period =
-                    (*rejection_period * REJECTION_PERIOD_FACTOR).clamp(MIN_REJECTION_PERIOD, MAX_REJECTION_PERIOD);
-                *rejected_until = now + *rejection_period;
-            }
-        });
+            update(suspect)
+        })
     }
 
     /// Forgets the expired suspects in a part of the table.
     pub fn sweep_suspects(&self, now: Instant) {
-        self.0.sweep_next_partition(|_, suspect| now - suspect.rejected_until <= SUSPICION_PERIOD);
+        self.0.sweep_next_partition(|_, suspect| !suspect.is_expired(now));
     }
 }
 

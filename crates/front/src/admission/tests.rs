@@ -219,3 +219,17 @@ fn serve_new_databases_and_urgent_requests_first() {
     push_request(&mut queue, 2, "new database", false);
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop_request())), ["new database", "urgent", "third"]);
 }
+
+#[test]
+fn admit_sequential_databases_while_one_tenant_makes_the_leader_slow() {
+    let mut control = AdmissionControl::new(&FrontOptions::default());
+    (0..100).for_each(|_| control.record_request(DatabaseId(1)));
+    for index in 0..5000 {
+        let (now, database) = (Instant::from_micros(index * 1000), DatabaseId(FIRST_SEQUENTIAL_DATABASE + index));
+        assert!(control.poll_admitted(now, Duration::ZERO).is_empty());
+        let decision = control.submit_request(now, Arrival { shard: SHARD, database, session: None }, ());
+        assert!(matches!(decision, Decision::Admitted(())), "index={index}");
+        control.record_request(database);
+        control.record_completion(now, SHARD, database, Duration::from_millis(20));
+    }
+}

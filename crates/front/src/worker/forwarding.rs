@@ -13,13 +13,13 @@ use super::{CallOwner, FrontWorker};
 use crate::command::{GenericFields, SessionId};
 use crate::failure::Failure;
 use crate::fair_pool::Charge;
-use crate::quarantine::Verdict;
+use crate::quarantine::{Quarantine, Verdict};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_catalog::{RefreshReason, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::activity::RequestTrace;
 use hearthdb_protocol::catalog::{self, Reply, Role, Route, Schema, User};
-use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, Home, SchemaHint};
+use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, Home, SchemaHint, Statement};
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
@@ -52,6 +52,8 @@ pub struct Operation {
     pub reply_charge: Option<Charge>,
     max_time_ms: u64,
     needs_schema_definition: bool,
+    /// Of the current home, over all calls. One machine can lead the old and the new home, so a move resets it.
+    lost_leader_count: u8,
     /// The last route whose shard answered `Lost`.
     lost_route: Option<(DatabaseId, Home)>,
     /// Set while the operation waits for admission or for a response.
@@ -83,6 +85,7 @@ impl Operation {
             reply_charge: None,
             max_time_ms: generic.max_time_ms,
             needs_schema_definition: false,
+            lost_leader_count: 0,
             lost_route: None,
             route: None,
         })
@@ -98,6 +101,29 @@ impl Operation {
         }
     }
 
+    /// Tells `quarantine` how the operation's call has ended. Returns whether that convicts its statement.
+    fn record_evidence(
+        &self,
+        quarantine: &Quarantine,
+        now: Instant,
+        database: DatabaseId,
+        response: Option<&Response>,
+        was_withheld: bool,
+    ) -> bool {
+        let Some(Statement { command, .. }) = self.action.get_statement() else { return false };
+        match (response, &self.action) {
+            (Some(Response::Data(DataResponse::Executed { .. })), _) => quarantine.record_execution(database, command),
+            (Some(Response::Data(DataResponse::Aborted { .. })), DataOperation::Continue { handle, .. })
+                if self.lost_leader_count > 0 =>
+            {
+                return quarantine.record_lost_transaction(now, database, command, *handle);
+            }
+            _ if was_withheld => quarantine.convict_statement(now, database, command),
+            _ => {}
+        }
+        was_withheld
+    }
+
     fn get_client_deadline(&self) -> Option<Instant> {
         (self.max_time_ms > 0).then(|| self.request.arrival_time + Duration::from_millis(self.max_time_ms))
     }
@@ -107,7 +133,7 @@ impl Operation {
 pub struct CallOutcome {
     pub result: Result<Response, CallError>,
     pub was_resent: bool,
-    pub has_lost_leader: bool,
+    pub lost_leader_count: u8,
     pub was_withheld: bool,
 }
 
@@ -220,7 +246,9 @@ impl FrontWorker {
             .map(|statement| self.shared.quarantine.judge_statement(self.now, route.database, &statement.command))
         {
             None => None,
-            Some(Verdict::Send { max_lost_leader_count }) => Some(max_lost_leader_count),
+            Some(Verdict::Send { max_lost_leader_count }) => {
+                Some(max_lost_leader_count.saturating_sub(operation.lost_leader_count).max(1))
+            }
             Some(Verdict::Reject { remaining_duration }) => {
                 let cause = format!(
                     "an identical statement was running when a leader of the database failed, so this one is rejected for \
@@ -259,7 +287,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
-        CallOutcome { result, was_resent, has_lost_leader, was_withheld }: CallOutcome,
+        CallOutcome { result, was_resent, lost_leader_count, was_withheld }: CallOutcome,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let result = result.map(|response| match response {
@@ -277,14 +305,14 @@ impl FrontWorker {
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
         self.record_completion(&operation, &route, result.as_ref().ok());
-        if let Some(statement) = operation.action.get_statement() {
-            if matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))) {
-                self.shared.quarantine.record_execution(route.database, &statement.command);
-            } else if has_lost_leader {
-                self.shared.quarantine.record_loss(self.now, route.database, &statement.command, was_withheld);
-            }
-        }
-        if was_withheld {
+        operation.lost_leader_count = operation.lost_leader_count.saturating_add(lost_leader_count);
+        if operation.record_evidence(
+            &self.shared.quarantine,
+            self.now,
+            route.database,
+            result.as_ref().ok(),
+            was_withheld,
+        ) {
             metrics::counter!("hearthdb_front_withheld_requests_total").increment(1);
             let cause = "the database's leader failed while it ran the statement, which is not sent to another leader";
             return self.fail_operation(
@@ -303,6 +331,7 @@ impl FrontWorker {
                 if matches!(operation.action, DataOperation::Continue { .. }) {
                     return self.fail_undelivered_operation(context, &operation, "it has moved");
                 }
+                operation.lost_leader_count = 0;
                 self.send_operation(context, operation, Route { home, ..route });
             }
             DataResponse::Lost if operation.lost_route == Some((route.database, route.home)) => {

@@ -176,7 +176,7 @@ impl FrontWorker {
                         let outcome = CallOutcome {
                             result: completion.result,
                             was_resent: completion.was_resent,
-                            has_lost_leader: completion.lost_leader_count > 0,
+                            lost_leader_count: completion.lost_leader_count,
                             was_withheld: completion.was_withheld,
                         };
                         self.handle_call_result(context, operation, outcome)

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 pub const LOCAL_HOME: Home = Home { shard: ShardId { region: RegionId(1), index: 2, worker: 0 }, epoch: 1 };
 pub const REMOTE_HOME: Home = Home { shard: ShardId { region: RegionId(2), index: 2, worker: 0 }, epoch: 2 };
-const HANDLE: TransactionHandle = TransactionHandle { epoch: 1, term: 1, read_version: 7, serial: 9 };
+pub const HANDLE: TransactionHandle = TransactionHandle { epoch: 1, term: 1, read_version: 7, serial: 9 };
 
 pub struct MockContext {
     now: Instant,

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use bson::doc;
-use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::data::{DataResponse, Home, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::Response;
 
 #[test]
@@ -54,17 +54,34 @@ fn reject_statement_that_was_in_flight_at_two_losses_for_a_growing_period() {
 }
 
 #[test]
-fn end_the_retries_of_a_transaction_that_loses_two_leaders() {
+fn count_losses_across_calls_to_one_home_but_not_across_a_move() {
+    for (response, is_withheld) in
+        [(DataResponse::StaleTerm, true), (DataResponse::Moved(Home { epoch: 3, ..LOCAL_HOME }), false)]
+    {
+        let (mut front, connection) = start_front();
+        front.send_command(connection, build_insert());
+        front.replace_leader();
+        front.answer_call(response);
+        front.replace_leader();
+        assert_eq!(front.store_calls.is_empty(), is_withheld);
+        assert_eq!(front.poll_reply(connection).is_some(), is_withheld);
+    }
+}
+
+#[test]
+fn end_the_retries_of_a_transaction_only_after_it_has_lost_two_different_leaders() {
     let (mut front, connection) = start_front();
     let expensive_statement = add_fields(build_insert(), doc! { "insert": "expensive" });
-    for number in [1, 2] {
-        front.forward_command(connection, begin_transaction(build_find(), number), build_open(false));
+    let transient: &[&str] = &["TransientTransactionError"];
+    for (number, (term, expected_code, expected_labels)) in
+        (1..).zip([(1, 251, transient), (1, 251, transient), (2, 11601, &[])])
+    {
+        let handle = TransactionHandle { term, ..HANDLE };
+        let response = build_executed(TransactionState::Open { handle, has_writes: false }, None);
+        front.forward_command(connection, begin_transaction(build_find(), number), response);
         front.send_command(connection, continue_transaction(expensive_statement.clone(), number));
         front.replace_leader();
-        if number == 1 {
-            front.answer_call(DataResponse::Aborted { code: 251, message: "the leader has changed".into() });
-            assert_failure(&front.poll_reply(connection).unwrap(), 251, &["TransientTransactionError"]);
-        }
+        front.answer_call(DataResponse::Aborted { code: 251, message: "the leader has changed".into() });
+        assert_failure(&front.poll_reply(connection).unwrap(), expected_code, expected_labels);
     }
-    assert_failure(&front.poll_reply(connection).unwrap(), 11601, &[]);
 }
