@@ -1,17 +1,22 @@
 """A second instance of a node, a wrong order of `regions` and a quorum override never mix up data."""
 
 import contextlib
+import select
 import shutil
+import signal
 import socket
+import socketserver
 import subprocess
+import threading
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import pytest
 from pymongo.errors import OperationFailure, PyMongoError
 
-from harness import BINARY_PATH, Cluster, Database, Node, run_cluster, run_hearthdb, wait_until
+from harness import BINARY_PATH, Cluster, Database, Node, is_process_stopped, run_cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
 
 HOME, OTHER_REGION = "us-east", "eu-west"
@@ -34,6 +39,11 @@ def find_free_address() -> str:
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
 def is_ready(node: Node) -> bool:
     try:
         node.fetch_endpoint("/ready")
@@ -42,15 +52,58 @@ def is_ready(node: Node) -> bool:
     return True
 
 
+class AddressSwitch(socketserver.ThreadingTCPServer):
+    """Owns a node's address, and relays each new connection to the instance that `destination` names."""
+
+    allow_reuse_address = daemon_threads = True
+
+    def __init__(self, address: str) -> None:
+        super().__init__(parse_address(address), socketserver.BaseRequestHandler)
+        self.destination = ""
+        self.connections: list[socket.socket] = []
+
+    def disconnect_instance(self) -> None:
+        self.destination = ""
+        for connection in list(self.connections):
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        self.connections.append(request)
+        if not self.destination:
+            return
+        with contextlib.suppress(OSError), socket.create_connection(parse_address(self.destination)) as upstream:
+            other_ends = {request: upstream, upstream: request}
+            while True:
+                for source in select.select(list(other_ends), [], [])[0]:
+                    if not (data := source.recv(65536)):
+                        return
+                    other_ends[source].sendall(data)
+
+
 @contextlib.contextmanager
-def run_second_instance(cluster: Cluster, node: Node, data_directory: Path) -> Iterator[Node]:
-    """Runs `node` again on other ports. Its peers reach it through the connections that it opens."""
-    metrics_address = find_free_address()
-    command = [str(BINARY_PATH), node.role, "--config", str(get_config_path(cluster, node))]
-    command += ["--data-dir", str(data_directory), "--listen", find_free_address(), "--metrics-listen", metrics_address]
-    with subprocess.Popen(command) as process:
+def take_over_address(node: Node) -> Iterator[AddressSwitch]:
+    with AddressSwitch(node.address) as switch:
+        threading.Thread(target=switch.serve_forever, args=[0.05], daemon=True).start()
         try:
-            yield replace(node, pid=process.pid, metrics_url=f"http://{metrics_address}/metrics")
+            yield switch
+        finally:
+            switch.shutdown()
+
+
+@contextlib.contextmanager
+def run_instance(
+    cluster: Cluster, node: Node, switch: AddressSwitch, directory: Path
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs `node` behind `switch` on `directory`, logs next to that, and waits until it has recovered."""
+    switch.destination, metrics_address = find_free_address(), find_free_address()
+    command = [str(BINARY_PATH), node.role, "--config", str(get_config_path(cluster, node))]
+    command += ["--data-dir", str(directory), "--listen", switch.destination, "--metrics-listen", metrics_address]
+    with directory.with_suffix(".log").open("w") as log_file, subprocess.Popen(command, stderr=log_file) as process:
+        try:
+            instance = replace(node, metrics_url=f"http://{metrics_address}/metrics")
+            wait_until(lambda: is_ready(instance), f"the instance on {directory.name} has recovered")
+            yield process
         finally:
             process.kill()
 
@@ -58,22 +111,24 @@ def run_second_instance(cluster: Cluster, node: Node, data_directory: Path) -> I
 @pytest.mark.parametrize("role", ["store", "catalog"])
 def test_resumed_node_exits_after_its_replacement(role: str, tmp_path: Path) -> None:
     with run_cluster(arguments=["--rtt-ms", "2-4"]) if role == "catalog" else run_cluster([HOME]) as cluster:
+        wait_until(lambda: all(map(is_ready, cluster.list_nodes(role))), "the nodes have recovered")
         node = cluster.list_nodes(role)[1]
-        wait_until(lambda: is_ready(node), "the first instance has recovered")
         database = cluster.create_database()
         acknowledged = [write_entry(database)]
-        cluster.pause_node(node.name)
-        shutil.copytree(node.data_dir, tmp_path / "copy")
-        with run_second_instance(cluster, node, tmp_path / "copy") as second_instance:
-            wait_until(lambda: is_ready(second_instance), "the second instance has recovered")
-            acknowledged.append(write_entry(database))
-        cluster.resume_node(node.name)
-        wait_until(lambda: cluster.get_node(node.name).state == "exited", "the first instance has exited")
-        assert "has superseded this one" in Path(node.log_file).read_text()
-
-        cluster.restart_node(node.name)
-        wait_until(lambda: is_ready(cluster.get_node(node.name)), "the node has recovered on its old disk")
-        check_entries(database, [*acknowledged, write_entry(database)])
+        cluster.kill_nodes(node.name)
+        shutil.copytree(node.data_dir, tmp_path / "first")
+        with take_over_address(node) as switch, run_instance(cluster, node, switch, tmp_path / "first") as first:
+            first.send_signal(signal.SIGSTOP)
+            wait_until(lambda: is_process_stopped(first.pid), "the first instance has stopped")
+            shutil.copytree(tmp_path / "first", tmp_path / "second")
+            switch.disconnect_instance()
+            with run_instance(cluster, node, switch, tmp_path / "second") as second:
+                acknowledged.append(write_entry(database))
+                first.send_signal(signal.SIGCONT)
+                assert first.wait(timeout=60) == 1
+                assert "has superseded this one" in (tmp_path / "first.log").read_text()
+                check_entries(database, [*acknowledged, write_entry(database)])
+                assert second.poll() is None
 
 
 def test_node_with_swapped_regions_exits(two_region_cluster: Cluster, tmp_path: Path) -> None:
