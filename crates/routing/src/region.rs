@@ -49,6 +49,11 @@ impl Region {
         self.map.get_shard(shard).map_or_else(|| self.sample_nodes(SAMPLE_SIZE), |record| record.list_nodes())
     }
 
+    /// Returns a few nodes that are not among `excluded_nodes`. Each map query changes the sample.
+    pub fn sample_other_nodes(&self, excluded_nodes: &[NodeId]) -> NodeList {
+        self.sample_nodes(SAMPLE_SIZE).into_iter().filter(|node| !excluded_nodes.contains(node)).collect()
+    }
+
     pub fn is_reachable(&self) -> bool {
         self.unanswered_round_count <= MAX_UNANSWERED_ROUND_COUNT
     }

@@ -534,6 +534,10 @@ impl<T> Router<T> {
                 nodes.extend(
                     region.list_candidates(route.shard).into_iter().filter(|node| !route.voters.contains(node)),
                 );
+                if route.leader.is_none() {
+                    // After a quorum override, no node that the map lists may know the shard's leader.
+                    nodes.extend(region.sample_other_nodes(&nodes));
+                }
                 let reported_leader = route.find_reported_leader();
                 nodes.extend(reported_leader.filter(|node| region.has_node(*node) && !nodes.contains(node)));
             } else {

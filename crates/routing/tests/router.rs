@@ -4,6 +4,7 @@ use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, 
 use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
+use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta, ShardRecord, Versioned};
 use hearthdb_protocol::replication::Incarnation;
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
@@ -375,4 +376,20 @@ fn count_a_superseded_instance_toward_no_quorum() {
     assert!(fixture.router.poll_completion().is_none(), "it is part of a majority");
     fixture.deliver_answer("c", id, 1, "a", false);
     assert!(fixture.router.poll_completion().is_none(), "it is part of a unanimous quorum");
+}
+
+#[test]
+fn find_a_leader_that_neither_the_map_nor_a_listed_node_names() {
+    let mut fixture = Fixture::new();
+    let record = ShardRecord { target: [NodeId::from_name("a")][..].into(), ..ShardRecord::default() };
+    let changes =
+        RegionMap { version: 1, shards: [(SHARD, Versioned { version: 1, record })].into(), ..RegionMap::default() };
+    fixture.router.update_region_map(&mut fixture.context, SHARD.region, RegionMapDelta { base_version: 0, changes });
+    let call = fixture.start_call(false);
+    fixture.deliver_message("a", Message::NotLeader { call, leader: None });
+    fixture.advance_time(50);
+    let probe_id = fixture.flush_probes();
+    assert!(fixture.context.probes.contains(&(NodeId::from_name("c"), probe_id)));
+    fixture.deliver_answer("c", probe_id, 9, "c", true);
+    fixture.assert_recipients(call, &["a", "c"]);
 }

@@ -73,8 +73,8 @@ impl Database {
     ) {
         let running_move = self.outgoing.as_ref().map(|outgoing| outgoing.move_id);
         if move_id <= self.record.last_cancelled_move || Some(move_id) < running_move {
-            let response = LifecycleResponse::Moving { reason: "cancelled".into() };
-            return shard.send_response(caller, Response::Lifecycle(response), Validity::Permanent);
+            // A catalog that has lost its cancellation still runs the move, and ends it on this response.
+            return shard.send_response(caller, Response::Lifecycle(LifecycleResponse::NotHere), Validity::Permanent);
         }
         if Some(move_id) != running_move {
             self.end_move(shard);
