@@ -277,7 +277,7 @@ impl Database {
     }
 
     /// Returns false if the task must run all the same, to report an outcome that is already decided.
-    fn end_cancelled_task(&mut self, shard: &mut Shard<'_>, task: &Task, cancellation: Cancellation) -> bool {
+    fn end_cancelled_task(&mut self, shard: &mut Shard<'_>, task: &mut Task, cancellation: Cancellation) -> bool {
         let TaskKind::Data(caller, request) = &task.kind else { return true };
         let has_aborted = self.copy.as_mut().is_some_and(|copy| {
             copy.cancel_operation(&request.operation, task.progress.id, cancellation == Cancellation::Killed)
@@ -292,7 +292,8 @@ impl Database {
             }
             Cancellation::Killed => self.killed_requests.add_request(*caller, shard.now),
         };
-        shard.send_response(*caller, Response::Data(response), Validity::Permanent);
+        let response = std::mem::take(&mut task.progress.timer).attach_trace(Response::Data(response), shard.now);
+        shard.send_response(*caller, response, Validity::Permanent);
         true
     }
 

@@ -10,7 +10,7 @@ use crate::outcome::{MAX_INLINE_REPLY_BYTES, build_reply_key};
 use crate::read_set::ReadSet;
 use crate::task::MaintenanceStep;
 use crate::view::View;
-use crate::work_meter::WorkMeter;
+use crate::work_meter::{RunTime, WorkMeter};
 use crate::write_set::{UndoLog, WriteSet};
 use bytes::Bytes;
 use hearthdb_base::{JobClass, WorkClock};
@@ -112,6 +112,7 @@ pub(crate) enum Interruption {
 pub(crate) struct StatementControl {
     is_cancelled: AtomicBool,
     pub memory_usage: Arc<MemoryUsage>,
+    pub run_time: Arc<RunTime>,
     /// The statement's first plan.
     plan_summary: OnceLock<String>,
 }
@@ -158,7 +159,7 @@ impl Execution {
             (_, ProgramKind::Repair(_)) => MAX_REPAIR_DURATION,
             _ => Duration::from_millis(limit_ms),
         };
-        let meter = WorkMeter::for_job_thread(clock, time_limit);
+        let meter = WorkMeter::for_job_thread(clock, time_limit, &self.control.run_time);
         let grant = self.memory.as_mut().expect("the scheduler has given the statement a grant");
         let initial_write_bytes = self.read_write_set.writes.get_memory_bytes();
         let mut access = Access::new(&self.settings, &self.view, &mut self.read_write_set, &meter);

@@ -17,6 +17,7 @@ use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use crate::write_set::{MAX_INLINE_DROP_COUNT, WriteSet, compute_write_bytes, to_bounds};
 use bytes::Bytes;
 use hearthdb_protocol::service::ProposalId;
+use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -34,7 +35,7 @@ const RANGE_LOOKUP_NS: u64 = 100;
 const HISTORY_ENTRY_NS: u64 = 10;
 
 /// The pinned sequence numbers in ascending order, each with its number of pins.
-type PinCounts = Rc<RefCell<VecDeque<(u64, usize)>>>;
+type PinCounts = Rc<RefCell<SmallVec<[(u64, usize); 2]>>>;
 
 /// Keeps the history that validates reads of the state after the commit with this sequence number.
 pub(crate) struct Pin {
@@ -314,7 +315,7 @@ impl Versions {
 
     /// Returns the oldest state that a snapshot has, or that a new one would get.
     fn get_oldest_sequence(&self) -> u64 {
-        self.pin_counts.borrow().front().map_or(u64::MAX, |(sequence, _)| *sequence).min(self.applied_sequence)
+        self.pin_counts.borrow().first().map_or(u64::MAX, |(sequence, _)| *sequence).min(self.applied_sequence)
     }
 
     fn get_last_sequence(&self) -> u64 {

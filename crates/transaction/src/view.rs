@@ -2,12 +2,10 @@
 
 use crate::empty_ranges::{EmptyRanges, build_successor_key};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
-use crate::write_set::to_bounds;
+use crate::write_set::{WriteSet, to_bounds};
 use bytes::Bytes;
 use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
 use std::sync::Arc;
-
-pub(crate) use crate::write_set::{WriteSet, append_write};
 
 /// The estimated cost of one call to storage, and of comparing a deletion with the row that it hides.
 pub(crate) const LOOKUP_NS: u64 = 500;

@@ -5,6 +5,8 @@
 
 use hearthdb_base::{Instant, WorkClock};
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 /// A job offers its CPU this often, because the kernel would let it finish a time slice of milliseconds first.
@@ -15,14 +17,61 @@ const MIN_CPU_SHARE_DIVISOR: u32 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TimeLimitExceeded;
 
+/// Tells other threads how long a job has run, without its waits for a CPU. It keeps growing while the job hangs.
+#[derive(Default)]
+pub(crate) struct RunTime {
+    /// The run time at the latest yield.
+    completed_us: AtomicU64,
+    /// When the job got its CPU after that. 0 while it waits.
+    resumed_at_us: AtomicU64,
+}
+
+impl RunTime {
+    pub fn compute_duration(&self, now: Instant) -> Duration {
+        let completed = Duration::from_micros(self.completed_us.load(Ordering::Relaxed));
+        match self.resumed_at_us.load(Ordering::Relaxed) {
+            0 => completed,
+            resumed_at_us => completed + (now - Instant::from_micros(resumed_at_us)),
+        }
+    }
+
+    fn record_resume(&self, now: Instant) {
+        self.resumed_at_us.store(now.as_micros(), Ordering::Relaxed);
+    }
+
+    fn record_pause(&self, cpu_time: Duration) {
+        self.resumed_at_us.store(0, Ordering::Relaxed);
+        self.completed_us.store(cpu_time.as_micros() as u64, Ordering::Relaxed);
+    }
+}
+
+/// On a job's thread only CPU time counts, and not the waits for the disk or for a CPU.
+struct JobMeter {
+    initial_cpu_time: Duration,
+    run_time: Arc<RunTime>,
+    next_yield_at: Cell<Instant>,
+    is_starved: Cell<bool>,
+}
+
+impl JobMeter {
+    fn compute_cpu_time(&self, clock: WorkClock) -> Duration {
+        (clock.get_thread_cpu_time)().saturating_sub(self.initial_cpu_time)
+    }
+
+    fn yield_cpu(&self, clock: WorkClock, now: Instant) {
+        self.run_time.record_pause(self.compute_cpu_time(clock));
+        self.is_starved.set(self.is_starved.get() || !hearthdb_base::yield_cpu());
+        let resumed_at = (clock.get_time)();
+        self.run_time.record_resume(resumed_at);
+        self.next_yield_at.set(resumed_at + YIELD_INTERVAL.max((resumed_at - now) / MIN_CPU_SHARE_DIVISOR));
+    }
+}
+
 pub(crate) struct WorkMeter {
     clock: Option<WorkClock>,
     limit: Duration,
-    /// Set if only CPU time counts, and not the waits for the disk or for a CPU.
-    initial_cpu_time: Option<Duration>,
+    job: Option<JobMeter>,
     deadline: Cell<Instant>,
-    next_yield_at: Cell<Instant>,
-    is_starved: Cell<bool>,
     estimated_ns: Cell<u64>,
     next_check_ns: Cell<u64>,
 }
@@ -36,20 +85,24 @@ impl WorkMeter {
         Self {
             clock,
             limit,
-            initial_cpu_time: None,
+            job: None,
             deadline: Cell::new(start + limit),
-            next_yield_at: Cell::new(start + YIELD_INTERVAL),
-            is_starved: Cell::new(false),
             estimated_ns: Cell::new(0),
             next_check_ns: Cell::new(Self::CHECK_INTERVAL_NS),
         }
     }
 
     /// Limits the CPU time of the calling thread from now on.
-    pub fn for_job_thread(clock: Option<WorkClock>, limit: Duration) -> Self {
+    pub fn for_job_thread(clock: Option<WorkClock>, limit: Duration, run_time: &Arc<RunTime>) -> Self {
         let start = clock.map_or(Instant::default(), |clock| (clock.get_time)());
-        let initial_cpu_time = clock.map(|clock| (clock.get_thread_cpu_time)());
-        Self { initial_cpu_time, ..Self::for_worker_thread(clock, start, limit) }
+        run_time.record_resume(start);
+        let job = clock.map(|clock| JobMeter {
+            initial_cpu_time: (clock.get_thread_cpu_time)(),
+            run_time: run_time.clone(),
+            next_yield_at: Cell::new(start + YIELD_INTERVAL),
+            is_starved: Cell::new(false),
+        });
+        Self { job, ..Self::for_worker_thread(clock, start, limit) }
     }
 
     /// Fails if the time is used up, or would be after `duration_ns` more. So one large step is never started.
@@ -62,7 +115,7 @@ impl WorkMeter {
 
     /// Returns whether the work was stopped before its limit, in order to start again on another thread.
     pub fn is_starved(&self) -> bool {
-        self.is_starved.get()
+        self.job.as_ref().is_some_and(|job| job.is_starved.get())
     }
 
     /// Returns the time that the work has taken although no clock shows it.
@@ -88,21 +141,23 @@ impl WorkMeter {
 
     fn has_measured_time(&self, clock: WorkClock, next_step: Duration) -> bool {
         let now = (clock.get_time)();
-        if self.initial_cpu_time.is_some() && now >= self.next_yield_at.get() {
-            self.is_starved.set(self.is_starved.get() || !hearthdb_base::yield_cpu());
-            let resumed_at = (clock.get_time)();
-            self.next_yield_at.set(resumed_at + YIELD_INTERVAL.max((resumed_at - now) / MIN_CPU_SHARE_DIVISOR));
+        let is_before_deadline = now + next_step < self.deadline.get();
+        let Some(job) = &self.job else { return is_before_deadline };
+        if now >= job.next_yield_at.get() {
+            job.yield_cpu(clock, now);
         }
-        if self.is_starved.get() {
-            return false;
+        if is_before_deadline || job.is_starved.get() {
+            return !job.is_starved.get();
         }
-        if now + next_step < self.deadline.get() {
-            return true;
-        }
-        // CPU time never exceeds elapsed time, so the slower clock is needed only at the deadline.
-        let Some(initial_cpu_time) = self.initial_cpu_time else { return false };
-        let remaining = (initial_cpu_time + self.limit).saturating_sub((clock.get_thread_cpu_time)());
+        // CPU time never exceeds elapsed time, so it needs checking only at the deadline.
+        let remaining = self.limit.saturating_sub(job.compute_cpu_time(clock));
         self.deadline.set(now + remaining);
         next_step < remaining
+    }
+}
+
+impl Drop for JobMeter {
+    fn drop(&mut self) {
+        self.run_time.record_pause(Duration::ZERO);
     }
 }

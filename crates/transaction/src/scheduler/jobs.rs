@@ -191,11 +191,12 @@ impl TaskScheduler {
         let entry = self.get_entry(id);
         match entry.replace_state(TaskState::Ready, now) {
             TaskState::Job(JobStage::RunningPrefetch) => entry.task.progress.prefetch_output = Some(output),
-            TaskState::Job(JobStage::RunningStatement(_, control, _)) if control.is_cancelled() => {}
             TaskState::Job(JobStage::RunningStatement(_, control, reservation)) => {
                 entry.task.progress.timer.record_plan(control.get_plan_summary());
-                let execution = output.downcast().expect("a statement job returns its execution");
-                return self.continue_statement(id, execution, reservation, now);
+                if !control.is_cancelled() {
+                    let execution = output.downcast().expect("a statement job returns its execution");
+                    return self.continue_statement(id, execution, reservation, now);
+                }
             }
             _ => unreachable!("a job completed for a task that runs none"),
         }
@@ -213,8 +214,12 @@ impl TaskScheduler {
     pub(super) fn report_long_statements(&mut self, shard: &mut Shard<'_>) {
         for (id, _) in &self.jobs.running_queries {
             let entry = self.tasks.get_mut(id).expect("a running job has an entry");
-            let memory_bytes = entry.get_statement_control().map_or(0, StatementControl::get_memory_bytes);
-            if (shard.now - entry.state_changed_at >= LONG_STATEMENT_DURATION || memory_bytes >= LARGE_STATEMENT_BYTES)
+            let Some(control) = entry.get_statement_control() else { continue };
+            let run_time = match shard.clock {
+                Some(_) => control.run_time.compute_duration(shard.now),
+                None => shard.now - entry.state_changed_at,
+            };
+            if (run_time >= LONG_STATEMENT_DURATION || control.get_memory_bytes() >= LARGE_STATEMENT_BYTES)
                 && let Some(caller) = entry.task.get_caller()
                 && !std::mem::replace(&mut entry.is_long_running, true)
             {

@@ -164,6 +164,7 @@ impl TaskScheduler {
     }
 
     /// Returns whether the request is a resend of one that has a task.
+    #[inline]
     pub fn renew_request(&mut self, shard: &mut Shard<'_>, caller: Caller) -> bool {
         let Some(entry) = self.find_task(caller).and_then(|id| self.tasks.get_mut(&id)) else { return false };
         entry.last_delivered_at = shard.now;

@@ -3,6 +3,7 @@
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
+use hearthdb_base::{Instant, WorkClock};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, OperationState, Resource};
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::limits::Limits;
@@ -133,4 +134,13 @@ fn list_the_largest_consumers_of_each_resource() {
     // The database is evicted in the meantime.
     shard.advance_time(Duration::from_secs(10));
     assert_eq!(list_largest(shard, Resource::Cpu)[0], "user_42");
+}
+
+#[test]
+fn report_no_long_statement_that_only_waits_for_a_cpu() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let caller = shard.send_operation(build_read(&build_find(doc! {"title": "swim"})));
+    shard.context.clock = Some(WorkClock { get_time: Instant::default, get_thread_cpu_time: Duration::default });
+    pass_time(shard, 900);
+    assert!(shard.get_response(caller).is_none() && shard.context.long_running_notices.is_empty());
 }

@@ -99,3 +99,23 @@ fn produce_large_replies_no_faster_than_they_are_sent() {
         assert!((1..=16).contains(&(waiting_count - callers.len())), "reply count: {}", waiting_count - callers.len());
     }
 }
+
+#[test]
+fn prune_a_long_history_and_keep_what_an_open_transaction_needs() {
+    let shard = &mut create_habits(Limits::default(), 8000);
+    let (mut old_reader, mut writer, mut session) = (Session::new(1), Session::new(2), Session::new(3));
+    old_reader.begin_transaction(shard, &build_find(doc! {"_id": 0}));
+    for start in (0..8000).step_by(1000) {
+        let filter = doc! {"_id": {"$gte": start, "$lt": start + 1000}};
+        let update = doc! {"q": filter, "u": {"$inc": {"count": 1}}, "multi": true};
+        writer.run_write(shard, &doc! {"update": "habits", "updates": [update]});
+    }
+    session.begin_transaction(shard, &build_find(doc! {"_id": 7000}));
+    session.run_statement(shard, &build_increment(0));
+    writer.run_write(shard, &build_increment(7000));
+    assert!(get_total_memory_bytes(shard) > 1_000_000);
+    shard.run_operation(old_reader.build_recover());
+    shard.advance_time(Duration::from_millis(1100));
+    assert!(get_total_memory_bytes(shard) < 10_000);
+    assert_eq!(session.commit_transaction(shard), Some(112));
+}
