@@ -224,6 +224,16 @@ def test_restore_into_a_partitioned_region_changes_nothing(private_cluster: Clus
     assert (get_home(database), database.notes.distinct("_id")) == ("us-east", ["live"])
 
 
+def test_document_with_more_index_entries_than_one_insert_may_add(tmp_path: Path) -> None:
+    with run_cluster(["us-east"]) as cluster:
+        database = cluster.create_database()
+        # Each entry contains the _id, so each index holds 40 MB for this document.
+        database.series.insert_one({"_id": "x" * 4000, "values": list(range(10_000))})
+        for field in ("first", "second", "third"):
+            database.series.create_index([("values", 1), (field, 1)])
+        assert_round_trip(cluster, tmp_path, database)
+
+
 def test_backup_may_outlast_the_transaction_timeout(tmp_path: Path) -> None:
     arguments = ["--rtt-ms", "150-150", "--set", "limits.max_transaction_duration_ms=3000"]
     with run_cluster(["us-east", "eu-west"], arguments) as cluster:

@@ -44,7 +44,10 @@ pub struct TopArgs {
 
 pub async fn print_operations(connection: &Connection, args: ListArgs) -> anyhow::Result<()> {
     let duration_filter = args.min_seconds.map(|seconds| doc! {"$gte": i64::from(seconds)});
-    let command = doc! {"currentOp": 1, "region": args.region, "$ownOps": args.own, "active": (!args.idle).then_some(true), "secs_running": duration_filter};
+    let command = doc! {
+        "currentOp": 1, "region": args.region, "$ownOps": args.own,
+        "active": (!args.idle).then_some(true), "secs_running": duration_filter,
+    };
     let reply = connection.run_admin_command(remove_null_fields(command)).await?;
     let columns = ["ID", "NAMESPACE", "STATE", "SECONDS", "USER", "MEMORY", "COMMENT", "SHAPE"];
     print_rows(connection, &reply, "inprog", &columns, |operation| {

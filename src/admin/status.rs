@@ -12,7 +12,7 @@ const MAX_SHOWN_ITEM_COUNT: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// Exit with code 1 unless the catalog, every store and every shard are healthy, and no database fails to adopt its schema
+    /// Exit with code 1 unless the catalog, every store and every shard are healthy, and no schema adoption fails
     #[arg(long)]
     check: bool,
 }

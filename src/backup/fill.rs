@@ -16,29 +16,47 @@ const MAX_BATCHES_IN_FLIGHT_PER_DATABASE: usize = 32;
 /// For all databases together. At a round trip of 150 ms, this allows 200 MB/s.
 pub const MAX_BYTES_IN_FLIGHT: usize = 32 << 20;
 
-/// Indexes precede the documents, so that a document that violates one is found before the switch.
-pub async fn define_collections(
+async fn run_definition_command(
+    client: &Client,
+    database: &str,
+    command: RawDocumentBuf,
+) -> hearthdb_client::Result<()> {
+    let mut session = client.start_session();
+    let result = retry_request(is_retryable_error, async || session.run_command(database, &command).await).await;
+    session.release_connection();
+    result.map(drop)
+}
+
+/// Skips the collections that `create_indexes` creates in the same form.
+pub async fn create_collections(
     client: &Client,
     database: &str,
     collections: &[CollectionDefinition],
 ) -> anyhow::Result<()> {
-    let mut session = client.start_session();
     for CollectionDefinition { name, options, indexes } in collections {
-        let mut run_command = async |command: RawDocumentBuf| {
-            retry_request(is_retryable_error, async || session.run_command(database, &command).await).await
-        };
         if !options.is_empty() || indexes.is_empty() {
             let mut command = rawdoc! {"create": name.as_str()};
             options.iter().try_for_each(|option| option.map(|(field, value)| command.append(field, value)))?;
             // Only an attempt whose reply was lost can have created the collection.
-            ignore_error(run_command(command).await, ErrorCode::NamespaceExists)?;
-        }
-        if !indexes.is_empty() {
-            let indexes = RawArrayBuf::from_iter(indexes.iter().map(|index| add_missing_collation(index, options)));
-            run_command(rawdoc! {"createIndexes": name.as_str(), "indexes": indexes}).await?;
+            ignore_error(run_definition_command(client, database, command).await, ErrorCode::NamespaceExists)?;
         }
     }
-    session.release_connection();
+    Ok(())
+}
+
+pub async fn create_indexes(
+    client: &Client,
+    database: &str,
+    collections: &[CollectionDefinition],
+    max_indexes_per_command: usize,
+) -> anyhow::Result<()> {
+    for CollectionDefinition { name, options, indexes } in collections {
+        for indexes in indexes.chunks(max_indexes_per_command) {
+            let indexes = RawArrayBuf::from_iter(indexes.iter().map(|index| add_missing_collation(index, options)));
+            run_definition_command(client, database, rawdoc! {"createIndexes": name.as_str(), "indexes": indexes})
+                .await?;
+        }
+    }
     Ok(())
 }
 

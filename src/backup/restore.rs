@@ -6,7 +6,7 @@
 //! - A failed entry is reported and does not stop the others, unless the connection or the login has failed.
 
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
-use super::fill::{MAX_BYTES_IN_FLIGHT, define_collections, insert_documents};
+use super::fill::{MAX_BYTES_IN_FLIGHT, create_collections, create_indexes, insert_documents};
 use super::staging::{StagedDatabase, StagingOptions};
 use super::users::restore_users;
 use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
@@ -26,7 +26,7 @@ use std::path::PathBuf;
 use tokio::sync::{Mutex, Semaphore};
 
 /// A switch fails if the live database was created, dropped or moved during the copy, and the copy starts again.
-const MAX_ATTEMPT_COUNT: usize = 3;
+const MAX_CONFLICT_COUNT: usize = 2;
 /// The checksum of a larger entry is verified on another thread, so that the other databases keep their leases.
 const MAX_INLINE_CHECKSUM_BYTES: u64 = 1 << 20;
 /// The errors of an insert that an index of the schema can cause, if the database had not adopted that index. 17280 is
@@ -37,6 +37,20 @@ const INDEX_ERRORS: [ErrorCode; 4] = [
     ErrorCode::CannotIndexParallelArrays,
     ErrorCode::OutOfDiskSpace,
 ];
+
+/// The errors of an insert whose document has more index entries than one statement may add.
+const DOCUMENT_SIZE_ERRORS: [ErrorCode; 2] = [ErrorCode::ExceededMemoryLimit, ErrorCode::TransactionTooLarge];
+
+/// The order in which a copy is filled. A restore tries each one that applies, from the first.
+#[derive(Clone, Copy, PartialEq)]
+enum FillOrder {
+    /// The database's own definitions, then the schema, then the documents.
+    SchemaFirst,
+    /// All definitions of the backup as the database's own, then the documents. The schema follows after the switch.
+    IndexesFirst,
+    /// As `IndexesFirst`, but each index is built separately after the documents, which is slower.
+    IndexesLast,
+}
 
 #[derive(clap::Args)]
 #[command(mut_group("selection", |group| group.required(false)))]
@@ -234,24 +248,35 @@ impl Restorer<'_> {
     }
 
     async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
-        let (mut attempt_count, mut schema_violation) = (0, None);
+        let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
         let document_count = loop {
             let mut reader = open_entry(entry).await?;
             let mut header: DatabaseHeader = reader.read_value()?;
             header.schema.take_if(|_| self.args.without_schemas);
-            let adopts_schema = header.schema.is_some() && schema_violation.is_none();
-            attempt_count += 1;
-            match self.copy_and_switch(&header, reader, adopts_schema).await {
-                Err(error) if adopts_schema && has_cause(&error, &INDEX_ERRORS) => schema_violation = Some(error),
-                Err(error) if attempt_count < MAX_ATTEMPT_COUNT && has_cause(&error, &[ErrorCode::WriteConflict]) => {}
-                result => break result?,
+            if header.schema.is_none() && order == FillOrder::SchemaFirst {
+                order = FillOrder::IndexesFirst;
             }
+            let error = match self.copy_and_switch(&header, reader, order).await {
+                Ok(document_count) => break document_count,
+                Err(error) => error,
+            };
+            order = match order {
+                _ if conflict_count < MAX_CONFLICT_COUNT && has_cause(&error, &[ErrorCode::WriteConflict]) => {
+                    conflict_count += 1;
+                    continue;
+                }
+                FillOrder::SchemaFirst if has_cause(&error, &INDEX_ERRORS) => FillOrder::IndexesFirst,
+                FillOrder::SchemaFirst | FillOrder::IndexesFirst if has_cause(&error, &DOCUMENT_SIZE_ERRORS) => {
+                    FillOrder::IndexesLast
+                }
+                _ => return Err(error),
+            };
+            schema_error = schema_error.or(header.schema.map(|_| error.to_string()));
         };
-        if let Some(error) = schema_violation {
+        if let Some(error) = schema_error {
             self.print_warning(format_args!(
-                "{} cannot adopt the current version of its schema, and was restored with the indexes that it had: {:?}",
-                entry.label,
-                error.to_string()
+                "{} has the indexes of the backup as its own, because those of its schema failed: {error:?}",
+                entry.label
             ));
         }
         let mut summary = self.summary.borrow_mut();
@@ -260,12 +285,12 @@ impl Restorer<'_> {
         Ok(())
     }
 
-    /// Returns the number of documents. Without `adopts_schema`, the copy gets all its definitions as its own.
+    /// Returns the number of documents.
     async fn copy_and_switch(
         &self,
         header: &DatabaseHeader,
         reader: EntryReader,
-        adopts_schema: bool,
+        order: FillOrder,
     ) -> anyhow::Result<i64> {
         if let Some(schema) = &header.schema {
             self.create_missing_schema(schema).await?;
@@ -278,14 +303,21 @@ impl Restorer<'_> {
             should_replace: self.args.drop,
         };
         let (client, staged) = (&self.connection.client, StagedDatabase::create(self.connection, &options).await?);
-        let (collections, database) = match adopts_schema {
-            true => (&header.own_collections, &staged.name),
-            false => (&header.collections, &staged.name_without_schema),
+        let (collections, database) = match order {
+            FillOrder::SchemaFirst => (&header.own_collections, &staged.name),
+            FillOrder::IndexesFirst | FillOrder::IndexesLast => (&header.collections, &staged.name_without_schema),
         };
         let fill = async {
             // A collection's collation is fixed at its creation, so the schema must not create the collection first.
-            define_collections(client, &staged.name_without_schema, collections).await?;
-            insert_documents(client, database, collections, reader, &self.byte_permits).await
+            create_collections(client, &staged.name_without_schema, collections).await?;
+            if order != FillOrder::IndexesLast {
+                create_indexes(client, &staged.name_without_schema, collections, usize::MAX).await?;
+            }
+            let document_count = insert_documents(client, database, collections, reader, &self.byte_permits).await?;
+            if order == FillOrder::IndexesLast {
+                create_indexes(client, database, collections, 1).await?;
+            }
+            Ok(document_count)
         };
         staged.fill_and_switch(fill).await
     }
