@@ -303,7 +303,8 @@ pub struct ExpensiveArguments {
     #[arg(long = "expensive-tenants", value_name = "COUNT", value_parser = parse_count(10_000))]
     pub tenant_count: Option<usize>,
     /// Concurrent operations per tenant; one operation may use up to 100 connections
-    #[arg(long = "expensive-clients", value_name = "COUNT", requires = "tenant_count", default_value_t = 2, value_parser = parse_count(1000))]
+    #[arg(long = "expensive-clients", value_name = "COUNT", requires = "tenant_count")]
+    #[arg(default_value_t = 2, value_parser = parse_count(1000))]
     pub client_count: usize,
     /// Seed of the tenants' data and of each client's sequence of operations
     #[arg(long = "expensive-seed", requires = "tenant_count", default_value_t = 0)]
@@ -315,10 +316,12 @@ pub struct ExpensiveArguments {
     #[arg(long = "expensive-operation", value_name = "NUMBER", requires = "tenant_count", conflicts_with = "kinds")]
     pub operation_seed: Option<u64>,
     /// Scale the data and the operations; at 100, a tenant starts with 60 MB
-    #[arg(long = "expensive-size-percent", value_name = "PERCENT", requires = "tenant_count", default_value_t = 100, value_parser = parse_count(100))]
+    #[arg(long = "expensive-size-percent", value_name = "PERCENT", requires = "tenant_count")]
+    #[arg(default_value_t = 100, value_parser = parse_count(100))]
     pub size_percent: usize,
     /// The largest maxTimeMS of a statement
-    #[arg(long = "expensive-max-time-ms", value_name = "MS", requires = "tenant_count", default_value_t = 15_000, value_parser = value_parser!(u32).range(1..=3_600_000))]
+    #[arg(long = "expensive-max-time-ms", value_name = "MS", requires = "tenant_count")]
+    #[arg(default_value_t = 15_000, value_parser = value_parser!(u32).range(1..=3_600_000))]
     pub max_time_ms: u32,
     /// Write one line of JSON per operation and session: its number, time, commands and outcome
     #[arg(long = "expensive-log", value_name = "FILE", requires = "tenant_count")]

@@ -12,6 +12,8 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::ring};
 
 const MIN_READ_BYTES: usize = 16 << 10;
+/// A pool of connections that have each carried a message of 16 MB would otherwise hold gigabytes.
+const MAX_IDLE_BUFFER_BYTES: usize = 1 << 20;
 
 trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
@@ -69,7 +71,10 @@ impl Connection {
                 let (actual, expected) = (reply.response_to, self.request_id);
                 return Err(Error::Protocol(format!("unexpected reply: response_to={actual} request_id={expected}")));
             }
-            return Ok(reply.body.to_owned());
+            let body = reply.body.to_owned();
+            self.buffer.clear();
+            self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
+            return Ok(body);
         }
     }
 

@@ -1,8 +1,8 @@
 //! Expensive tenants: seeded statements and transactions that need much time or memory, beside the steady load.
 //!
 //! Each tenant is a user with one database that its clients share, and a scratch database per client. The run creates
-//! and drops them. The tenants have their own generator threads, so
-//! that building a request of 15 MB does not delay the measurement of the bystanders.
+//! and drops them. The tenants have their own generator threads, so that building a request of 15 MB does not delay the
+//! measurement of the bystanders.
 //!
 //! The server may complete or reject an operation. Only a lost connection, a missing reply or an error that reports an
 //! outage is a failure.
@@ -34,6 +34,8 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 const MAX_THREAD_COUNT: usize = 4;
+/// The threads of the steady load take precedence on the generator's cores.
+const NICE_INCREMENT: i32 = 19;
 const SETUP_CONNECTION_COUNT: usize = 4;
 /// HostUnreachable, FailedToSatisfyReadPreference and NoSuchTransaction: a shard had no leader, or lost it.
 const OUTAGE_CODES: [i32; 3] = [6, 133, 251];
@@ -111,6 +113,8 @@ pub async fn create_tasks<'a>(
     tenants: &'a Tenants,
     thread_index: usize,
 ) -> Result<Vec<Task<'a>>> {
+    // On Linux this affects only the calling thread. Failing to lower a priority costs only measurement accuracy.
+    let _ = rustix::process::nice(NICE_INCREMENT);
     let arguments = &context.run.arguments.expensive;
     let mut tasks: Vec<Task> = Vec::new();
     for (tenant_index, user) in tenants.users.iter().enumerate().skip(thread_index).step_by(count_threads(arguments)) {
@@ -195,8 +199,9 @@ impl TenantClient<'_> {
         self.context.add_count(format!("expensive_{outcome}"), 1);
         session.release_connection();
         if let Some(mut log_file) = self.log_file {
+            let warmup_seconds = f64::from(self.context.run.arguments.warmup_seconds);
             let line = serde_json::json!({
-                "second": (start - self.context.run.get_start()).as_secs_f64() - f64::from(self.context.run.arguments.warmup_seconds),
+                "second": (start - self.context.run.get_start()).as_secs_f64() - warmup_seconds,
                 "duration_ms": start.elapsed().as_millis() as u64,
                 "database": database,
                 "operation": seed,

@@ -38,10 +38,12 @@ pub fn generate_expression(builder: &mut Builder) -> Document {
             doc! {operator: [build_range(builder, 1_000_000), {"$reverseArray": "$numbers"}]}
         }
         5 => {
-            doc! {"$filter": {"input": build_range(builder, 50_000), "cond": {"$in": [{"$add": ["$$this", 0.5]}, "$numbers"]}}}
+            let condition = doc! {"$in": [{"$add": ["$$this", 0.5]}, "$numbers"]};
+            doc! {"$filter": {"input": build_range(builder, 50_000), "cond": condition}}
         }
         6 => {
-            doc! {"$sortArray": {"input": build_map(build_range(builder, 1_000_000), doc! {"$toString": "$$this"}), "sortBy": -1}}
+            let texts = build_map(build_range(builder, 1_000_000), doc! {"$toString": "$$this"});
+            doc! {"$sortArray": {"input": texts, "sortBy": -1}}
         }
         7 => doc! {"$zip": {"inputs": vec![build_range(builder, 200_000); 20]}},
         8 => doc! {"$objectToArray": {"$arrayToObject": "$pairs"}},
@@ -70,7 +72,8 @@ pub fn generate_expression(builder: &mut Builder) -> Document {
         14 => build_map(build_range(builder, 100_000), doc! {"$arrayElemAt": ["$numbers", -1]}),
         _ => {
             let field = doc! {"$arrayToObject": [[{"k": {"$toString": "$$this"}, "v": 1}]]};
-            doc! {"$objectToArray": build_reduce(build_range(builder, 20_000), doc! {}, doc! {"$mergeObjects": ["$$value", field]})}
+            let step = doc! {"$mergeObjects": ["$$value", field]};
+            doc! {"$objectToArray": build_reduce(build_range(builder, 20_000), doc! {}, step)}
         }
     };
     doc! {"$size": array}
@@ -91,9 +94,8 @@ fn generate_stages(builder: &mut Builder) -> Vec<Document> {
         5 => {
             let operator = builder.choose_item(&["$push", "$addToSet", "$stdDevPop", "$max"]);
             let window = doc! {"documents": [-builder.sample_size(50_000), "current"]};
-            vec![
-                doc! {"$setWindowFields": {"sortBy": {"day": 1}, "output": {"recent": {operator: "$day", "window": window}}}},
-            ]
+            let output = doc! {"recent": {operator: "$day", "window": window}};
+            vec![doc! {"$setWindowFields": {"sortBy": {"day": 1}, "output": output}}]
         }
         6 => vec![doc! {"$sample": {"size": builder.sample_size(100_000)}}],
         7 => Vec::from_iter(

@@ -23,7 +23,8 @@ pub fn add_filter(builder: &mut Builder) {
             doc! {"count": "items", "query": {builder.choose_item(&["$or", "$nor", "$and"]): clauses}}
         }
         2 => {
-            doc! {"count": "arrays", "query": {"numbers": {"$all": Bson::from_iter((0..builder.sample_size(100_000)).rev())}}}
+            let numbers = Bson::from_iter((0..builder.sample_size(100_000)).rev());
+            doc! {"count": "arrays", "query": {"numbers": {"$all": numbers}}}
         }
         3 => {
             let condition = doc! {"$elemMatch": {"v": {"$in": list_negative_numbers(builder.sample_size(100_000))}}};
@@ -34,7 +35,10 @@ pub fn add_filter(builder: &mut Builder) {
             doc! {"find": "items", "projection": Document::from_iter(fields), "limit": 1000}
         }
         5 => {
-            let nest_filter = |inner: Document, index: i32| doc! {"$or": [{field: -index}, {"$and": [inner, {"group": {"$ne": index}}]}]};
+            let nest_filter = |inner: Document, index: i32| {
+                let conjunction = doc! {"$and": [inner, {"group": {"$ne": index}}]};
+                doc! {"$or": [{field: -index}, conjunction]}
+            };
             doc! {"count": "items", "query": (1..=builder.sample_count(22)).fold(doc! {"day": -1}, nest_filter)}
         }
         6 => {
@@ -45,7 +49,8 @@ pub fn add_filter(builder: &mut Builder) {
         7 => doc! {"find": "texts", "sort": {"text": 1}, "collation": {"locale": "fr", "strength": 5}},
         8 => {
             let names = (0..builder.sample_size(200_000)).map(|index| format!("Étape {index}"));
-            doc! {"count": "items", "query": {"name": {"$in": Bson::from_iter(names)}}, "collation": {"locale": "en", "strength": 1}}
+            let collation = doc! {"locale": "en", "strength": 1};
+            doc! {"count": "items", "query": {"name": {"$in": Bson::from_iter(names)}}, "collation": collation}
         }
         _ => doc! {"find": "entries", "sort": {"rank": 1}, "skip": builder.sample_size(15_000), "limit": 10},
     };
@@ -95,7 +100,8 @@ pub fn add_large_documents(builder: &mut Builder) {
             _ => {
                 let fields =
                     (0..builder.sample_size(20_000)).map(|index| (format!("extra.{index}x"), Bson::Int32(index)));
-                doc! {"update": SCRATCH_COLLECTION, "updates": [{"q": {"_id": 0}, "u": {"$set": Document::from_iter(fields)}}]}
+                let update = doc! {"$set": Document::from_iter(fields)};
+                doc! {"update": SCRATCH_COLLECTION, "updates": [{"q": {"_id": 0}, "u": update}]}
             }
         };
         builder.add_command(command);
@@ -108,7 +114,8 @@ pub fn add_abandoned_cursors(builder: &mut Builder) {
         1 => doc! {"find": "items", "sort": {"name": -1}, "batchSize": 1},
         2 => doc! {"find": "files", "batchSize": 1},
         3 => {
-            doc! {"find": "items", "filter": {"day": {"$nin": list_negative_numbers(builder.sample_size(20_000))}}, "batchSize": 1}
+            let days = list_negative_numbers(builder.sample_size(20_000));
+            doc! {"find": "items", "filter": {"day": {"$nin": days}}, "batchSize": 1}
         }
         _ => {
             let group = doc! {"$group": {"_id": {"$mod": ["$_id", 50]}, "bodies": {"$push": "$body"}}};

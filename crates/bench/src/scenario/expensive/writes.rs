@@ -90,7 +90,8 @@ pub fn add_own_deletions(builder: &mut Builder) {
             _ => {
                 let lookup =
                     doc! {"$lookup": {"from": collection, "localField": "_id", "foreignField": field, "as": "joined"}};
-                doc! {"aggregate": collection, "pipeline": [{"$limit": count}, lookup, {"$count": "count"}], "cursor": {}}
+                let pipeline = vec![doc! {"$limit": count}, lookup, doc! {"$count": "count"}];
+                doc! {"aggregate": collection, "pipeline": pipeline, "cursor": {}}
             }
         };
         builder.add_command(command);
