@@ -19,8 +19,8 @@ calls. The heap limit starts at 64 KiB, and the match starts again with four tim
 
 ## What went wrong
 
-- **Callouts quadruple the code**, and PCRE2's is limited to 64 KiB. A list of 3,000 words, which MongoDB accepts, no
-  longer compiled. Such a pattern now runs without callouts, anchored at one start position per call.
+- **Callouts quadruple the code**, and PCRE2's is limited to 64 KiB. A list of 3,000 words, which MongoDB accepts, does
+  not fit. Such a pattern runs without callouts, anchored at one start position per call.
 - **The match limit turned answers into errors.** `^(a+)+$` on 5,000 letters had returned no document, in linear time.
   MongoDB returns none because it treats the limit as a mismatch, which is wrong for other patterns. We did not try
   `pcre2_dfa_match`, whose states include repeat counts. Instead the callout remembers the pairs of offsets that it has

@@ -36,7 +36,9 @@ impl Collation {
             fail!(BadValue, "collation version {} is not supported", specification.get("version"));
         }
         if locale_name == "simple" {
-            return Self::create_collator("en", specification).map(|_| None);
+            // Other options have no effect, but must be valid.
+            let has_options = specification.get_only_field().is_none();
+            return has_options.then(|| Self::create_collator("en", specification)).transpose().map(|_| None);
         }
         if !is_listed && !is_supported_locale(locale_name) {
             fail!(BadValue, "collation locale {} is invalid or not supported", Value::from(locale_name));
