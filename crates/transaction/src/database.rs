@@ -175,6 +175,9 @@ impl Database {
     pub fn run_ready_tasks(&mut self, shard: &mut Shard<'_>) {
         loop {
             self.wake_tasks(shard);
+            if self.scheduler.is_empty() {
+                return;
+            }
             let Some((task, time_limit)) = self.scheduler.take_ready_task(shard) else { break };
             self.run_task(shard, task, time_limit);
         }
@@ -190,7 +193,9 @@ impl Database {
             self.scheduler.wake_waiting_tasks(shard.now);
         }
         let Some(copy) = &mut self.copy else { return };
-        while let Some(id) = copy.retry_queues.superseded_tasks.pop() {
+        while !self.scheduler.is_empty()
+            && let Some(id) = copy.retry_queues.superseded_tasks.pop()
+        {
             self.scheduler.cancel_task(id, Cancellation::Superseded, shard.now);
         }
         // The woken tasks go first, so that a commit waits for one holder of a priority slot at most.
@@ -198,7 +203,9 @@ impl Database {
             if let Some(mut task) = copy.take_ready_task() {
                 start_task(shard, &mut task);
                 self.scheduler.add_urgent_task(task, shard.now);
-            } else if let Some(id) = copy.retry_queues.take_ready_task(shard.state.applied_proposal, shard.now) {
+            } else if !self.scheduler.is_empty()
+                && let Some(id) = copy.retry_queues.take_ready_task(shard.state.applied_proposal, shard.now)
+            {
                 self.scheduler.grant_retry_slot(id, shard.now);
             } else {
                 break;
@@ -217,7 +224,7 @@ impl Database {
     fn run_task(&mut self, shard: &mut Shard<'_>, mut task: Task, time_limit: Duration) {
         (shard.time_limit, shard.simulated_time) = (time_limit, Duration::ZERO);
         let (id, is_first_run) = (task.progress.id, task.progress.timer.start_run());
-        let is_stalled = self.stalled_tasks.contains(&id) && task.progress.cancellation.is_none();
+        let is_stalled = !is_first_run && self.stalled_tasks.contains(&id) && task.progress.cancellation.is_none();
         let result = self.dispatch_task(shard, &mut task);
         if is_stalled && result.is_ok() {
             tracing::warn!(database = shard.database.0, "a task waited for an event that did not wake it");

@@ -145,10 +145,10 @@ impl TaskScheduler {
     /// Starts the jobs for which the database has threads and memory. `is_backlogged` tells whether a front has yet to
     /// receive too many of the database's replies.
     pub fn start_jobs(&mut self, shard: &mut Shard<'_>, is_backlogged: impl Fn(NodeId) -> bool) {
-        self.jobs.poll_at = None;
-        if self.tasks.is_empty() {
+        if self.is_empty() {
             return;
         }
+        self.jobs.poll_at = None;
         for id in std::mem::take(&mut self.jobs.memory_queue) {
             let TaskState::Job(JobStage::WaitingForMemory(execution, _, request)) = &mut self.get_entry(id).state
             else {

@@ -83,8 +83,14 @@ pub(crate) struct TaskStatus<'a> {
     pub plan_summary: Option<String>,
 }
 
+/// Most databases have left the CPU's cache since their previous request, and have no task. The methods that each
+/// request calls then read only the first three fields, which `repr(C)` keeps adjacent.
+#[repr(C)]
 pub(crate) struct TaskScheduler {
     tasks: BTreeMap<TaskId, Box<Entry>>,
+    budget: CpuBudget,
+    /// The time on worker and query threads since the last `take_used_time`.
+    used_time: Duration,
     ids_by_caller: FxHashMap<Caller, TaskId>,
     /// Tasks whose wait has ended. They are older than those in `deferred`, and go first.
     woken: VecDeque<TaskId>,
@@ -94,9 +100,6 @@ pub(crate) struct TaskScheduler {
     /// When all of `waiting` are woken without an event.
     wake_at: Option<Instant>,
     jobs: JobQueues,
-    budget: CpuBudget,
-    /// The time on worker and query threads since the last `take_used_time`.
-    used_time: Duration,
 }
 
 impl TaskScheduler {
@@ -119,15 +122,19 @@ impl TaskScheduler {
     }
 
     pub fn is_full(&self) -> bool {
-        self.tasks.len() >= MAX_TASK_COUNT || self.jobs.is_full()
+        !self.is_empty() && (self.tasks.len() >= MAX_TASK_COUNT || self.jobs.is_full())
     }
 
     pub fn has_woken_tasks(&self) -> bool {
-        !self.woken.is_empty()
+        !self.is_empty() && !self.woken.is_empty()
+    }
+
+    fn has_ready_tasks(&self) -> bool {
+        !self.is_empty() && (!self.woken.is_empty() || !self.deferred.is_empty())
     }
 
     pub fn find_task(&self, caller: Caller) -> Option<TaskId> {
-        self.ids_by_caller.get(&caller).copied()
+        if self.is_empty() { None } else { self.ids_by_caller.get(&caller).copied() }
     }
 
     pub fn list_callers(&self) -> impl Iterator<Item = Caller> {
@@ -148,7 +155,10 @@ impl TaskScheduler {
 
     /// Returns when `handle_timer` must be called.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        if !self.woken.is_empty() || !self.deferred.is_empty() {
+        if self.is_empty() {
+            return None;
+        }
+        if self.has_ready_tasks() {
             // Due in the next pass over the timers, and not in the current one.
             return Some(now + Duration::from_micros(1));
         }
@@ -176,7 +186,7 @@ impl TaskScheduler {
 
     /// Returns the time limit of a new task that may run at once. Otherwise the task must be passed to `defer_task`.
     pub fn admit_task(&mut self, shard: &Shard<'_>) -> Option<Duration> {
-        let has_ready_tasks = !self.woken.is_empty() || !self.deferred.is_empty();
+        let has_ready_tasks = self.has_ready_tasks();
         self.budget.get_time_limit(&shard.resources.thread_sharing, shard.now).filter(|_| !has_ready_tasks)
     }
 
@@ -193,7 +203,10 @@ impl TaskScheduler {
 
     /// Removes the next task that can run, and returns it with its time limit.
     pub fn take_ready_task(&mut self, shard: &Shard<'_>) -> Option<(Task, Duration)> {
-        let queue = [&mut self.woken, &mut self.deferred].into_iter().find(|queue| !queue.is_empty())?;
+        if !self.has_ready_tasks() {
+            return None;
+        }
+        let queue = if self.woken.is_empty() { &mut self.deferred } else { &mut self.woken };
         let time_limit = self.budget.get_time_limit(&shard.resources.thread_sharing, shard.now)?;
         let mut entry = self.tasks.remove(&queue.pop_front()?).expect("a queued id has an entry");
         entry.replace_state(TaskState::Ready, shard.now);
