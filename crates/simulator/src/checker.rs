@@ -7,6 +7,8 @@
 mod expiry;
 mod late_writes;
 mod lost_commits;
+#[cfg(test)]
+mod tests;
 
 use crate::history::{Attempt, Exposure, History, Key, Lists, Operation, Outcome, Predicate, Value};
 use petgraph::algo::kosaraju_scc;
@@ -125,50 +127,5 @@ impl Dependencies<'_> {
             self.edges.extend(final_values.get(max_seen_length).map(|value| (index, self.writers[&(key, *value)])));
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use Operation::Append;
-    use Outcome::{Aborted, Committed, Unknown};
-
-    fn build_read(key: Key, values: &[Value]) -> Operation {
-        let result = Lists::from_iter((!values.is_empty()).then(|| (key, values.to_vec())));
-        Operation::Read(Predicate { first_key: key, last_key: key, min_length: 1 }, result)
-    }
-
-    /// Each attempt lasts 5 time units, and the final state is `{1: [10], 2: [20]}`.
-    fn check_attempts(attempts: &[(u64, Outcome, &[Operation])]) -> Result<(), String> {
-        let attempts = attempts.iter().map(|&(start_time, outcome, operations)| Attempt {
-            start_time,
-            end_time: start_time + 5,
-            operations: operations.to_vec(),
-            outcome,
-            is_single_write: false,
-        });
-        check_history(&attempts.collect::<Vec<_>>(), &Lists::from([(1, vec![10]), (2, vec![20])]))
-    }
-
-    #[test]
-    fn detect_each_anomaly() {
-        let both = &[Append(1, 10), Append(2, 20)][..];
-        let write_skew = [[build_read(2, &[]), Append(1, 10)], [build_read(1, &[]), Append(2, 20)]];
-        let results = [
-            ("cycle", check_attempts(&[(0, Committed, &write_skew[0]), (0, Committed, &write_skew[1])])),
-            ("cycle", check_attempts(&[(0, Committed, both), (9, Committed, &[build_read(1, &[])])])),
-            (
-                "cycle",
-                check_attempts(&[(0, Committed, both), (0, Aborted, &[build_read(1, &[]), build_read(2, &[20])])]),
-            ),
-            ("lost", check_attempts(&[(0, Committed, both), (0, Committed, &[Append(1, 11)])])),
-            ("aborted", check_attempts(&[(0, Aborted, both)])),
-            ("prefix", check_attempts(&[(0, Committed, both), (0, Committed, &[build_read(1, &[11])])])),
-        ];
-        for (expected, result) in results {
-            assert!(result.as_ref().is_err_and(|problem| problem.contains(expected)), "{expected}: {result:?}");
-        }
-        assert_eq!(check_attempts(&[(0, Unknown, both), (9, Committed, &[build_read(1, &[])])]), Ok(()));
     }
 }
