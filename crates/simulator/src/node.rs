@@ -36,6 +36,8 @@ pub struct Node {
     pub is_destroyed: bool,
     /// The operator's `--lost-nodes`.
     pub lost_nodes: Vec<String>,
+    /// The quorum of the node's group has been overridden.
+    pub is_overridden: bool,
     pub last_exit_reason: String,
 }
 
@@ -49,6 +51,7 @@ impl Node {
             is_powered_off: false,
             is_destroyed: false,
             lost_nodes: Vec::new(),
+            is_overridden: false,
             last_exit_reason: String::new(),
         }
     }

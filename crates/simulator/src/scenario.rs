@@ -104,7 +104,7 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
         simulation.sleep_for(100 * MILLISECOND).await;
     }
 
-    simulation.get_world().replace_lost_stores();
+    simulation.get_world().restart_lost_nodes();
     driver.close_connection();
     wait_for_recovery(&mut driver).await;
     let names = Vec::from_iter(simulation.history.borrow().databases.keys().cloned());

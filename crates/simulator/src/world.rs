@@ -218,8 +218,8 @@ impl World {
 
     /// Panics if the node's last event revealed a conflict at a committed log index that no override explains.
     fn check_divergence(&self, index: NodeIndex) {
-        let Node { descriptor: NodeDescriptor { name, .. }, lost_nodes, .. } = &self.nodes[index];
-        let is_explained = !self.counters.take_divergence() || !lost_nodes.is_empty();
+        let Node { descriptor: NodeDescriptor { name, .. }, is_overridden, .. } = &self.nodes[index];
+        let is_explained = !self.counters.take_divergence() || *is_overridden;
         assert!(is_explained, "the leader's log lacks an entry that {name} has committed");
     }
 

@@ -4,7 +4,6 @@ use super::World;
 use crate::network::{NodeIndex, WorkerEvent};
 use crate::node::{Machine, Node};
 use hearthdb_base::MemoryFileSystem;
-use hearthdb_protocol::topology::NodeRole;
 use rand::Rng;
 use std::sync::Arc;
 
@@ -51,13 +50,19 @@ impl World {
             self.list_instances(*node).into_iter().for_each(|instance| self.destroy_node(instance));
         }
         survivors.iter().for_each(|survivor| self.nodes[*survivor].lost_nodes.clone_from(&names));
+        lost_nodes.iter().chain(survivors).for_each(|node| self.nodes[*node].is_overridden = true);
     }
 
-    /// Starts the lost stores again, on empty disks.
-    pub fn replace_lost_stores(&mut self) {
+    /// Starts the nodes that were declared lost again, each on its old disk or an empty one.
+    pub fn restart_lost_nodes(&mut self) {
         for index in 0..self.layout.nodes.len() {
-            if self.nodes[index].is_destroyed && self.nodes[index].descriptor.role == NodeRole::Store {
-                let disk = MemoryFileSystem::new(self.network.random.random());
+            if self.nodes[index].is_destroyed {
+                let random = &mut self.network.random;
+                let disk = if random.random() {
+                    self.nodes[index].disk.copy_disk()
+                } else {
+                    MemoryFileSystem::new(random.random())
+                };
                 self.replace_destroyed_node(index, disk);
             }
         }
