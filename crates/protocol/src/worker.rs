@@ -16,6 +16,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+#[allow(clippy::large_enum_variant, reason = "most events are messages, and a box would cost each an allocation")]
 pub enum Event<'a> {
     Message {
         from: Address,
