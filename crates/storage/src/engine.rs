@@ -52,12 +52,14 @@ pub enum Pressure {
 #[error("{0}")]
 pub struct FormatError(pub String);
 
+pub type KeyspaceSnapshots = Vec<(KeyspaceId, Arc<dyn Snapshot>)>;
+
 /// An immutable view of a whole shard. It retains replaced values and files, so drop it when the transfer ends.
 pub trait ShardExport: Send + Sync {
     fn get_checkpoint(&self) -> Checkpoint;
 
     /// Blocks. May include empty keyspaces. The snapshots are valid while this export exists.
-    fn list_keyspaces(&self) -> Result<Vec<(KeyspaceId, Arc<dyn Snapshot>)>, ReadError>;
+    fn list_keyspaces(&self) -> Result<KeyspaceSnapshots, ReadError>;
 
     /// Blocks. Starts at `position: None`. A call may be repeated.
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError>;

@@ -7,7 +7,7 @@ use crate::image::lazy_image::LazyImage;
 use crate::layered_snapshot::LayeredSnapshot;
 use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::ShardDirectory;
-use crate::{Checkpoint, ExportChunk, KeyspaceId, ReadError, ShardExport, Snapshot, WriteBatch};
+use crate::{Checkpoint, ExportChunk, KeyspaceId, KeyspaceSnapshots, ReadError, ShardExport, Snapshot, WriteBatch};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -56,8 +56,8 @@ impl ShardExport for ReplicaExport {
         self.checkpoint.clone()
     }
 
-    fn list_keyspaces(&self) -> Result<Vec<(KeyspaceId, Arc<dyn Snapshot>)>, ReadError> {
-        let (mut keyspaces, mut start) = (Vec::<(_, Arc<dyn Snapshot>)>::new(), Some(0));
+    fn list_keyspaces(&self) -> Result<KeyspaceSnapshots, ReadError> {
+        let (mut keyspaces, mut start) = (KeyspaceSnapshots::new(), Some(0));
         while let Some(id) = start
             && let Some((keyspace, _)) = self.find_keyspace(KeyspaceId(id))?
         {
