@@ -9,11 +9,15 @@ import sys
 import time
 from pathlib import Path
 
-from harness import REGIONS, Cluster, reserve_ports
+from harness import REGIONS, Cluster, generate_name, reserve_ports
+from promises.bench_load import LoadOptions, run_load
+from promises.check_load import describe_load
 from promises.checker import check_history
 from promises.faults import FaultInjector
 from promises.history import Fault, Plan, append_record, get_record_path, read_history
-from promises.stalls import StallIndex
+from promises.loss_faults import LossInjector
+from promises.recorder import Recording
+from promises.stalls import StallIndex, describe_slowdown
 from promises.workload import record_clients
 
 SMALL_BUFFER_SETTINGS = (
@@ -42,6 +46,14 @@ def parse_arguments() -> argparse.Namespace:
     for command in (run, record):
         command.add_argument("--seed", type=int, default=1, help="selects faults and operations (default: 1)")
         command.add_argument("--duration-s", type=float, default=75, help="the time under load (default: 75)")
+        command.add_argument(
+            "--max-slowdown", type=float, default=8, help="how much clients may slow down during stalls (default: 8)"
+        )
+        load = command.add_mutually_exclusive_group()
+        load.add_argument("--load-rate", type=int, help="run `hearthdb bench` at this rate in each region")
+        load.add_argument("--load-percent", type=float, help="the same, at this share of the measured saturation rate")
+        command.add_argument("--load-databases", type=int, default=500, help="its databases per region (default: 500)")
+    run.add_argument("--lossy", action="store_true", help="inject only the faults that lose commits")
     run.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="replicas per shard (default: 3)")
     run.add_argument("--store-threads", type=int, default=1, help="worker threads per store (default: 1)")
     run.add_argument("--fault", action="append", default=[], help="inject only this fault; repeatable")
@@ -56,7 +68,17 @@ def parse_arguments() -> argparse.Namespace:
             parser.error(f"directory {arguments.directory} contains no record")
     elif any(arguments.directory.glob("*")):
         parser.error(f"directory {arguments.directory} is not empty")
+    elif arguments.max_slowdown < 1 or arguments.load_databases < 4:
+        parser.error("--max-slowdown must be at least 1, and --load-databases at least 4")
+    elif any(value is not None and value <= 0 for value in (arguments.load_rate, arguments.load_percent)):
+        parser.error("--load-rate and --load-percent must be positive")
     return arguments
+
+
+def get_load_options(arguments: argparse.Namespace) -> LoadOptions | None:
+    if not (arguments.load_rate or arguments.load_percent):
+        return None
+    return LoadOptions(arguments.load_rate, arguments.load_percent, arguments.load_databases, arguments.duration_s)
 
 
 def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None:
@@ -68,15 +90,28 @@ def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None
         cleanup.callback(cluster.stop_nodes)
         cleanup.callback(cluster.close_clients)
         cluster.start_nodes()
+        uris = {region: cluster.get_uri(region) for region in REGIONS}
+        plan = Plan(arguments.seed, generate_name("check"), time.monotonic(), {}, [], is_lossy=True)
         injector = FaultInjector(cluster, directory, arguments.seed)
+        if arguments.lossy:
+            injector = LossInjector(cluster, Recording(directory, plan, uris))
         if unknown_names := set(arguments.fault) - injector.scenarios.keys():
             sys.exit(f"unknown faults {sorted(unknown_names)}: choose from {', '.join(injector.scenarios)}")
-        with record_clients(directory, {region: cluster.get_uri(region) for region in REGIONS}, arguments.seed):
+        if arguments.lossy:
+            append_record(directory, plan)
+            uris = {REGIONS[-1]: uris[REGIONS[-1]]}
+        else:
+            cleanup.enter_context(record_clients(directory, uris, arguments.seed, arguments.max_slowdown))
+        with run_load(directory, uris, get_load_options(arguments)):
             injector.run_schedule(arguments.duration_s, arguments.fault)
 
 
 def record_external_cluster(directory: Path, arguments: argparse.Namespace) -> None:
-    with record_clients(directory, dict(arguments.uri), arguments.seed):
+    uris = dict(arguments.uri)
+    with (
+        record_clients(directory, uris, arguments.seed, arguments.max_slowdown),
+        run_load(directory, uris, get_load_options(arguments)),
+    ):
         append_record(directory, Fault("external", "external", None, 0, 0, math.inf, math.inf))
         print(f"recording for {arguments.duration_s:.0f} s: faults may start", flush=True)
         time.sleep(arguments.duration_s)
@@ -86,13 +121,14 @@ def check_record(directory: Path) -> bool:
     history = read_history(directory)
     verdicts = check_history(history)
     start_s = history.plan.start_s
-    end_s = max((operation.requests[-1].end_s for operation in history.operations), default=start_s)
+    last_requests = [*(each.requests[-1] for each in history.operations), *(step.request for step in history.steps)]
+    end_s = max((request.end_s for request in last_requests), default=start_s)
     stalled_s = end_s - start_s - StallIndex(history.stalls).compute_running_time(start_s, end_s)
     print(
         f"seed {history.plan.seed}: {len(history.operations)} operations, {len(history.steps)} control steps and "
         f"{len(history.faults)} faults in {end_s - start_s:.0f} s, of which the machine stalled for {stalled_s:.0f} s"
     )
-    print(verdicts.format_report(start_s))
+    print(describe_slowdown(history.slowdowns), *describe_load(history), verdicts.format_report(start_s), sep="\n")
     return verdicts.has_passed()
 
 

@@ -39,12 +39,19 @@ def check_new_name(history: History, creation: Step, probe: Step, verdicts: Verd
 
 
 def is_outcome_query(history: History, revocation: Step, probe: Step, steps: list[Step]) -> bool:
-    """Tells whether a user who can still log in repeats a commit that may have applied before the limit."""
+    """Tells whether a user who can still log in repeats a commit that is known to have applied before `probe`.
+
+    The first attempt was sent within the limit, and either succeeded or had its write observed by another user.
+    """
     if revocation.values.get("method") != "role" or probe.request.command != "commitTransaction":
         return False
-    requests = (step.request for step in steps if step.request.front == probe.request.front)
-    first = next(request for request in requests if request.command == "commitTransaction")
-    return first.code in (OK, NO_REPLY, 6) and not is_due(history, revocation.request, first, REVOCATION_LIMIT_S)
+    earlier = [step for step in steps if step.values.get("front") == probe.values.get("front")]
+    earlier = [step for step in earlier if step.request.end_s <= probe.request.start_s]
+    first = next((step.request for step in earlier if step.request.command == "commitTransaction"), None)
+    if first is None or is_due(history, revocation.request, first, REVOCATION_LIMIT_S):
+        return False
+    is_observed = any(step.action == "observe_commit" and step.values.get("n") == 1 for step in earlier)
+    return first.code == OK or (first.code in (NO_REPLY, 6) and is_observed)
 
 
 def check_credentials(history: History, verdicts: Verdicts) -> None:

@@ -2,17 +2,26 @@
 
 from promises.check_availability import AvailabilityChecker
 from promises.check_control import check_credentials, check_names, check_schemas
+from promises.check_features import check_features
 from promises.check_homes import check_single_home
 from promises.check_isolation import IsolationChecker
+from promises.check_load import check_load
+from promises.check_loss import check_loss
 from promises.check_outcomes import check_final_state, check_replies, find_committed_ids
 from promises.history import History, group_by
-from promises.verdicts import SCHEDULE_PROMISES, Promise, Verdicts
+from promises.verdicts import LOSS_PROMISES, SCHEDULE_PROMISES, Promise, Verdicts
 
 
 def check_history(history: History) -> Verdicts:
     verdicts = Verdicts()
-    if any(fault.scope == "external" for fault in history.faults):
-        verdicts.skipped = SCHEDULE_PROMISES
+    if history.plan.is_lossy:
+        verdicts.skipped = frozenset(Promise) - LOSS_PROMISES - {Promise.RECOVERY, Promise.LOAD}
+    elif any(fault.scope == "external" for fault in history.faults):
+        verdicts.skipped = LOSS_PROMISES | SCHEDULE_PROMISES
+    else:
+        verdicts.skipped = LOSS_PROMISES
+    if not history.bench_commands:
+        verdicts.skipped |= {Promise.LOAD}
     final_states = {state.database: state for state in history.final_states}
     moves = history.group_steps("moves")
     for database, operations in group_by(history.operations, lambda operation: operation.database).items():
@@ -31,5 +40,8 @@ def check_history(history: History) -> Verdicts:
     check_names(history, verdicts)
     check_credentials(history, verdicts)
     check_schemas(history, verdicts)
+    check_features(history, verdicts)
+    check_load(history, verdicts)
+    check_loss(history, verdicts)
     AvailabilityChecker(history, verdicts).check_history()
     return verdicts

@@ -6,12 +6,13 @@ import random
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from threading import Barrier
-from typing import Any, Literal
+from typing import Any
 
 from harness import Client, Document
-from promises.history import OK, Request, Step, append_record
+from promises.history import NO_REPLY, OK, Request, Step, Workload, append_record
 from promises.recorder import Recording, capture_requests, connect_client
 
 REVOCATION_LIMIT_S = 10
@@ -28,16 +29,10 @@ def build_schema(level: int) -> Document:
     }
 
 
-class ControlClient:
-    """One thread's control workload. `clients` has a root client for each region."""
+class StepClient:
+    """One thread that records steps. `clients` has a root client for each region."""
 
-    def __init__(
-        self,
-        recording: Recording,
-        clients: dict[str, Client],
-        workload: Literal["moves", "names", "credentials", "schemas"],
-        index: int = 0,
-    ) -> None:
+    def __init__(self, recording: Recording, clients: dict[str, Client], workload: Workload, index: int = 0) -> None:
         self._recording = recording
         self._plan = recording.plan
         self._clients = clients
@@ -62,6 +57,22 @@ class ControlClient:
         append_record(self._recording.directory, step)
         return step
 
+    @contextlib.contextmanager
+    def _record_block(self, subject: str, action: str, region: str, **values: Any) -> Iterator[Step]:
+        """Records the block as one step, with its whole duration and its last reply. A driver error ends the block."""
+        requests: list[Request] = []
+        step = Step(self._workload, subject, action, region, Request("", time.monotonic(), 0, NO_REPLY), values)
+        is_complete = False
+        with capture_requests(requests):
+            yield step
+            is_complete = True
+        step.request = replace(requests[-1], start_s=step.request.start_s)
+        if not is_complete and step.request.code == OK:
+            step.request.code = NO_REPLY
+        append_record(self._recording.directory, step)
+
+
+class ControlClient(StepClient):
     def _run_admin_command(self, action: str, command: Document, **values: Any) -> Step:
         region = self._random.choice(self._regions)
         subject = next(iter(command.values()))
@@ -164,21 +175,30 @@ class ControlClient:
             transaction, session = (sessions.enter_context(client.start_session()) for _ in range(2))
             find = partial(database.command, {"find": "lists", "limit": 1})
             probes: list[Callable[[], Any]] = [find]
+            front = uri.rpartition("@")[2].partition("/")[0]
+            marker = {"user": user, "front": front}
             if self._record_step(user, "use_new", region, find).request.code == OK:
                 with capture_requests([]):
                     cursor_id = database.command("find", "lists", batchSize=1, session=session)["cursor"]["id"]
                     get_more = {"getMore": cursor_id, "collection": "lists", "batchSize": 1}
                     probes.append(partial(database.command, get_more, session=session))
                     transaction.start_transaction()
-                    database.revoked.insert_one({"user": user}, session=transaction)
+                    database.revoked.insert_one(dict(marker), session=transaction)
                     probes.append(transaction.commit_transaction)
             barrier.wait()
             request = revocation.result(timeout=300)
             if request.code != OK:
                 return
             # A refusal closes the connection, so some connections stay unused until the limit.
+            has_unknown_commit = False
             for delay_s in self._random.choice([(0, REVOCATION_LIMIT_S), (REVOCATION_LIMIT_S,)]):
                 if self._recording.stop_event.wait(max(0, request.end_s + delay_s - time.monotonic())):
                     return
+                count = partial(self._clients[region][database.name].command, "count", "revoked", query=marker)
+                observe = partial(self._record_step, user, "observe_commit", region, count, front=front)
+                while has_unknown_commit and observe().request.code != OK:
+                    if self._recording.stop_event.wait(0.2):
+                        return
                 for send in self._random.sample(probes, len(probes)):
-                    self._record_step(user, "use_revoked", region, send)
+                    reply = self._record_step(user, "use_revoked", region, send, front=front).request
+                    has_unknown_commit |= reply.command == "commitTransaction" and reply.code in (NO_REPLY, 6)

@@ -47,6 +47,8 @@ class DataClient:
     def run_operations(self, role: ClientRole) -> None:
         if role == "slow":
             self._repeat_delays_s = [0, 1, 2, 10]
+        # These probes measure the write pause, which a longer think time would understate.
+        has_fixed_pace = role == "write_probe" and self._database.name in self._recording.plan.moving_databases
         while not self._recording.stop_event.is_set():
             operation = Operation(next(self._operation_ids), "command", self._region, self._database.name)
             group = self._choose_group()
@@ -60,8 +62,8 @@ class DataClient:
                 self._run_command(operation, group)
             append_record(self._recording.directory, operation)
             backoff_s = 0 if operation.find_first_answer() else 0.1
-            think_time_s = self._random.uniform(0, 2 * MEAN_THINK_TIME_S[role]) * self._recording.think_time_factor
-            time.sleep(backoff_s + think_time_s)
+            factor = 1 if has_fixed_pace else self._recording.think_time_factor
+            time.sleep(backoff_s + self._random.uniform(0, 2 * MEAN_THINK_TIME_S[role]) * factor)
 
     def _choose_group(self) -> int:
         newest_group = int((time.monotonic() - self._recording.plan.start_s) / GROUP_DURATION_S)

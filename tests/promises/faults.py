@@ -7,18 +7,20 @@ for a while and the guarantees cover only a minority of damaged disks.
 import contextlib
 import random
 import shutil
+import socket
 import subprocess
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from pymongo.errors import PyMongoError
 
-from harness import BINARY_PATH, Cluster, Document, wait_until
-from promises.history import Fault, FaultScope, Stall, append_record, read_records
+from harness import BINARY_PATH, Cluster, Document, Node, wait_until
+from promises.history import Fault, FaultScope, Plan, Stall, Step, append_record, get_record_path, read_records
 from promises.stalls import StallIndex
 
 RECOVERY_TIMEOUT_S = 180
@@ -34,6 +36,18 @@ Scenario = tuple[FaultScope, Callable[[], None]]
 REQUIRED_FAULTS = ("kill_store", "cut_off_region", "stale_leader", "old_disk_quorum", "kill_catalog", "kill_cluster")
 
 
+def is_node_ready(node: Node) -> bool:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError), opener.open(node.metrics_url.replace("/metrics", "/ready"), timeout=5):
+        return True
+    return False
+
+
+def find_free_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
 class FaultInjector:
     def __init__(self, cluster: Cluster, directory: Path, seed: int) -> None:
         self._cluster = cluster
@@ -41,6 +55,8 @@ class FaultInjector:
         self._seed = seed
         self._random = random.Random(seed)
         self._region = cluster.regions[0]
+        self._fault_regions = cluster.regions
+        self._required_faults: Sequence[str] = REQUIRED_FAULTS
         self._removed_stores: set[str] = set()
         self._fault = Fault("none", "minority", None, 0, 0, 0, 0)
         self._admins = {region: cluster.connect_client(region).admin for region in cluster.regions}
@@ -56,6 +72,8 @@ class FaultInjector:
                 partial(self._disrupt_targets, self._kill_nodes, self._list_catalog, LONG_FAULT_S),
             ),
             "stale_leader": ("quorum", self._expose_stale_leader),
+            "resume_replaced_store": ("quorum", self._resume_replaced_store),
+            "kill_during_large_commit": ("quorum", self._kill_during_large_commits),
             "overlapping": ("cluster", self._overlap_faults),
             "interrupted_replacement": ("quorum", partial(self._replace_store, is_interrupted=True)),
             "replace_all_stores": ("cluster", self._replace_all_stores),
@@ -78,17 +96,17 @@ class FaultInjector:
             self.scenarios[f"{damage}_disk_quorum"] = ("quorum", partial(self._offer_stale_quorum, damage))
 
     def run_schedule(self, duration_s: float, names: Sequence[str]) -> None:
-        """Runs each of `names`, or of `REQUIRED_FAULTS`, and then shuffled rounds until `duration_s` has passed."""
+        """Runs each of `names`, or of the required faults, and then shuffled rounds until `duration_s` has passed."""
         deadline_s = time.monotonic() + duration_s
         order = random.Random(self._seed)
-        first_names, all_names = names or REQUIRED_FAULTS, names or list(self.scenarios)
+        first_names, all_names = names or self._required_faults, names or list(self.scenarios)
         pending = order.sample(first_names, len(first_names))
         self._wait_for_recovery()
         self._hold_state(5)
         fault_count = 0
         while fault_count < len(first_names) or time.monotonic() < deadline_s:
             pending = pending or order.sample(all_names, len(all_names))
-            self._region = order.choice(self._cluster.regions)
+            self._region = order.choice(self._fault_regions)
             self._random.seed(order.random())
             self._run_fault(pending.pop())
             if self._fault.error:
@@ -121,14 +139,10 @@ class FaultInjector:
         self._fault.repair_s = time.monotonic()
 
     def _wait_for_recovery(self) -> None:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
         def is_ready(name: str) -> bool:
             node = self._cluster.get_node(name)
             assert node.state == "running", f"node {name} exited by itself: see {node.log_file}"
-            with contextlib.suppress(OSError), opener.open(node.metrics_url.replace("/metrics", "/ready"), timeout=5):
-                return True
-            return False
+            return is_node_ready(node)
 
         for name in self._list_nodes():
             wait_until(partial(is_ready, name), f"{name} is ready", RECOVERY_TIMEOUT_S)
@@ -158,11 +172,13 @@ class FaultInjector:
     def _choose_front(self) -> list[str]:
         return [self._random.choice(self._list_nodes("front", self._region))]
 
-    def _choose_leader(self) -> list[str]:
-        region = self._wait_for_region(
+    def _wait_for_leaders(self) -> Document:
+        return self._wait_for_region(
             lambda region: all(shard.get("leader") for shard in region["shards"]), "all shards have a leader"
         )
-        return [self._random.choice(region["shards"])["leader"]]
+
+    def _choose_leader(self) -> list[str]:
+        return [self._random.choice(self._wait_for_leaders()["shards"])["leader"]]
 
     def _choose_minority(self) -> list[str]:
         stores = self._list_stores()
@@ -213,6 +229,62 @@ class FaultInjector:
             with self._pause_nodes([name for name in self._list_stores() if name not in leader]):
                 leader_fault.close()
                 self._hold_state(2)
+
+    @contextlib.contextmanager
+    def _run_second_instance(self, node: Node) -> Iterator[None]:
+        """Starts the paused `node` again on other ports, with an empty disk or a copy, and waits until it is ready."""
+        data_directory, metrics_address = self._cluster.directory / "second-instance", find_free_address()
+        if self._random.random() < 0.5:
+            shutil.copytree(node.data_dir, data_directory)
+        command = [str(BINARY_PATH), "store", "--config", str(self._cluster.directory / "config" / f"{node.name}.toml")]
+        command += ["--data-dir", str(data_directory), "--listen", find_free_address()]
+        with Path(node.log_file).with_suffix(".second.log").open("a") as log:
+            process = subprocess.Popen([*command, "--metrics-listen", metrics_address], stdout=log, stderr=log)
+        try:
+            instance = replace(node, metrics_url=f"http://{metrics_address}/metrics")
+            wait_until(partial(is_node_ready, instance), f"the second {node.name} is ready", RECOVERY_TIMEOUT_S)
+            yield
+        finally:
+            process.kill()
+            process.wait()
+            shutil.rmtree(data_directory, ignore_errors=True)
+
+    def _resume_replaced_store(self) -> None:
+        """Resumes a store that was replaced under its name, in a majority that lacks the replacement's commits."""
+        replaced, *others = self._list_stores()
+        self._random.shuffle(others)
+        lagging, current = others[: len(others) // 2], others[len(others) // 2 :]
+        with contextlib.ExitStack() as old_pause, contextlib.ExitStack() as current_pause:
+            old_pause.enter_context(self._pause_nodes([replaced]))
+            with self._run_second_instance(self._cluster.get_node(replaced)), contextlib.ExitStack() as isolation:
+                isolation.enter_context(self._isolate_targets(lagging))
+                self._hold_state(3)
+                current_pause.enter_context(self._pause_nodes(current))
+            old_pause.close()
+            self._hold_state(4)
+        description = f"the superseded {replaced} has exited"
+        wait_until(lambda: self._cluster.get_node(replaced).state == "exited", description, RECOVERY_TIMEOUT_S)
+        self._cluster.restart_node(replaced)
+
+    def _kill_during_large_commits(self) -> None:
+        """Kills the leader or all stores of the large database, three times, shortly after a commit is sent."""
+        (plan,) = read_records(self._directory, Plan)
+        self._region = self._fault.region = self._cluster.regions[0]
+        for _ in range(3):
+            self._wait_for_recovery()
+            shard_id = self._admins[self._region].command("describeDatabase", f"{plan.prefix}_large")["shard"]
+            shards = self._wait_for_leaders()["shards"]
+            leaders = [shard["leader"] for shard in shards if shard["id"] == shard_id]
+            self._wait_for_large_commit()
+            time.sleep(self._random.uniform(0, 0.05))
+            with self._kill_nodes(self._random.choice([leaders, self._list_stores()])):
+                self._hold_state(1)
+
+    def _wait_for_large_commit(self) -> None:
+        with get_record_path(self._directory, Step).open("rb") as steps:
+            steps.seek(0, 2)
+            description = "a large transaction is about to commit"
+            wait_until(lambda: b'_large","action":"prepare"' in steps.read(), description, RECOVERY_TIMEOUT_S, 0.002)
 
     def _overlap_faults(self) -> None:
         damageable_nodes = self._list_damageable_nodes()

@@ -18,6 +18,13 @@ OK = 0
 NO_REPLY = -1
 NOT_SENT = -2
 WRITE_ACTIONS = ("append", "insert_row", "delete_row")
+# With its index entries, a commit of all rows exceeds both thresholds for large commits: 4,096 rows and 1 MiB.
+LARGE_ROW_COUNT = 5_000
+RESTORED_COLLECTIONS = ("habits", "entries")
+RESTORED_ROW_COUNT = 1_500
+Workload = Literal[
+    "moves", "names", "credentials", "schemas", "expiry", "timestamps", "large", "restored", "late", "loss"
+]
 
 
 @dataclass
@@ -97,7 +104,7 @@ class FinalState:
 class Step:
     """A control command, or a probe of its effect. `subject` names the database, user or schema."""
 
-    workload: Literal["moves", "names", "credentials", "schemas"]
+    workload: Workload
     subject: str
     action: str
     region: str
@@ -135,6 +142,32 @@ class Stall:
 
 
 @dataclass
+class Slowdown:
+    """A sample, once a second in each client process, of the factor by which its think times are lengthened."""
+
+    time_s: float
+    factor: float
+
+
+@dataclass
+class BenchCommand:
+    """One `hearthdb bench` command. `duration_s` and `commits_per_second` are those of a completed run."""
+
+    region: str
+    action: str
+    start_s: float
+    end_s: float
+    exit_code: int
+    message: str = ""
+    rate: int = 0
+    duration_s: float = 0
+    commits_per_second: float = 0
+
+    def has_wrong_answer(self) -> bool:
+        return "wrong answer" in self.message
+
+
+@dataclass
 class Plan:
     """The parameters that all clients of a run share. `homes` maps each database to its first region."""
 
@@ -145,6 +178,8 @@ class Plan:
     moving_databases: list[str]
     # For each database that is loaded with entries before the run. No client changes them.
     entry_checksums: dict[str, int] = field(default_factory=dict)
+    max_slowdown: float = 1
+    is_lossy: bool = False
 
 
 @dataclass
@@ -155,6 +190,8 @@ class History:
     steps: list[Step] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     stalls: list[Stall] = field(default_factory=list)
+    slowdowns: list[Slowdown] = field(default_factory=list)
+    bench_commands: list[BenchCommand] = field(default_factory=list)
 
     def group_steps(self, workload: str) -> dict[str, list[Step]]:
         """Returns the steps of `workload` by subject, in the order of their start."""
@@ -173,7 +210,9 @@ def get_record_path(directory: Path, record_type: type) -> Path:
     return directory / f"{record_type.__name__.lower()}.jsonl"
 
 
-def append_record(directory: Path, record: Plan | Operation | FinalState | Step | Fault | Stall) -> None:
+def append_record(
+    directory: Path, record: Plan | Operation | FinalState | Step | Fault | Stall | Slowdown | BenchCommand
+) -> None:
     """Appends one line with a single `write`, so that threads and processes can share the file."""
     descriptor = os.open(get_record_path(directory, type(record)), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
     try:
@@ -206,4 +245,6 @@ def read_history(directory: Path) -> History:
         list(read_records(directory, Step)),
         list(read_records(directory, Fault)),
         list(read_records(directory, Stall)),
+        list(read_records(directory, Slowdown)),
+        list(read_records(directory, BenchCommand)),
     )

@@ -92,6 +92,5 @@ class Recording:
 
 def connect_client(uri: str, **options: Any) -> Client:
     """Returns a recorded client. Its socket timeout exceeds the fronts' default `request_timeout_ms`."""
-    return MongoClient(
-        uri, event_listeners=[LISTENER], serverSelectionTimeoutMS=2_000, socketTimeoutMS=40_000, **options
-    )
+    options = {"serverSelectionTimeoutMS": 2_000, "socketTimeoutMS": 40_000, **options}
+    return MongoClient(uri, event_listeners=[LISTENER], **options)

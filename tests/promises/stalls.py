@@ -2,16 +2,16 @@
 
 import bisect
 import os
+import statistics
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
-from promises.history import Stall, append_record
+from promises.history import Slowdown, Stall, append_record
 from promises.recorder import Recording
 
 SAMPLE_INTERVAL_S = 0.02
 MIN_STALL_S = 0.03
-MAX_THINK_TIME_FACTOR = 8
 
 
 def sample_stalls(recording: Recording) -> Iterator[bool]:
@@ -29,9 +29,13 @@ def sample_stalls(recording: Recording) -> Iterator[bool]:
 
 def record_scheduler_stalls(recording: Recording) -> None:
     """Also slows this process's clients during stalls, which would otherwise saturate a small machine throughout."""
+    next_record_s = 0.0
     for is_late in sample_stalls(recording):
         factor = recording.think_time_factor * (1.3 if is_late else 0.996)
-        recording.think_time_factor = min(max(factor, 1), MAX_THINK_TIME_FACTOR)
+        recording.think_time_factor = min(max(factor, 1), recording.plan.max_slowdown)
+        if (now_s := time.monotonic()) >= next_record_s:
+            append_record(recording.directory, Slowdown(now_s, recording.think_time_factor))
+            next_record_s = now_s + 1
 
 
 def record_disk_stalls(recording: Recording) -> None:
@@ -39,6 +43,12 @@ def record_disk_stalls(recording: Recording) -> None:
         for _ in sample_stalls(recording):
             os.pwrite(file.fileno(), b"x", 0)
             os.fdatasync(file.fileno())
+
+
+def describe_slowdown(slowdowns: Sequence[Slowdown]) -> str:
+    factors = [slowdown.factor for slowdown in slowdowns] or [1]
+    rate_share = statistics.fmean(1 / factor for factor in factors)
+    return f"clients paced themselves at {rate_share:.0%} of their nominal rate, and at least {1 / max(factors):.0%}"
 
 
 class StallIndex:

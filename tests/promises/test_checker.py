@@ -6,6 +6,7 @@ import pytest
 
 from promises.checker import check_history
 from promises.history import (
+    NO_REPLY,
     OK,
     Fault,
     FaultScope,
@@ -19,7 +20,7 @@ from promises.history import (
     Step,
 )
 from promises.stalls import StallIndex
-from promises.verdicts import Promise
+from promises.verdicts import LOSS_PROMISES, Promise
 
 INSERT_ROW = Statement("insert_row")
 Record = Operation | FinalState | Step | Fault | Stall
@@ -254,15 +255,26 @@ def test_check_credential_limit(command: str, probe: str, code: int, limit_s: fl
 
 
 @pytest.mark.parametrize(
-    ("method", "first_code", "expected"),
-    [("role", OK, set()), ("role", 13, {"REVOCATION"}), ("drop", OK, {"REVOCATION"})],
+    ("method", "first_code", "observed_count", "expected"),
+    [
+        ("role", OK, None, set()),
+        ("role", 13, None, {"REVOCATION"}),
+        ("role", 13, 1, {"REVOCATION"}),
+        ("role", 6, 1, set()),
+        ("role", 6, 0, {"REVOCATION"}),
+        ("role", NO_REPLY, None, {"REVOCATION"}),
+        ("drop", OK, None, {"REVOCATION"}),
+    ],
 )
-def test_check_commit_repeated_after_revocation(method: str, first_code: int, expected: set[str]) -> None:
+def test_check_commit_repeated_after_revocation(
+    method: str, first_code: int, observed_count: int | None, expected: set[str]
+) -> None:
     commits = [build_step("credentials", "use_revoked", 2, first_code), build_step("credentials", "use_revoked", 12)]
     for commit in commits:
         commit.request.command = "commitTransaction"
     revocation = build_step("credentials", "revoke", 1, method=method)
-    assert find_violations(build_fault("front"), revocation, *commits) == expected
+    observation = build_step("credentials", "observe_commit", 11, n=observed_count)
+    assert find_violations(build_fault("front"), revocation, observation, *commits) == expected
 
 
 def test_check_names() -> None:
@@ -341,5 +353,6 @@ def test_find_failed_recovery() -> None:
 
 def test_fail_if_a_promise_is_not_exercised() -> None:
     verdicts = check_history(History(Plan(0, "check", 0, {}, [])))
-    assert {verdicts.get_verdict(promise) for promise in Promise} == {"NOT EXERCISED"}
+    assert verdicts.skipped == {Promise.LOAD, *LOSS_PROMISES}
+    assert {verdicts.get_verdict(promise) for promise in set(Promise) - verdicts.skipped} == {"NOT EXERCISED"}
     assert not verdicts.has_passed()

@@ -33,6 +33,16 @@ class Promise(enum.Enum):
     CATALOG_OUTAGE = "Transactions continue without the catalog"
     MINORITY = "A region serves without a minority of its stores"
     RECOVERY = "The cluster recovers from each fault"
+    EXPIRY = "Expiry is part of the serial order, and permanent"
+    TIMESTAMPS = "Timestamps are unique and follow the commit order"
+    LARGE_COMMITS = "Large commits are atomic and durable"
+    RESTORE = "A restore replaces a database whole or not at all"
+    LATE_COMMANDS = "A timed-out drop spares a later database or user"
+    LOAD = "The load generator finds no wrong answer or lost commit"
+    LOSS_BOUND = "A lost quorum loses only what is documented"
+    LOSS_HOME = "After it, each database has one home"
+    LOSS_IDENTITY = "After it, no name serves foreign or dropped data"
+    LOSS_REVOCATION = "After it, old and new revocations hold"
 
 
 # These can be judged only if the record says which faults held when.
@@ -40,6 +50,7 @@ SCHEDULE_PROMISES = frozenset(
     Promise[name]
     for name in ("WRITE_PAUSE", "TRANSPARENT", "CUT_OFF", "FAST_REFUSAL", "OTHER_REGIONS", "CATALOG_OUTAGE", "MINORITY")
 )
+LOSS_PROMISES = frozenset(promise for promise in Promise if promise.name.startswith("LOSS_"))
 
 
 @dataclass(order=True)
@@ -78,7 +89,7 @@ class Verdicts:
 
     def format_report(self, start_s: float) -> str:
         lines = [f"{'Verdict':<14}{'Cases':>8}  Promise"]
-        for promise in Promise:
+        for promise in sorted(Promise, key=lambda promise: self.get_verdict(promise) == "skipped"):
             duration = f" (longest: {self.max_durations_s[promise]:.2f} s)" if promise in self.max_durations_s else ""
             lines.append(f"{self.get_verdict(promise):<14}{self.case_counts[promise]:>8}  {promise.value}{duration}")
         for promise, violations in self.violations.items():

@@ -15,6 +15,7 @@ from pathlib import Path
 from harness import Client, Document, generate_name, wait_until
 from promises.control_clients import ControlClient, build_schema
 from promises.data_clients import ClientRole, DataClient
+from promises.feature_clients import FeatureClient, create_feature_databases
 from promises.history import OK, FinalState, Plan, Step, append_record, read_records
 from promises.recorder import Recording, capture_requests, connect_client
 from promises.stalls import record_disk_stalls, record_scheduler_stalls
@@ -25,6 +26,7 @@ LOCAL_CLIENT_COUNTS = (4, 1)
 MOVE_INTERVALS_S = (5, 2, 1, 1, 1, 1, 1, 1)
 BUSY_MOVING_DATABASE_COUNT = 2
 LARGE_DATABASE_KILOBYTES = 4_000
+FEATURE_MOVE_INTERVAL_S = 10
 FINAL_READ_TIMEOUT_S = 120
 Task = Callable[[], object]
 
@@ -33,7 +35,7 @@ def compute_checksum(entries: Iterable[Document]) -> int:
     return zlib.crc32(b"".join(entry["body"] for entry in entries))
 
 
-def create_databases(uris: dict[str, str], seed: int) -> Plan:
+def create_databases(directory: Path, uris: dict[str, str], seed: int, max_slowdown: float) -> Plan:
     prefix, regions = generate_name("check"), list(uris)
     moving_databases = [f"{prefix}_moving_{index}" for index in range(len(MOVE_INTERVALS_S))]
     homes = {f"{prefix}_{region}_{index}": region for region in regions for index in range(len(LOCAL_CLIENT_COUNTS))}
@@ -45,9 +47,9 @@ def create_databases(uris: dict[str, str], seed: int) -> Plan:
         generator = random.Random(seed)
         entries = [{"_id": index, "body": generator.randbytes(1_000)} for index in range(LARGE_DATABASE_KILOBYTES)]
         client[moving_databases[0]].entries.insert_many(entries)
-    return Plan(
-        seed, prefix, time.monotonic(), homes, moving_databases, {moving_databases[0]: compute_checksum(entries)}
-    )
+    create_feature_databases(directory, prefix, uris)
+    checksums = {moving_databases[0]: compute_checksum(entries)}
+    return Plan(seed, prefix, time.monotonic(), homes, moving_databases, checksums, max_slowdown)
 
 
 def run_client_process(
@@ -93,14 +95,27 @@ def list_data_tasks(recording: Recording, region: str) -> list[Task]:
 
 
 def list_control_tasks(recording: Recording) -> list[Task]:
-    create_client = partial(ControlClient, recording, {key: connect_client(uri) for key, uri in recording.uris.items()})
+    clients = {region: connect_client(uri) for region, uri in recording.uris.items()}
+    create_client = partial(ControlClient, recording, clients)
+    create_feature_client = partial(FeatureClient, recording, clients)
     tasks: list[Task] = [
+        create_feature_client("expiry").renew_sessions,
+        create_feature_client("large").write_large_commits,
+        create_feature_client("large", 1).repeat_reads,
+        create_feature_client("restored").restore_backups,
+        create_feature_client("restored", 1).repeat_reads,
+        create_feature_client("late").abandon_drops,
         create_client("names").cycle_names,
         create_client("schemas").change_schema,
         partial(record_disk_stalls, recording),
     ]
     for index, name in enumerate(recording.plan.moving_databases):
         tasks.append(partial(create_client("moves", index).move_database, name, MOVE_INTERVALS_S[index]))
+    for index, suffix in enumerate(("expiry", "timestamps"), len(MOVE_INTERVALS_S)):
+        name = f"{recording.plan.prefix}_{suffix}"
+        tasks.append(partial(create_client("moves", index).move_database, name, FEATURE_MOVE_INTERVAL_S))
+    for index, region in enumerate(clients):
+        tasks.append(partial(create_feature_client("timestamps", index).write_timestamps, region))
     for index, method in enumerate(("drop", "password", "role")):
         tasks.append(partial(create_client("credentials", index).revoke_users, method))
     return tasks
@@ -125,11 +140,22 @@ def record_final_state(recording: Recording) -> None:
         with contextlib.suppress(TimeoutError):
             wait_until(read, "the final state is readable", deadline_s - time.monotonic())
 
+    def is_answered(read: Callable[..., Step], *arguments: str) -> bool:
+        return read(*arguments).request.code in (OK, 26)
+
+    create_client = partial(FeatureClient, recording, clients)
     reads = [partial(read_database, name) for name in recording.plan.homes]
+    reads.append(partial(is_answered, create_client("expiry").read_sessions))
+    reads.append(partial(is_answered, create_client("timestamps").read_timestamps))
+    reads.append(partial(is_answered, create_client("large").read_large_commit))
+    reads.append(partial(is_answered, create_client("restored").read_restored_database))
     inspector = ControlClient(recording, clients, "names")
     for step in read_records(recording.directory, Step):
         if step.action == "queue_move" and step.request.code == OK and step.values["generation"] == 1:
             reads.append(partial(inspector.inspect_name, step.subject, generation=1))
+        elif (step.workload, step.action, step.request.code) == ("late", "create", OK):
+            inspect_name = create_client("late", len(reads)).inspect_recreated_name
+            reads.append(partial(is_answered, inspect_name, step.subject, step.values["kind"]))
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(repeat_read, reads))
     for client in clients.values():
@@ -137,10 +163,10 @@ def record_final_state(recording: Recording) -> None:
 
 
 @contextlib.contextmanager
-def record_clients(directory: Path, uris: dict[str, str], seed: int) -> Iterator[None]:
+def record_clients(directory: Path, uris: dict[str, str], seed: int, max_slowdown: float) -> Iterator[None]:
     """Runs all clients for the duration of the block, and then records the final state."""
     context = multiprocessing.get_context("spawn")
-    plan = create_databases(uris, seed)
+    plan = create_databases(directory, uris, seed, max_slowdown)
     append_record(directory, plan)
     receiver, sender = context.Pipe(duplex=False)
     processes = [
