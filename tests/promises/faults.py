@@ -7,13 +7,12 @@ for a while and the guarantees cover only a minority of damaged disks.
 import contextlib
 import random
 import shutil
-import socket
+import signal
 import subprocess
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +21,7 @@ from pymongo.errors import PyMongoError
 from harness import BINARY_PATH, Cluster, Document, Node, wait_until
 from promises.history import Fault, FaultScope, Plan, Stall, Step, append_record, get_record_path, read_records
 from promises.stalls import StallIndex
+from promises.stray_instance import find_free_address, forward_connections, run_stray_instance
 
 RECOVERY_TIMEOUT_S = 180
 MAX_NODE_COUNT = 50
@@ -41,11 +41,6 @@ def is_node_ready(node: Node) -> bool:
     with contextlib.suppress(OSError), opener.open(node.metrics_url.replace("/metrics", "/ready"), timeout=5):
         return True
     return False
-
-
-def find_free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 class FaultInjector:
@@ -126,7 +121,8 @@ class FaultInjector:
             fault.error = f"{type(error).__name__}: {error}"
         fault.end_s = time.monotonic()
         append_record(self._directory, fault)
-        print(f"fault {name} in {region or 'all regions'}: {fault.end_s - start_s:.1f} s {fault.error}", flush=True)
+        scope_name = fault.region or "all regions"
+        print(f"fault {name} in {scope_name}: {fault.end_s - start_s:.1f} s {fault.error}", flush=True)
 
     def _hold_state(self, duration_s: float) -> None:
         """Waits for `duration_s` outside stalls, and records that interval as the fault's active one."""
@@ -230,41 +226,29 @@ class FaultInjector:
                 leader_fault.close()
                 self._hold_state(2)
 
-    @contextlib.contextmanager
-    def _run_second_instance(self, node: Node) -> Iterator[None]:
-        """Starts the paused `node` again on other ports, with an empty disk or a copy, and waits until it is ready."""
-        data_directory, metrics_address = self._cluster.directory / "second-instance", find_free_address()
-        if self._random.random() < 0.5:
-            shutil.copytree(node.data_dir, data_directory)
-        command = [str(BINARY_PATH), "store", "--config", str(self._cluster.directory / "config" / f"{node.name}.toml")]
-        command += ["--data-dir", str(data_directory), "--listen", find_free_address()]
-        with Path(node.log_file).with_suffix(".second.log").open("a") as log:
-            process = subprocess.Popen([*command, "--metrics-listen", metrics_address], stdout=log, stderr=log)
-        try:
-            instance = replace(node, metrics_url=f"http://{metrics_address}/metrics")
-            wait_until(partial(is_node_ready, instance), f"the second {node.name} is ready", RECOVERY_TIMEOUT_S)
-            yield
-        finally:
-            process.kill()
-            process.wait()
-            shutil.rmtree(data_directory, ignore_errors=True)
-
     def _resume_replaced_store(self) -> None:
         """Resumes a store that was replaced under its name, in a majority that lacks the replacement's commits."""
-        replaced, *others = self._list_stores()
+        name, *others = self._list_stores()
         self._random.shuffle(others)
         lagging, current = others[: len(others) // 2], others[len(others) // 2 :]
-        with contextlib.ExitStack() as old_pause, contextlib.ExitStack() as current_pause:
-            old_pause.enter_context(self._pause_nodes([replaced]))
-            with self._run_second_instance(self._cluster.get_node(replaced)), contextlib.ExitStack() as isolation:
-                isolation.enter_context(self._isolate_targets(lagging))
+        node, address = self._cluster.get_node(name), find_free_address()
+        self._cluster.kill_nodes(name)
+        with run_stray_instance(self._cluster, node, address) as (instance, process):
+            with forward_connections(node, address):
+                wait_until(partial(is_node_ready, instance), f"the first {name} is ready", RECOVERY_TIMEOUT_S)
                 self._hold_state(3)
-                current_pause.enter_context(self._pause_nodes(current))
-            old_pause.close()
-            self._hold_state(4)
-        description = f"the superseded {replaced} has exited"
-        wait_until(lambda: self._cluster.get_node(replaced).state == "exited", description, RECOVERY_TIMEOUT_S)
-        self._cluster.restart_node(replaced)
+                process.send_signal(signal.SIGSTOP)
+            if self._random.random() < 0.5:
+                self._damage_disk(name, "empty")
+            self._cluster.restart_node(name)
+            self._wait_for_recovery()
+            with contextlib.ExitStack() as pause:
+                with self._isolate_targets(lagging):
+                    self._hold_state(3)
+                    pause.enter_context(self._pause_nodes([name, *current]))
+                process.send_signal(signal.SIGCONT)
+                self._hold_state(4)
+            wait_until(lambda: process.poll() is not None, f"the superseded {name} has exited", RECOVERY_TIMEOUT_S)
 
     def _kill_during_large_commits(self) -> None:
         """Kills the leader or all stores of the large database, three times, shortly after a commit is sent."""

@@ -29,8 +29,6 @@ from promises.recorder import connect_client
 SESSION_LIFETIME_S = 0.6
 LARGE_ROW_BYTES = 600
 RESTORE_TIMEOUT_S = 120
-# Exceeds the duration of a restore without faults, so that kills reach all its stages.
-MAX_RESTORE_KILL_DELAY_S = 2.0
 CONTROL_SOCKET_TIMEOUT_MS = 1_500
 COUNT_BY_VERSION: list[Document] = [{"$group": {"_id": "$version", "n": {"$sum": 1}}}]
 # The index in the list of regions of each database's first home.
@@ -174,19 +172,22 @@ class FeatureClient(StepClient):
 
     def restore_backups(self) -> None:
         """Writes a marker, and replaces the database with the other backup. Half of the commands get SIGKILL."""
-        version = 1
+        version, durations_s = 1, dict.fromkeys(self._regions, 0.0)
         for marker in self._count_rounds(2):
             region, database = self._choose_database()
             with self._record_block(self._name, "mark", region, marker=marker):
                 database.markers.insert_one({"_id": marker})
-            is_killed = self._random.random() < 0.5
-            timeout_s = self._random.uniform(0, MAX_RESTORE_KILL_DELAY_S) if is_killed else RESTORE_TIMEOUT_S
             region = self._random.choice([region, self._first_home, self._first_home])
+            # The duration of the last complete restore through that region spreads the kills over all stages.
+            is_killed = durations_s[region] > 0 and self._random.random() < 0.5
+            timeout_s = self._random.uniform(0, durations_s[region]) if is_killed else RESTORE_TIMEOUT_S
             arguments = ["restore", "--drop", "--input", get_backup_path(self._recording.directory, 1 - version)]
             start_s = time.monotonic()
             result = run_with_uri(self._recording.uris[region], *arguments, timeout_s=timeout_s)
             code = OK if result.returncode == 0 else NO_REPLY
             request = Request("restore", start_s, time.monotonic(), code, message=result.stderr[-300:])
+            if code == OK:
+                durations_s[region] = request.end_s - start_s
             values = {"version": 1 - version, "exit_code": result.returncode}
             append_record(self._recording.directory, Step("restored", self._name, "restore", region, request, values))
             if counts := self.read_restored_database().values.get("counts"):

@@ -22,7 +22,7 @@ from promises.test_checker import build_fault, build_step, find_violations
 
 def build_session_read(start_s: float, expiry_s: float | None = None) -> Step:
     keys, expiries_s = ([1], [expiry_s]) if expiry_s else ([], [])
-    times = {"start_wall_s": start_s, "end_wall_s": start_s + 0.5}
+    times: dict[str, Any] = {"start_wall_s": start_s, "end_wall_s": start_s + 0.5}
     return build_step("expiry", "read", start_s, keys=keys, expiries_s=expiries_s, **times)
 
 
