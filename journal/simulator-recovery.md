@@ -45,7 +45,7 @@ At `1733be9`. A seed costs about 0.6 s of CPU time.
 
 ## Bugs found in the new recovery code
 
-None of these appeared in the first 150 seeds. Most took thousands.
+Most of these failed less than one seed in a thousand, so the 100 seeds of CI would not have shown them.
 
 | Schedule | Result |
 | --- | --- |
@@ -61,7 +61,7 @@ None of these appeared in the first 150 seeds. Most took thousands.
 ## Where the checker was wrong
 
 - An override can revive a write that was reported as aborted: the cut-off leader had logged it, and only the lost nodes
-  knew of the later term. This failed 111 of 16,000 seeds. No survivor can tell, so the manual now states it.
+  knew of the later term. 111 of 16,000 seeds failed with this symptom. No survivor can tell, so the manual now states it.
 - A database that moves into the region while the survivors are cut off can lose older commits too, because only the lost
   nodes then hold them.
 - A write with an unknown outcome may land after a later delete. Only control commands are ordered.

@@ -31,20 +31,20 @@ Seeds 0 to 99 at `db15e7f`, about 45 s of CPU time per bug. A few failures may b
 | `db15e7f` | 9,600 | 27 | A resent write was applied by one leader and refused by another, and the front reported the refusal. Both identity files corrupt stopped a node for good. A damaged leader could not send the snapshot that its quorum needed. A placement leader was missing from every cached map. |
 | `edf7003` | 30,000 | 2 | A failed lookup made a front treat `root` as revoked. |
 | `7611809` | 100,800 | 5 | The fix for the missing placement leader was incomplete: a router ignored a hint that arrived before it knew the node. A network duplicate of a write refused on a full disk ran after space returned. |
-| `bff3846` | 104,000 | 1 | Open; see below. |
+| `bff3846` | 104,000 | 1 | Seed 2301; see below. |
 
 The last run had 69,411 passing seeds with 3 replicas and 34,588 with 5, 41 million commits and reads, 500,000 moves and
 1.8 million faults. No run lost an acknowledged write or broke serializability.
 
-## Open: seed 2301
+## Seed 2301
 
 A single write is refused on a full disk, the store restarts and leads again, and only then does a duplicate made by the
 network arrive. It is applied, though the client was told that it failed. The refusal is remembered only in memory, because
 logging refusals could use up the space that `dropDatabase` needs.
 
 The runtime cannot deliver such a duplicate: a frame belongs to one TCP connection, and the front reports "unknown" for
-anything that it resent. We did not narrow the simulator's faults to match. A fix would bind a write to the term or the
-incarnation that it was sent to. `Overloaded` refusals have the same gap.
+anything that it resent. We did not narrow the simulator's faults to match. A write now names the term that it is sent to,
+and the fault `DuplicateRejectedWrites` runs this schedule on purpose.
 
 ## What real power loss added
 
