@@ -32,4 +32,5 @@ calls. The heap limit starts at 64 KiB, and the match starts again with four tim
   are compiled on use, with a second attempt in JavaScript's syntax.
 - **The largest item in the profile of a short match was `memcmp` of zero bytes** on an empty vector's dangling pointer, for the literal prefix.
 
-A filter with `12+3$` over 6,000 short strings takes about 1.4 times as long as with the automaton (`time_statements`).
+A filter with `12+3$` over 6,000 short strings takes 1.2 times as long as with the automaton (`time_statements`, the
+best of nine alternating runs; noisier runs gave up to 1.7).

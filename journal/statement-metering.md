@@ -30,9 +30,20 @@ The test asserts that peak allocation stays within twice the reservation, since 
 length. Its first run found three places above that: a document that an update had built but not yet written, the
 rewriter's initial capacity, and `dependencies`.
 
-`time_statements`, medians of three alternating runs: the small statements of the main job take 0.1 to 0.15 us more
-than their 0.7 to 1.7 us, spread over many checks. A sort of 6,000 documents takes 1.3 times as long. `$push` to 1,000
-indexed elements takes half, because the old and the new keys are now merged instead of searched.
+`time_statements`, best of nine alternating runs, in us. Single runs varied by 50%, and the new build also has the
+replacement of empty timestamps.
+
+| Statement | Before | After |
+| --- | --- | --- |
+| find by `_id` | 0.65 | 0.75 |
+| insert 150 B | 1.20 | 1.16 |
+| `$set` by `_id` | 1.44 | 1.53 |
+| upsert | 1.78 | 1.95 |
+| scan 6,000 | 433 | 459 |
+| sort 6,000 | 1,165 | 1,566 |
+
+The profile of the small statements shows no single cause. `$push` to 1,000 indexed elements takes half as long, because
+the old and the new keys are now merged instead of searched.
 
 ## Wrong guesses
 
