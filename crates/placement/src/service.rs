@@ -13,7 +13,7 @@ use crate::status::describe_region;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, Reservation, WorkerReport};
-use hearthdb_protocol::region_map::{RegionMap, StoreRecord, Versioned};
+use hearthdb_protocol::region_map::{MAP_VERSION_TERM_SHIFT, RegionMap, StoreRecord, Versioned};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
 use hearthdb_protocol::topology::NodeDescriptor;
 use std::collections::{BTreeMap, VecDeque};
@@ -276,7 +276,7 @@ impl ShardService for PlacementService {
                 // The term of an override exceeds the previous one's by far more than a region has shards.
                 let override_term = context.list_quorum_overrides().last().map_or(0, |last| last.term);
                 self.min_new_shard_index = override_term.try_into().expect("a term has at most 32 bits");
-                self.published_map.version = context.get_term() << 32;
+                self.published_map.version = context.get_term() << MAP_VERSION_TERM_SHIFT;
                 for record in records {
                     self.state.insert_record(record.clone());
                     self.publish_record(record);

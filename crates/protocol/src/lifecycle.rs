@@ -72,9 +72,9 @@ pub enum LifecycleOperation {
     Describe {
         epoch: u64,
     },
-    /// Lists the unreleased copies in one page of the shard's records, which starts at the request's database id.
-    /// Answered with `RetiredCopies`.
-    ListRetiredCopies,
+    /// Lists the unused copies in one page of the shard's records, which starts at the request's database id.
+    /// Answered with `UnusedCopies`.
+    ListUnusedCopies,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,21 +87,27 @@ pub enum LifecycleResponse {
     Moved(Home),
     NotHere,
     Described(DatabaseStatus),
-    RetiredCopies {
-        copies: Vec<RetiredCopy>,
+    UnusedCopies {
+        copies: Vec<UnusedCopy>,
         /// The start of the next page. `None` on the last page.
         next_database: Option<DatabaseId>,
     },
 }
 
-/// The copy that served `epoch`, which the source of a move keeps until `Release`.
+/// A copy that does not serve, and that its shard keeps until the catalog ends the move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetiredCopy {
+pub struct UnusedCopy {
     pub database: DatabaseId,
     pub name: String,
-    pub epoch: u64,
-    /// The newest home that the shard knows.
-    pub home: Home,
+    pub kind: UnusedCopyKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnusedCopyKind {
+    /// It served `epoch`, and awaits `Release`. `home` is the newest one that the shard knows.
+    Retired { epoch: u64, home: Home },
+    /// The shard is the target of this move, and awaits `CompleteMove` or `Discard`.
+    Incoming(MoveId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

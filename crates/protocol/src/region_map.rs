@@ -58,7 +58,10 @@ pub struct Versioned<T> {
     pub record: T,
 }
 
-/// Records are never removed.
+/// A placement leader's versions start at its term shifted left by this.
+pub const MAP_VERSION_TERM_SHIFT: u32 = 32;
+
+/// Placement never removes a record, but a quorum override can lose one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionMap {
     pub version: u64,
@@ -102,6 +105,9 @@ impl RegionMap {
             self.version = delta.changes.version;
             self.stores.extend(delta.changes.stores);
             self.shards.extend(delta.changes.shards);
+            // Each leader publishes every record again, so one from an earlier term was lost.
+            self.shards
+                .retain(|_, entry| entry.version >> MAP_VERSION_TERM_SHIFT == self.version >> MAP_VERSION_TERM_SHIFT);
         }
     }
 }
@@ -111,4 +117,29 @@ fn select_newer<K: Copy + Ord, T: Clone>(
     base_version: u64,
 ) -> BTreeMap<K, Versioned<T>> {
     records.iter().filter(|(_, entry)| entry.version > base_version).map(|(key, entry)| (*key, entry.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hearthdb_base::RegionId;
+
+    fn build_map(version: u64, shard_indexes: &[u32]) -> RegionMap {
+        let build_entry = |&index: &u32| {
+            (ShardId { region: RegionId(1), index, worker: 0 }, Versioned { version, record: ShardRecord::default() })
+        };
+        RegionMap { version, stores: BTreeMap::new(), shards: shard_indexes.iter().map(build_entry).collect() }
+    }
+
+    #[test]
+    fn forget_a_shard_that_a_later_leader_does_not_publish() {
+        let build_version = |term: u64, serial: u64| term << MAP_VERSION_TERM_SHIFT | serial;
+        let mut map = build_map(build_version(1, 1), &[2, 3]);
+        for (changes, expected_indexes) in
+            [(build_map(build_version(1, 2), &[4]), &[2, 3, 4][..]), (build_map(build_version(9, 1), &[2, 3]), &[2, 3])]
+        {
+            map.apply_delta(changes.compute_delta(map.version));
+            assert_eq!(Vec::from_iter(map.shards.keys().map(|shard| shard.index)), expected_indexes);
+        }
+    }
 }

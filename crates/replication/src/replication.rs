@@ -213,6 +213,18 @@ impl Replication {
         self.update_group(shard, |group, host| group.handle_removal(host, position));
     }
 
+    /// Removes the replica of a group that was given up before it formed. No membership adds it again.
+    pub fn abandon_replica(&mut self, shard: ShardId) {
+        self.update_group(shard, Group::abandon_replica);
+    }
+
+    /// Turns the tombstone of `abandon_replica`, if there is one, into an empty replica that a leader may fill.
+    pub fn revoke_abandonment(&mut self, shard: ShardId) {
+        if self.groups.contains_key(&shard) {
+            self.update_group(shard, Group::revoke_abandonment);
+        }
+    }
+
     /// Forgets a damaged replica's entries. It stays a member, and the leader rebuilds it from a snapshot.
     pub fn discard_replica(&mut self, shard: ShardId) {
         self.update_group(shard, Group::discard_data);

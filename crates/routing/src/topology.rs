@@ -5,9 +5,11 @@
 //!
 //! # Invariants
 //! - The id of the node's own region never changes, because its shards and their data are named by that id.
-//! - Once the node follows a topology from the catalog, no region's id changes.
+//! - Once the node follows a topology from the catalog, no region's id changes, except that of a last region whose
+//!   addition the catalog has lost. It adds no region before a majority of the directories holds the previous one.
 
 use hearthdb_base::RegionId;
+use hearthdb_protocol::catalog::split_id;
 use hearthdb_protocol::topology::Topology;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -40,12 +42,19 @@ pub(crate) fn judge_topology(
         };
     }
     let order = format_region_order(candidate);
-    if current.version > 0 {
+    if current.version > 0 && !has_lost_last_region(current, candidate) {
         let expected = format_region_order(current);
         tracing::error!(order, expected, "ignoring a topology whose regions have other ids than this cluster's");
         return TopologyVerdict::Ignore;
     }
     match own_region.and_then(|id| current.get_region(id)) {
+        Some(own) if current.version > 0 && candidate.find_conflicting_region(own).is_some() => {
+            TopologyVerdict::Fail(format!(
+                "the catalog has lost the addition of region {:?}, and its regions are now [{order}]; add the region \
+                 again after those, with empty data directories",
+                own.name
+            ))
+        }
         Some(own) if candidate.find_conflicting_region(own).is_some() => TopologyVerdict::Fail(format!(
             "the configuration lists region {:?} at position {} of `regions`, but the cluster's regions are [{order}]; \
              list them in that order",
@@ -57,10 +66,23 @@ pub(crate) fn judge_topology(
             own.name
         )),
         _ => {
-            tracing::warn!(order, "`regions` in the configuration differs from the cluster's regions, which apply");
+            let previous_order = format_region_order(current);
+            tracing::warn!(
+                order,
+                previous_order,
+                "`regions` in the configuration differs from the cluster's regions, which apply"
+            );
             TopologyVerdict::Replace
         }
     }
+}
+
+/// Returns whether `candidate` is from a later history, and contradicts only the region that `current` added last.
+fn has_lost_last_region(current: &Topology, candidate: &Topology) -> bool {
+    let earlier_regions = &current.regions[..current.regions.len().saturating_sub(1)];
+    split_id(candidate.version).0 > split_id(current.version).0
+        && !earlier_regions.is_empty()
+        && earlier_regions.iter().all(|region| candidate.find_conflicting_region(region).is_none())
 }
 
 fn format_region_order(topology: &Topology) -> String {
@@ -101,6 +123,21 @@ mod tests {
         assert_eq!(judge_configuration("ab", "a"), TopologyVerdict::Adopt);
         assert_eq!(judge_configuration("abcd", "a"), TopologyVerdict::Adopt);
         assert_eq!(judge_configuration("abcd", "d"), TopologyVerdict::Ignore);
+    }
+
+    #[test]
+    fn forget_a_region_whose_addition_the_catalog_has_lost() {
+        let (current, later_version) = (build_topology(1 << 40 | 7, "abx"), 2 << 40 | 1);
+        let judge_candidate =
+            |version, names, own_id| judge_topology(&current, Some(RegionId(own_id)), &build_topology(version, names));
+        for names in ["aby", "abyx"] {
+            assert_eq!(judge_candidate(later_version, names, 1), TopologyVerdict::Replace);
+            let verdict = judge_candidate(later_version, names, 3);
+            assert!(matches!(&verdict, TopologyVerdict::Fail(reason) if reason.contains("lost")), "{verdict:?}");
+        }
+        for (version, names) in [(current.version + 1, "aby"), (7, "aby"), (later_version, "bay")] {
+            assert_eq!(judge_candidate(version, names, 1), TopologyVerdict::Ignore, "names={names}");
+        }
     }
 
     #[test]

@@ -9,7 +9,6 @@ use hearthdb_placement::HEARTBEAT_INTERVAL;
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, WorkerReport};
 use hearthdb_protocol::region_map::{DiskId, NodeList};
-use hearthdb_protocol::replication::LogPosition;
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
 use hearthdb_routing::CallOptions;
@@ -146,6 +145,10 @@ impl PlacementClient {
             .map(|(shard, entry)| (*shard, entry.record.clone()))
             .collect();
         for (shard, record) in relevant_shards {
+            if !record.is_abandoned() {
+                // A quorum override of the placement shard may have lost an abandonment that this worker carried out.
+                host.replication.revoke_abandonment(shard);
+            }
             if record.founding_disks.contains(&self.disk) {
                 host.create_group(shard, &record.target);
                 assigned_shards.push(shard);
@@ -156,7 +159,7 @@ impl PlacementClient {
             } else if host.orphaned_shards.contains(&shard) {
                 obsolete_shards.push(shard);
             } else if record.is_abandoned() {
-                host.replication.remove_replica(shard, LogPosition { term: u64::MAX, index: u64::MAX });
+                host.replication.abandon_replica(shard);
             } else {
                 host.replication.remove_replica(shard, record.membership_position);
             }

@@ -16,7 +16,7 @@ use crate::serving::ServingCopy;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, read_or_prefetch};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, RetiredCopy};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::Caller;
 use hearthdb_protocol::transfer::AttemptId;
@@ -25,16 +25,20 @@ use std::ops::Range;
 /// The worker's thread decodes a page, so it is small.
 const LISTED_RECORD_COUNT: usize = 256;
 
-fn list_retired_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocked> {
+fn list_unused_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocked> {
     let (snapshot, first_database) = (shard.context.get_snapshot(RECORD_KEYSPACE), shard.database);
     let page = read_or_prefetch(&snapshot, move |snapshot, mode| {
         scan_records(&**snapshot, first_database, LISTED_RECORD_COUNT, mode)
     })?;
-    let copies = page.records.into_iter().filter_map(|(database, record)| {
-        let (epoch, home) = (record.retired?.epoch, record.get_home(shard.context.get_shard())?);
-        Some(RetiredCopy { database, name: record.name, epoch, home })
+    let own_shard = shard.context.get_shard();
+    let copies = page.records.into_iter().flat_map(|(database, record)| {
+        let retired = record.retired.zip(record.get_home(own_shard));
+        let retired = retired.map(|(copy, home)| UnusedCopyKind::Retired { epoch: copy.epoch, home });
+        let incoming =
+            record.incoming.and(record.last_attempt).map(|attempt| UnusedCopyKind::Incoming(attempt.move_id));
+        retired.into_iter().chain(incoming).map(move |kind| UnusedCopy { database, name: record.name.clone(), kind })
     });
-    Ok(LifecycleResponse::RetiredCopies { copies: copies.collect(), next_database: page.next_database })
+    Ok(LifecycleResponse::UnusedCopies { copies: copies.collect(), next_database: page.next_database })
 }
 
 impl Database {
@@ -106,7 +110,7 @@ impl Database {
             LifecycleOperation::Release { source_epoch } => self.update_record(shard, |record| {
                 record.retired.take_if(|copy| copy.epoch <= source_epoch);
             })?,
-            LifecycleOperation::ListRetiredCopies => response = list_retired_copies(shard)?,
+            LifecycleOperation::ListUnusedCopies => response = list_unused_copies(shard)?,
             LifecycleOperation::Discard { move_id } => self.cancel_move(shard, move_id)?,
             LifecycleOperation::CancelMove { move_id, source_epoch } => match self.check_source(shard, source_epoch)? {
                 Some(outcome) => response = outcome,

@@ -4,9 +4,8 @@
 //! then computed again, and every move is cancelled, because the lost commits may have finished or cancelled it.
 //! The rows of schema failures are deleted: a database that still fails reports that again when it is used.
 
-use super::commands::build_refusal;
 use super::lost_moves::LostMoveScan;
-use super::moves::Move;
+use super::moves::{Move, build_lost_move_cancellation};
 use super::ordering::CommandOrdering;
 use super::service::CatalogSettings;
 use super::state::{Metadata, State};
@@ -17,7 +16,6 @@ use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, scan_r
 use crate::startup::ServiceLoader;
 use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
     Entry, EntryKey, Feed, Role, RoleGrant, Route, STAGED_NAME_PREFIX, STAGING_LEASE, StagedName,
 };
@@ -184,9 +182,7 @@ impl Catalog {
                 }
                 (_, _, Some((move_id, target))) => {
                     running_moves.insert(task.name.clone(), move_id);
-                    let message = format!("the catalog lost commits, and cancelled the move of {:?}", task.name);
-                    let cause = build_refusal(ErrorCode::Interrupted, message);
-                    (task.home, Step::CancelMove { move_id, target, cause })
+                    (task.home, build_lost_move_cancellation(&task.name, move_id, target))
                 }
                 (_, step, None) => (task.home, step.clone()),
             };

@@ -1,15 +1,19 @@
-//! Finishes the moves that data shards have decided in commits that the catalog has lost.
+//! Ends the moves that began in commits that the catalog has lost.
 //!
-//! No directory knows of a move until the catalog has recorded its end. The source does: it keeps its copy until
-//! `Release`. So after a loss the catalog reads the retired copies of every data shard, and resumes their moves.
+//! No directory knows of a move until the catalog has recorded its end. The data shards do: the source keeps its copy
+//! until `Release`, and the target until `Discard`. So after a loss the catalog lists the unused copies of every data
+//! shard. It finishes the moves that their sources have decided, and cancels the others.
 
+use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::Step;
 use super::{Catalog, Work};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{Entry, EntryKey, Route, split_id};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, RetiredCopy};
+use hearthdb_protocol::lifecycle::{
+    LifecycleOperation, LifecycleRequest, LifecycleResponse, UnusedCopy, UnusedCopyKind,
+};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
 use hearthdb_protocol::service::LeaderContext;
@@ -44,7 +48,7 @@ impl LostMoveScan {
 
     fn request_page(&mut self, context: &mut dyn LeaderContext, shard: ShardId, database: DatabaseId) {
         let request = match shard.is_data() {
-            true => Request::Lifecycle(LifecycleRequest { database, operation: LifecycleOperation::ListRetiredCopies }),
+            true => Request::Lifecycle(LifecycleRequest { database, operation: LifecycleOperation::ListUnusedCopies }),
             false => Request::Placement(PlacementRequest::Describe),
         };
         self.calls.insert(context.start_call(shard, request, CALL_TIMEOUT), (shard, database));
@@ -80,7 +84,7 @@ impl Catalog {
                 let data_shards = status.shards.iter().map(|shard| shard.id).filter(|shard| shard.is_data());
                 scan.unread_shards.extend(data_shards.map(|shard| (shard, DatabaseId(0))));
             }
-            Some(Response::Lifecycle(LifecycleResponse::RetiredCopies { copies, next_database })) => {
+            Some(Response::Lifecycle(LifecycleResponse::UnusedCopies { copies, next_database })) => {
                 next_database.into_iter().for_each(|database| scan.request_page(context, shard, database));
                 scan.unresumed_count += copies.len();
                 copies.into_iter().for_each(|copy| self.run_work(context, Work::ResumeMove(shard, copy)));
@@ -94,28 +98,57 @@ impl Catalog {
         &mut self,
         context: &mut dyn LeaderContext,
         shard: ShardId,
-        copy: &RetiredCopy,
+        copy: &UnusedCopy,
     ) -> Result<(), Blocked> {
-        let RetiredCopy { database, ref name, .. } = *copy;
-        if self.tasks.find_task(database).is_some() {
-            return Err(Blocked::Temporarily(format!("database {name:?} has an operation in progress")));
-        }
-        let key = EntryKey::Route(name.clone());
-        let route = self.state.read_entry(context, &key)?.and_then(Entry::into_route);
-        self.lost_move_scan.unresumed_count -= 1;
-        let (source, (history_number, offset)) = (Home { shard, epoch: copy.epoch }, split_id(database.0));
-        let (home, step) = match route.filter(|route| route.database == database) {
-            None if self.state.metadata.history.has_lost_name_change(history_number, offset) => return Ok(()),
-            None => (copy.home, Step::Release { source }),
-            Some(route) if route.home.epoch < copy.home.epoch => {
-                tracing::warn!(database = ?name, home = %copy.home.shard, "found a move that the catalog had lost");
-                self.state.publish_entry(key, Some(Entry::Route(Route { home: copy.home, ..route })));
-                (copy.home, Step::Activate { source })
+        let UnusedCopy { database: id, ref name, kind } = *copy;
+        let first_own_id = self.state.metadata.history.build_id(0);
+        // A move that the current leader started is not lost.
+        if !matches!(kind, UnusedCopyKind::Incoming(move_id) if move_id.0 > first_own_id) {
+            if self.tasks.find_task(id).is_some() {
+                return Err(Blocked::Temporarily(format!("database {name:?} has an operation in progress")));
             }
-            Some(route) if route.home.epoch == copy.home.epoch => (route.home, Step::Activate { source }),
-            Some(route) => (route.home, Step::Release { source }),
-        };
-        self.tasks.start_task(&mut self.state, name, database, home, step);
+            let database = self.read_database(context, name)?.filter(|database| database.route.database == id);
+            let (history_number, offset) = split_id(id.0);
+            match database {
+                Some(database) => self.end_lost_move(shard, copy, database),
+                None if self.state.metadata.history.has_lost_name_change(history_number, offset) => {}
+                None => self.delete_unused_copy(shard, copy),
+            }
+        }
+        self.lost_move_scan.unresumed_count -= 1;
         Ok(())
+    }
+
+    fn end_lost_move(&mut self, shard: ShardId, copy: &UnusedCopy, database: Database) {
+        let route = database.route.clone();
+        match copy.kind {
+            UnusedCopyKind::Retired { home, .. } if route.home.epoch > home.epoch => {
+                self.delete_unused_copy(shard, copy)
+            }
+            UnusedCopyKind::Retired { epoch, mut home } => {
+                if route.home.epoch < home.epoch {
+                    tracing::warn!(database = ?copy.name, home = %home.shard, "found a move that the catalog had lost");
+                    let route = Entry::Route(Route { home, ..route });
+                    self.state.publish_entry(EntryKey::Route(copy.name.clone()), Some(route));
+                } else {
+                    home = route.home;
+                }
+                let step = Step::Activate { source: Home { shard, epoch } };
+                self.tasks.start_task(&mut self.state, &copy.name, copy.database, home, step);
+            }
+            // The move is decided, and the source's retired copy leads to its activation.
+            UnusedCopyKind::Incoming(_) if route.home.shard == shard => {}
+            // The source may still decide for this copy, so it is discarded only after the source has cancelled.
+            UnusedCopyKind::Incoming(move_id) => self.cancel_lost_move(database, move_id, shard),
+        }
+    }
+
+    fn delete_unused_copy(&mut self, shard: ShardId, copy: &UnusedCopy) {
+        // A cleanup step names its shard itself, and does not use the task's home.
+        let (home, step) = match copy.kind {
+            UnusedCopyKind::Retired { epoch, home } => (home, Step::Release { source: Home { shard, epoch } }),
+            UnusedCopyKind::Incoming(move_id) => (Home { shard, epoch: 0 }, Step::Discard { move_id, target: shard }),
+        };
+        self.tasks.start_task(&mut self.state, &copy.name, copy.database, home, step);
     }
 }

@@ -32,7 +32,7 @@ use crate::reader::Reader;
 use crate::rows::Table;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, CatalogStatus, PerFeed, Reply};
-use hearthdb_protocol::lifecycle::{LifecycleResponse, RetiredCopy};
+use hearthdb_protocol::lifecycle::{LifecycleResponse, UnusedCopy};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
 use hearthdb_protocol::topology::{NodeDescriptor, Topology};
@@ -75,7 +75,7 @@ enum Work {
     /// Drops the staged database with this name, whose lease has expired.
     DropStaged(String),
     MergeLostChanges(RegionId),
-    ResumeMove(ShardId, RetiredCopy),
+    ResumeMove(ShardId, UnusedCopy),
 }
 
 #[derive(Default)]

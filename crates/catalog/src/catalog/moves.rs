@@ -14,7 +14,7 @@ use super::state::{Blocked, RegionPair};
 use super::tasks::{Step, Task, TaskId};
 use super::waiters::{Condition, Outcome, Waiter};
 use crate::rows::{Row, Table, define_struct_layout};
-use hearthdb_base::RegionId;
+use hearthdb_base::{RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Refusal, Reply, Route};
 use hearthdb_protocol::lifecycle::MoveId;
@@ -68,6 +68,11 @@ impl MoveOutcome {
             _ => Outcome::new(Reply::Database(self.description.clone()), self.activation.map(Condition::TaskFinished)),
         }
     }
+}
+
+pub fn build_lost_move_cancellation(name: &str, move_id: MoveId, target: ShardId) -> Step {
+    let message = format!("the catalog lost commits, and cancelled the move of {name:?}");
+    Step::CancelMove { move_id, target, cause: build_refusal(ErrorCode::Interrupted, message) }
 }
 
 fn encode_queue_key((source, target): RegionPair, position: u64) -> Vec<u8> {
@@ -184,6 +189,16 @@ impl Catalog {
             }
         }
         self.schedule_next_move(context, database);
+    }
+
+    /// Makes a move that only its `target` knows the database's running one, and cancels it. The database has no task.
+    pub(super) fn cancel_lost_move(&mut self, mut database: Database, move_id: MoveId, target: ShardId) {
+        database.moves.insert(0, Move { id: move_id, to_region: target.region, should_wait: false });
+        self.state.metadata.move_count += 1;
+        self.write_moves(&database);
+        let Database { name, route, .. } = database;
+        let step = build_lost_move_cancellation(&name, move_id, target);
+        self.tasks.start_task(&mut self.state, &name, route.database, route.home, step);
     }
 
     pub(super) fn end_running_move(

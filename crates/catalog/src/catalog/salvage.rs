@@ -140,7 +140,12 @@ impl Catalog {
                 if lost.id == user.id && lost.revocation_count > user.revocation_count =>
             {
                 let roles = user.roles.iter().filter(|grant| lost.roles.contains(grant)).cloned().collect();
-                self.replace_user(&user, Some(User { roles, ..User::clone(lost) }))?;
+                let (revocation_count, verifier) = (lost.revocation_count, lost.verifier.clone());
+                let auto_create_region = user.auto_create_region.clone().filter(|_| lost.auto_create_region.is_some());
+                self.replace_user(
+                    &user,
+                    Some(User { revocation_count, verifier, roles, auto_create_region, ..User::clone(&user) }),
+                )?;
                 tracing::warn!(user = ?user.name, "repeated a revocation that the catalog had lost");
             }
             (key, Some(Entry::Schema(lost)), entry) => {

@@ -5,7 +5,7 @@ use super::commands::{CommandResult, Failure, refuse_command};
 use super::waiters::{Condition, Outcome};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
-    Actor, Entry, EntryKey, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserId,
+    Actor, Entry, EntryKey, History, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserId,
 };
 use hearthdb_protocol::service::LeaderContext;
 use std::sync::Arc;
@@ -21,14 +21,16 @@ fn can_manage_user(actor: &User, user: &User) -> bool {
 }
 
 /// Returns `old_user` as `change` leaves it, or `None` if `change` is not an update.
-fn build_updated_user(old_user: &User, change: &UserChange) -> Option<User> {
+fn build_updated_user(old_user: &User, change: &UserChange, history: &History) -> Option<User> {
     let UserChange::Update { verifier, roles, auto_create_region } = change else { return None };
     let roles = roles.as_ref().unwrap_or(&old_user.roles).clone();
     let is_revocation = verifier.is_some() || old_user.roles.iter().any(|grant| !roles.contains(grant));
+    // The count starts with the history's number, so that it exceeds those of all revocations that the catalog has lost.
+    let next_revocation_count = old_user.revocation_count.max(history.build_id(0)) + 1;
     Some(User {
         id: old_user.id,
         name: old_user.name.clone(),
-        revocation_count: old_user.revocation_count + u64::from(is_revocation),
+        revocation_count: if is_revocation { next_revocation_count } else { old_user.revocation_count },
         verifier: verifier.as_deref().unwrap_or(&old_user.verifier).clone(),
         roles,
         auto_create_region: auto_create_region.as_ref().unwrap_or(&old_user.auto_create_region).clone(),
@@ -60,7 +62,8 @@ impl Catalog {
             _ => match self.read_user(context, name)? {
                 Some(user) => {
                     can_manage_user(&actor, &user)
-                        && build_updated_user(&user, change).is_none_or(|user| can_manage_user(&actor, &user))
+                        && build_updated_user(&user, change, &self.state.metadata.history)
+                            .is_none_or(|user| can_manage_user(&actor, &user))
                 }
                 None => actor.has_any_role(&[Role::UserAdmin]),
             },
@@ -93,7 +96,7 @@ impl Catalog {
             }
             (None, _) => refuse_command(ErrorCode::UserNotFound, format!("user {name:?} not found")),
             (Some(old_user), _) => {
-                let user = build_updated_user(&old_user, change);
+                let user = build_updated_user(&old_user, change, &self.state.metadata.history);
                 let region = user.as_ref().and_then(|user| user.auto_create_region.as_ref());
                 region.map(|region| self.find_region(region)).transpose()?;
                 self.replace_user(&old_user, user)

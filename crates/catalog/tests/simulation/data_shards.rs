@@ -2,7 +2,9 @@
 
 use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, RetiredCopy};
+use hearthdb_protocol::lifecycle::{
+    LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
+};
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
@@ -36,16 +38,19 @@ pub struct DataShards {
 
 impl DataShards {
     /// Returns a page of 20 databases.
-    fn list_retired_copies(&self, shard: ShardId, first_database: DatabaseId) -> LifecycleResponse {
+    fn list_unused_copies(&self, shard: ShardId, first_database: DatabaseId) -> LifecycleResponse {
         let mut databases = self.databases.range(first_database..);
         let mut copies = Vec::new();
         for (&database, model) in databases.by_ref().take(20) {
+            let build_copy = |kind| UnusedCopy { database, name: model.name.clone(), kind };
             for &epoch in model.unreleased_epochs.iter().filter(|epoch| model.shards[**epoch as usize - 1] == shard) {
                 let home = Home { shard: model.shards[epoch as usize], epoch: epoch + 1 };
-                copies.push(RetiredCopy { database, name: model.name.clone(), epoch, home });
+                copies.push(build_copy(UnusedCopyKind::Retired { epoch, home }));
             }
+            let partial_copies = model.partial_copies.iter().filter(|(_, target)| **target == shard);
+            copies.extend(partial_copies.map(|(move_id, _)| build_copy(UnusedCopyKind::Incoming(*move_id))));
         }
-        LifecycleResponse::RetiredCopies { copies, next_database: databases.next().map(|(database, _)| *database) }
+        LifecycleResponse::UnusedCopies { copies, next_database: databases.next().map(|(database, _)| *database) }
     }
 
     pub fn handle_request(
@@ -55,8 +60,8 @@ impl DataShards {
         can_finish_copy: impl FnOnce(RegionId) -> bool,
     ) -> LifecycleResponse {
         use LifecycleOperation::{CancelMove, CompleteMove, Create, Discard, Drop, Move, Release};
-        if matches!(request.operation, LifecycleOperation::ListRetiredCopies) {
-            return self.list_retired_copies(shard, request.database);
+        if matches!(request.operation, LifecycleOperation::ListUnusedCopies) {
+            return self.list_unused_copies(shard, request.database);
         }
         let database = self.databases.entry(request.database).or_default();
         if self.accepts_stale_homes && matches!(request.operation, Drop | Move { .. } | CancelMove { .. }) {

@@ -110,6 +110,56 @@ fn changes_that_only_an_unreachable_directory_holds_are_merged_when_it_returns()
 }
 
 #[test]
+fn lost_password_changes_do_not_undo_a_later_one() {
+    let mut cluster = Cluster::new(3, 7);
+    cluster.run_command(1, build_create_user("app", 1)).unwrap();
+    cluster.run_for_ms(1000);
+    let surviving_index = cluster.get_applied_index(ShardId::CATALOG);
+    cluster.isolated_regions.extend([0, 3]);
+    for password in [2, 3] {
+        cluster.start_command(3, build_password_change("app", password));
+        cluster.run_for_ms(1000);
+    }
+    assert_eq!(get_password(&cluster.resolve_user(3, "app").unwrap().unwrap()), 3);
+    cluster.isolated_regions.remove(&0);
+    cluster.roll_back(ShardId::CATALOG, surviving_index);
+    cluster.run_for_ms(12_000);
+    cluster.run_command(1, build_password_change("app", 4)).unwrap();
+
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(5000);
+    for region in 1..=3 {
+        assert_eq!(get_password(&cluster.resolve_user(region, "app").unwrap().unwrap()), 4, "region {region}");
+    }
+}
+
+#[test]
+fn partial_copies_of_lost_moves_are_discarded() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::new(3, 8);
+        let names = ["dropped", "kept", "moved"];
+        names.iter().for_each(|name| _ = cluster.run_command(1, build_create(name, 1)).unwrap());
+        cluster.run_for_ms(1000);
+        let surviving_index = if is_wiped { 0 } else { cluster.get_applied_index(ShardId::CATALOG) };
+        let copy_completion_probability = std::mem::replace(&mut cluster.copy_completion_probability, 0.0);
+        names.iter().for_each(|name| _ = cluster.run_command(1, build_move(name, 2, false)).unwrap());
+        cluster.run_for_ms(1000);
+        cluster.stop_leader(ShardId::CATALOG);
+        // The model resends the calls of a stopped leader until they time out.
+        cluster.run_for_ms(11_000);
+        assert!(cluster.data_shards.databases.values().all(|database| database.has_unused_copy()));
+
+        cluster.copy_completion_probability = copy_completion_probability;
+        cluster.roll_back(ShardId::CATALOG, surviving_index);
+        cluster.run_for_ms(2000);
+        cluster.run_command(1, build_drop("dropped")).unwrap();
+        cluster.run_command(1, build_move("moved", 3, true)).unwrap();
+        cluster.run_for_ms(15_000);
+        assert_eq!(Vec::from_iter(cluster.check_converged().into_iter().map(|database| database.region)), ["1", "3"]);
+    }
+}
+
+#[test]
 fn moves_that_only_the_data_shards_know_are_finished() {
     for is_wiped in [false, true] {
         let mut cluster = Cluster::new(3, 5);

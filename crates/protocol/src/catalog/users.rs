@@ -66,7 +66,7 @@ impl RoleGrant {
 pub struct User {
     pub id: UserId,
     pub name: String,
-    /// Counts password changes and role removals.
+    /// Increases with each password change and role removal, and never repeats.
     pub revocation_count: u64,
     pub verifier: ScramVerifier,
     pub roles: Vec<RoleGrant>,

@@ -14,6 +14,9 @@ use bytes::Bytes;
 use hearthdb_base::NodeId;
 use hearthdb_protocol::replication::{Entry, LogPosition, Membership, MessageBody};
 
+/// The removal position of a group that was given up. It is later than every membership.
+const ABANDONED_POSITION: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
+
 impl Group {
     pub fn change_membership(&mut self, host: &mut Host, change: MembershipChange) -> Result<(), LeaderError> {
         self.get_serving_term().ok_or(LeaderError::NotLeader)?;
@@ -132,6 +135,16 @@ impl Group {
                 node,
                 MessageBody::Removal { position: self.entries.get_position(self.commit_index) },
             );
+        }
+    }
+
+    pub fn abandon_replica(&mut self, host: &mut Host) {
+        self.handle_removal(host, ABANDONED_POSITION);
+    }
+
+    pub fn revoke_abandonment(&mut self, host: &mut Host) {
+        if self.removal.take_if(|position| *position == ABANDONED_POSITION).is_some() {
+            self.write_state(host);
         }
     }
 

@@ -83,3 +83,16 @@ fn keep_voter_while_previous_change_depends_on_its_disk() {
     assert_eq!(try_change(&mut cluster, RemoveNode(C)), Err(LeaderError::QuorumAtRisk));
     assert_eq!(try_change(&mut cluster, RemoveNode(B)), Ok(()));
 }
+
+#[test]
+fn rebuild_an_abandoned_replica_only_after_the_abandonment_is_revoked() {
+    let mut cluster = Cluster::with_group(1);
+    cluster.update_replication(C, |replication| replication.abandon_replica(SHARD));
+    cluster.commit_entries(SHARD, 3);
+    cluster.advance_time(3000);
+    assert!(cluster.get_status(C, SHARD).is_none());
+    cluster.update_replication(C, |replication| replication.revoke_abandonment(SHARD));
+    cluster.wait_for_convergence(SHARD);
+    cluster.kill_node(B);
+    cluster.commit_entries(SHARD, 1);
+}

@@ -93,8 +93,8 @@ impl Database {
 
     /// Returns whether the task may run. After `false` it has ended.
     pub fn check_ownership(&mut self, shard: &mut Shard<'_>, task: &TaskKind) -> Result<bool, Blocked> {
-        // A listing reports only decided moves, and the catalog may need it before it can answer a check.
-        if !self.is_unchecked(shard) || matches!(task, TaskKind::Lifecycle(_, LifecycleOperation::ListRetiredCopies)) {
+        // A listing changes nothing, and the catalog may need it before it can answer a check.
+        if !self.is_unchecked(shard) || matches!(task, TaskKind::Lifecycle(_, LifecycleOperation::ListUnusedCopies)) {
             return Ok(true);
         }
         match &self.ownership_check {

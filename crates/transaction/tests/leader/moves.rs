@@ -6,7 +6,7 @@ use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataResponse, Home};
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, RetiredCopy};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::ShardService;
@@ -159,16 +159,18 @@ fn list_a_retired_copy_until_it_is_released() {
     let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
     deliver_response(source, prepared);
     let home = Home { shard: target.context.shard, epoch: 2 };
-    for expected in
-        [vec![RetiredCopy { database: source.database, name: "user_42".into(), epoch: 1, home }], Vec::new()]
-    {
-        let caller = source.send_lifecycle(LifecycleOperation::ListRetiredCopies);
-        source.send_lifecycle(LifecycleOperation::Release { source_epoch: 1 });
-        source.run_until_idle();
-        let response = &source.context.responses[&caller].0;
-        assert!(
-            matches!(response, Response::Lifecycle(LifecycleResponse::RetiredCopies { copies, next_database: None }) if *copies == expected),
-            "{response:?}"
-        );
+    let retired = (UnusedCopyKind::Retired { epoch: 1, home }, LifecycleOperation::Release { source_epoch: 1 });
+    let incoming = (UnusedCopyKind::Incoming(MoveId(1)), LifecycleOperation::Activate { epoch: 2 });
+    for (shard, (kind, final_step)) in [(source, retired), (target, incoming)] {
+        for expected in [vec![UnusedCopy { database: shard.database, name: "user_42".into(), kind }], Vec::new()] {
+            let caller = shard.send_lifecycle(LifecycleOperation::ListUnusedCopies);
+            shard.send_lifecycle(final_step.clone());
+            shard.run_until_idle();
+            let response = &shard.context.responses[&caller].0;
+            assert!(
+                matches!(response, Response::Lifecycle(LifecycleResponse::UnusedCopies { copies, next_database: None }) if *copies == expected),
+                "{response:?}"
+            );
+        }
     }
 }
