@@ -171,13 +171,14 @@ impl Peers {
     pub fn add_connection(&mut self, mut stream: Stream, remote: Hello, is_outbound: bool) -> usize {
         let key = LinkKey { address: remote.get_source(), channel: remote.channel };
         let slot = usize::from(is_outbound != (self.local_address < key.address));
-        let old_indexes = self.links.get(&key).map_or([None; 2], |link| link.connection_indexes);
-        for old_index in old_indexes.into_iter().flatten() {
-            if self.connections[old_index].remote.start_id != remote.node.start_id {
-                self.remove_connection(old_index, "the peer has restarted, or two nodes have its name");
-            } else if old_indexes[slot] == Some(old_index) {
-                self.remove_connection(old_index, "a new connection replaces it");
-            }
+        // The earlier process may be paused, and then none of its connections would fail by itself.
+        let is_outdated =
+            |old: &Connection| old.link.address.node == key.address.node && old.remote.start_id != remote.node.start_id;
+        while let Some((old_index, _)) = self.connections.iter().find(|(_, old)| is_outdated(old)) {
+            self.remove_connection(old_index, "the peer has restarted, or two nodes have its name");
+        }
+        if let Some(old_index) = self.links.get(&key).and_then(|link| link.connection_indexes[slot]) {
+            self.remove_connection(old_index, "a new connection replaces it");
         }
         let link = self.links.entry(key).or_default();
         link.is_connecting &= !is_outbound;

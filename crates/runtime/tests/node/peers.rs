@@ -101,6 +101,18 @@ fn report_a_stopped_peer_and_reconnect_after_its_restart() {
 }
 
 #[test]
+fn close_every_connection_to_the_earlier_process_of_a_restarted_peer() {
+    let worker_count = NonZeroU8::new(2).unwrap();
+    let start_node = |name| TestNode::start(NodeOptions { worker_count, ..build_options(name, NodeRole::Store) });
+    let (sender, earlier_process, later_process) = (start_node("a"), start_node("b"), start_node("b"));
+    sender.send_message(&earlier_process.descriptor, 1, build_message("before"));
+    expect_message(&earlier_process, &sender, "before");
+    transfer_message(&sender, &later_process, "to another worker");
+    sender.send_message(&later_process.descriptor, 1, build_message("after"));
+    expect_message(&later_process, &sender, "after");
+}
+
+#[test]
 fn refuse_a_peer_without_the_secret_or_a_trusted_certificate() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [trusted, untrusted] = directories.each_ref().map(issue_loopback_certificate);
