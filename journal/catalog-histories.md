@@ -46,3 +46,11 @@ creation of a user is dropped, since a `dropUser` in between has answered "not f
 ## Cost and evidence
 An election takes two more commits and one more round trip between regions; this was not timed. Random rollbacks,
 partitions and commands passed 300 seeds of `all_directories_agree_with_the_catalog_after_random_losses`.
+
+## Corrections after a second reading
+- The merge compared revocation counts of two histories. Two lost changes of a user therefore outranked one later,
+  acknowledged password change, and brought the older password back. The count now starts with the history's number.
+- The scan lists incoming copies too. Discarding one directly is unsafe, because its source may still decide for it, so
+  the catalog enters the lost move as running and cancels it in the usual way.
+- A lost `addRegion` frees its id. Refusing new regions until every directory has answered would block the replacement of a
+  region that is gone. Instead, a topology of a later history may replace the last region, whose own nodes then exit.

@@ -50,3 +50,10 @@ only if the target confirms it. It also showed that the most complete survivor c
 
 A target that has lost a decided copy used to confirm the activation, and the catalog then deleted the last copy. It now
 returns the database to the source. Once the source has deleted its copy, the database is lost, with an error that says so.
+
+## Returning nodes
+The simulator restarted declared-lost nodes on their old disks, and 10 of 8,000 seeds never became ready.
+- A cached map kept a shard that only the lost placement commits had planned. A map now drops the shards that the current
+  placement leader does not publish. The replica stays, since it may be the last copy, but readiness ignores it.
+- A lost placement leader had abandoned a shard that the survivors kept. The tombstone outranked every membership. Giving
+  it a term below that of an override would miss a shard that needed no override, so the map revokes the abandonment.

@@ -154,6 +154,11 @@ pub enum MessageBody {
         incarnation: Incarnation,
         position: LogPosition,
     },
+    /// The leader of `leader_term` did not have the receiver's membership entry at `position`.
+    MembershipConflict {
+        position: LogPosition,
+        leader_term: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -189,6 +189,7 @@ impl Group {
             );
         }
         if request.is_pre_vote {
+            self.send_membership_conflict(host, from, &request);
             let is_granted = !self.has_active_leader(host) && self.decide_pre_vote(host, from, term, request.last);
             return self.send_message(
                 host,

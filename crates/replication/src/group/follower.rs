@@ -71,10 +71,15 @@ impl Group {
             self.handle_divergence(host, position.index);
             return false;
         }
-        self.entries.truncate_suffix(position.index - 1);
-        self.durable_index = self.durable_index.min(position.index - 1);
-        self.write_state(host);
+        self.truncate_log(host, position.index);
         true
+    }
+
+    /// Removes the entries from `first_index` on, which are not committed.
+    pub(super) fn truncate_log(&mut self, host: &mut Host, first_index: u64) {
+        self.entries.truncate_suffix(first_index - 1);
+        self.durable_index = self.durable_index.min(first_index - 1);
+        self.write_state(host);
     }
 
     /// Handles a leader whose log lacks the committed entry at `index`.

@@ -12,7 +12,7 @@ use crate::host::Host;
 use crate::{LeaderError, MembershipChange, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::NodeId;
-use hearthdb_protocol::replication::{Entry, LogPosition, Membership, MessageBody};
+use hearthdb_protocol::replication::{Entry, LogPosition, Membership, MessageBody, VoteRequest};
 
 /// The removal position of a group that was given up. It is later than every membership.
 const ABANDONED_POSITION: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
@@ -125,6 +125,28 @@ impl Group {
         if self.entries.get_last_index() == 0 {
             // The sender has just been created, so the first election may succeed now.
             self.expedite_campaign(host);
+        }
+    }
+
+    /// A learner whose promotion a later leader has overwritten refuses its vote to the replicas that still count it as
+    /// a voter, and cannot campaign itself. So it passes on what that leader's next `Append` would have told them.
+    pub(super) fn send_membership_conflict(&self, host: &mut Host, candidate: NodeId, request: &VoteRequest) {
+        let (position, leader_term) = (request.membership_position, self.entries.get_last_position().term);
+        if !self.entries.get_membership().voters.contains(&host.node)
+            && leader_term > request.last.term
+            && position.index > self.entries.get_base_index()
+            && !self.entries.contains_position(position)
+        {
+            self.send_message(host, candidate, MessageBody::MembershipConflict { position, leader_term });
+        }
+    }
+
+    /// Has the effect of a delayed `Append` of `leader_term`, which a replica in a later term would ignore too.
+    pub(super) fn handle_membership_conflict(&mut self, host: &mut Host, position: LogPosition, leader_term: u64) {
+        if leader_term >= self.term && position.index > self.commit_index && self.entries.contains_position(position) {
+            self.observe_term(host, leader_term);
+            self.become_follower(host, None);
+            self.truncate_log(host, position.index);
         }
     }
 

@@ -138,6 +138,9 @@ impl Group {
             MessageBody::Supersession { incarnation, position } => {
                 self.handle_supersession(host, incarnation, position)
             }
+            MessageBody::MembershipConflict { position, leader_term } => {
+                self.handle_membership_conflict(host, position, leader_term)
+            }
             MessageBody::StaleTerm => self.observe_term(host, term),
             MessageBody::FollowerReply(reply) if term == self.term => self.handle_follower_reply(host, from, reply),
             MessageBody::FollowerReply(_) => {}

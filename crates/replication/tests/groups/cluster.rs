@@ -250,6 +250,10 @@ impl Cluster {
         self.blocked_links.extend(self.list_instances().flat_map(|peer| [(node, peer), (peer, node)]));
     }
 
+    pub fn drop_messages_in_flight(&mut self, receiver: NodeId) {
+        self.get_node(receiver).inputs.retain(|_, input| !matches!(input, Input::Message(..)));
+    }
+
     pub fn discard_replica(&mut self, node: NodeId, shard: ShardId) {
         self.update_process(node, |process, disk| {
             process.replication.discard_replica(shard);

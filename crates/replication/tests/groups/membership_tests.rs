@@ -96,3 +96,30 @@ fn rebuild_an_abandoned_replica_only_after_the_abandonment_is_revoked() {
     cluster.kill_node(B);
     cluster.commit_entries(SHARD, 1);
 }
+
+#[test]
+fn elect_a_leader_when_a_learner_with_an_overwritten_promotion_has_the_latest_log() {
+    let mut cluster = Cluster::with_group(4);
+    cluster.change_membership(AddLearner(D));
+    cluster.wait_for_convergence(SHARD);
+    let old_disks = [B, C].map(|node| (node, cluster.get_node(node).disk.copy_disk()));
+    let last_index = cluster.get_status(D, SHARD).unwrap().last_index;
+    cluster.isolate_node(A);
+    try_change(&mut cluster, PromoteLearner(D)).unwrap();
+
+    // The next leader's first entry reaches only D.
+    cluster.message_delay_us = 10_000..11_000;
+    let is_leader = |cluster: &Cluster, node| cluster.get_status(node, SHARD).unwrap().leader == Some(node);
+    cluster.wait_until(|cluster| is_leader(cluster, B) || is_leader(cluster, C));
+    let (leader, old_disk) = old_disks.into_iter().find(|(node, _)| is_leader(&cluster, *node)).unwrap();
+    let voter = if leader == B { C } else { B };
+    cluster.isolate_node(voter);
+    cluster.drop_messages_in_flight(voter);
+    cluster.wait_until(|cluster| cluster.get_status(D, SHARD).unwrap().last_index > last_index);
+    assert_eq!(cluster.get_status(voter, SHARD).unwrap().last_index, last_index);
+
+    cluster.replace_disk(leader, old_disk);
+    cluster.blocked_links.clear();
+    cluster.wait_for_convergence(SHARD);
+    cluster.commit_entries(SHARD, 1);
+}
