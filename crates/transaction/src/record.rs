@@ -128,15 +128,7 @@ pub(crate) struct RecordPage {
     pub next_database: Option<DatabaseId>,
 }
 
-/// Reads up to `max_count` records from a snapshot of `RECORD_KEYSPACE`, starting at `first_database`. Blocks.
-pub(crate) fn read_record_page(
-    snapshot: &dyn Snapshot,
-    first_database: DatabaseId,
-    max_count: usize,
-) -> Result<RecordPage, ReadError> {
-    scan_records(snapshot, first_database, max_count, ReadMode::Blocking)
-}
-
+/// Reads up to `max_count` records from a snapshot of `RECORD_KEYSPACE`, starting at `first_database`.
 pub(crate) fn scan_records(
     snapshot: &dyn Snapshot,
     first_database: DatabaseId,

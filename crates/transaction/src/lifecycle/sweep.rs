@@ -4,13 +4,13 @@
 //! dependence on the catalog. It sends `Describe` to its own shard for each unchecked record, a page at a time.
 
 use super::ownership::get_override_term;
-use crate::record::{DatabaseRecord, RECORD_KEYSPACE, RecordPage, read_record_page};
+use crate::record::{DatabaseRecord, RECORD_KEYSPACE, RecordPage, scan_records};
 use crate::{DataService, WorkerResources};
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
-use hearthdb_storage::ReadError;
+use hearthdb_storage::{ReadError, ReadMode};
 use rustc_hash::FxHashSet;
 use std::time::Duration;
 
@@ -52,8 +52,9 @@ impl OverriddenDataService {
         }
         if let Some(first_database) = self.next_database.take() {
             let records = context.get_snapshot(RECORD_KEYSPACE);
-            let job =
-                Job::new(JobClass::Background, move || read_record_page(&*records, first_database, PAGE_RECORD_COUNT));
+            let job = Job::new(JobClass::Background, move || {
+                scan_records(&*records, first_database, PAGE_RECORD_COUNT, ReadMode::Blocking)
+            });
             self.page_job = Some(context.spawn_job(job));
         } else if std::mem::take(&mut self.has_pass_failed) {
             context.set_timer(*self.next_pass_at.insert(context.get_time() + PASS_INTERVAL));
