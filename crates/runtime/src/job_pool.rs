@@ -22,9 +22,12 @@ use std::time::Duration;
 pub const THREAD_STACK_BYTES: usize = 8 << 20;
 /// Beside a worker or log thread on the same CPU, a niced thread gets a quarter of the time.
 const NICE_INCREMENT: i32 = 5;
-/// A thread of the idle class that waits this long for a CPU is starved.
+/// A thread of the idle class that waits this long while the CPUs are saturated is starved.
 const STARVATION_DELAY: Duration = Duration::from_millis(300);
-const STARVATION_BACKOFF: Duration = Duration::from_secs(60);
+/// It also waits behind one compaction on its own CPU, which says nothing about the others. Only this delay shows that
+/// niced threads of other programs use the time that seems spare.
+const HIDDEN_STARVATION_DELAY: Duration = Duration::from_secs(3);
+const STARVATION_BACKOFF: Duration = Duration::from_secs(2);
 /// The query pool grows to this multiple of `query_threads` for databases that have no running job. The kernel then
 /// shares the CPUs between them, so a short statement does not wait for the long statements of other databases.
 const QUERY_OVERFLOW_FACTOR: usize = 8;
@@ -64,7 +67,8 @@ fn yield_in_idle_class() -> bool {
     let start = clock::get_time();
     std::thread::yield_now();
     let end = clock::get_time();
-    let is_starved = end - start >= STARVATION_DELAY;
+    let is_starved =
+        end - start >= if cpu_load::has_spare_cpu_time() { HIDDEN_STARVATION_DELAY } else { STARVATION_DELAY };
     if is_starved {
         STARVED_UNTIL_US.store((end + STARVATION_BACKOFF).as_micros(), Ordering::Relaxed);
     }
