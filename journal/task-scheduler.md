@@ -54,3 +54,25 @@ between rows, where they hold no lock, and a statement that is starved starts ag
 
 The longest remaining stalls, up to 180 ms, were first touches of huge pages, at several milliseconds each on this
 virtual machine. Turning huge pages off cost the main job 4 to 8% more CPU time per commit at a fixed rate, so they stay.
+
+The first rule for starvation was a wait of 300 ms for a CPU, with a minute in the niced pool afterwards. It fired while
+half of the CPU time was spare, probably behind a compaction on the same CPU, and one store of three then ran most
+statements niced. The rule now also requires saturated CPUs, and in the repeated run all three stayed in the idle class.
+
+## Cost
+
+Release 0.1.0 against this version, with all its other changes, both in the `quick` profile, alternating runs of 4 s on
+9 cores, data on tmpfs:
+
+| Load | Figure | Before | After |
+| --- | --- | --- | --- |
+| Main job at 20,000/s | Server CPU per commit, µs | 232, 216, 230 | 233, 199, 242 |
+| 10,000/s beside 500 scanning connections | Bystander p99, ms | 15.9, 18.5 | 17.5, 16.1 |
+| | Scans per second | 41,568, 40,259 | 35,583, 37,192 |
+| 10,000/s beside 150 appending writers | Appends per second | 15,664, 14,260 | 12,440, 13,477 |
+| | Bystander p99, ms | 22.8, 51.4 | 59.3, 41.0 |
+
+The host was disturbed during the last four rows. A database that saturates a shared thread gets about a tenth less
+through than before; we did not isolate the cause. The first version cost the main job 2 to 9%, much of it cache misses
+on the scheduler's empty queues, which a database without tasks now never reads. It also let credit lengthen each quantum
+of a busy database, and the bystanders of the scans had a p99 of 24 to 44 ms where the release had 18 to 32.

@@ -41,7 +41,7 @@ impl ThreadSharing {
 pub(super) struct CpuBudget {
     credit: Duration,
     refilled_at: Instant,
-    /// The time used without credit in the current quantum.
+    /// The time that counts toward the current quantum.
     overdraft: Duration,
 }
 
@@ -61,8 +61,9 @@ impl CpuBudget {
         (self.overdraft < sharing.get_quantum(now)).then(|| self.credit.max(MIN_INLINE_DURATION))
     }
 
-    pub fn charge_time(&mut self, duration: Duration) {
-        self.overdraft += duration.saturating_sub(self.credit);
+    /// Credit lets a burst through, but does not lengthen the quanta of a database that `has_backlog`.
+    pub fn charge_time(&mut self, duration: Duration, has_backlog: bool) {
+        self.overdraft += if has_backlog { duration } else { duration.saturating_sub(self.credit) };
         self.credit = self.credit.saturating_sub(duration);
     }
 

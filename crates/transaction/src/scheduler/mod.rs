@@ -219,7 +219,7 @@ impl TaskScheduler {
 
     /// Accounts for time on the worker's thread.
     pub fn charge_time(&mut self, duration: Duration) {
-        self.budget.charge_time(duration);
+        self.budget.charge_time(duration, !self.is_empty() && !self.deferred.is_empty());
         self.used_time += duration;
     }
 
