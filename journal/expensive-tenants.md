@@ -34,4 +34,8 @@ the size took two stores above 3 GiB within seconds.
 
 The single kinds ran one after another on one cluster, for 8 to 10 s each. `patterns` writes nothing, which showed that
 workers were waiting for a CPU. In `documents`, the three stores write 550 MB/s of log to their shared disk, and a sync takes
-1.9 ms instead of 0.4 ms. The cause in the other kinds was not established.
+1.9 ms instead of 0.4 ms.
+
+The right column overstates the other kinds. After `documents`, a falsely detected starvation had sent statements to the
+niced threads for 60 s, which has since been corrected. With the same binary on a new cluster, `validators` had 12 ms and
+`filters` 21 ms, and `deletions` after them 37 ms.
