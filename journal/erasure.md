@@ -27,6 +27,9 @@ each, the engine's time per transaction before and after this change and the sta
 Those runs are short, so no descriptor reached its limit of 64 dead ranges. Beyond it a busy database pays one hole per
 replaced table, or its segment is copied if that is cheaper. That steady state was not measured.
 
+In one run of about 300 moves of 4 MB, with a deadline of 20 s, a store of the first region applied 469 MB, wrote 471 MB
+to segments and erased 224 MB. A wave of 40,000 moves a minute was not run.
+
 What a first design overlooked:
 
 - Punching only the live tables misses the older copies that merges left behind.
