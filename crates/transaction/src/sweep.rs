@@ -5,10 +5,10 @@
 //! visit costs about two disk reads, and writes nothing unless there is something to delete. A database that becomes
 //! idle with a known expiry also gets a visit at that time, for as long as this leader remembers it.
 
-use crate::record::{DatabaseRecord, RECORD_KEYSPACE, decode_value, encode_value};
+use crate::record::{RECORD_KEYSPACE, decode_value, encode_value, scan_records};
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::service::LeaderContext;
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,8 +33,8 @@ const VISIT_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
     pass_start_unix_ms: i64,
-    /// The key of the next record. `None` between passes.
-    next_key: Option<Vec<u8>>,
+    /// The id of the next database. `None` between passes.
+    next_database: Option<u64>,
 }
 
 struct Step {
@@ -124,23 +124,19 @@ fn plan_step(
     let progress: Progress = decode_value(progress.get(PROGRESS_KEY, ReadMode::Blocking)?);
     // A clock that has gone back must not postpone the next pass.
     let elapsed = Duration::from_millis(now_ms.abs_diff(progress.pass_start_unix_ms));
-    let (pass_start_unix_ms, start) = match progress.next_key {
-        Some(key) => (progress.pass_start_unix_ms, key),
+    let (pass_start_unix_ms, start) = match progress.next_database {
+        Some(id) => (progress.pass_start_unix_ms, id),
         None if elapsed < pass_interval => return Ok(Step::from_delay(pass_interval - elapsed)),
-        None => (now_ms, Vec::new()),
+        None => (now_ms, 0),
     };
     let max_record_count = records.estimate_size_bytes(ReadMode::Blocking)? / MIN_RECORD_BYTES;
     let step_count = pass_interval.div_duration_f64(STEP_INTERVAL).max(1.0) as u64;
     let record_count = max_record_count.div_ceil(step_count).max(MIN_STEP_RECORD_COUNT) as usize;
-    let mut rows = Vec::new();
-    let range = ScanRange { start: &start, end: &[u8::MAX; 9], is_reverse: false, limit: record_count + 1 };
-    records.scan(range, ReadMode::Blocking, &mut rows)?;
-    let next_key = rows.drain(record_count.min(rows.len())..).next().map(|(key, _)| key.to_vec());
-    let databases = rows.into_iter().filter_map(|(key, value)| {
-        DatabaseRecord::decode_record(Some(&value)).get_serving_copy()?;
-        Some(DatabaseId(u64::from_be_bytes(*key.first_chunk()?)))
-    });
+    let page = scan_records(records, DatabaseId(start), record_count, ReadMode::Blocking)?;
+    let next_database = page.next_database.map(|id| id.0);
+    let databases =
+        page.records.into_iter().filter(|(_, record)| record.get_serving_copy().is_some()).map(|(id, _)| id);
     let remaining = pass_interval.saturating_sub(Duration::from_millis(now_ms.abs_diff(pass_start_unix_ms)));
-    let delay = if next_key.is_some() { STEP_INTERVAL } else { remaining.max(STEP_INTERVAL) };
-    Ok(Step { databases: databases.collect(), progress: Some(Progress { pass_start_unix_ms, next_key }), delay })
+    let delay = if next_database.is_some() { STEP_INTERVAL } else { remaining.max(STEP_INTERVAL) };
+    Ok(Step { databases: databases.collect(), progress: Some(Progress { pass_start_unix_ms, next_database }), delay })
 }

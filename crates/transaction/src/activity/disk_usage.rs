@@ -1,20 +1,17 @@
 //! Finds the largest databases of a shard, idle ones included, in one job per page of records.
 
 use super::select_largest;
-use crate::empty_ranges::build_successor_key;
-use crate::record::{DatabaseRecord, RECORD_KEYSPACE};
-use hearthdb_base::{Job, JobClass, JobId, JobOutput};
+use crate::record::{RECORD_KEYSPACE, scan_records};
+use hearthdb_base::{DatabaseId, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::activity::{ActivityResponse, DatabaseUsage};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{Caller, LeaderContext};
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const PAGE_RECORD_COUNT: usize = 256;
 const MAX_REPORT_LENGTH: u32 = 1000;
-/// Above the key of every record.
-const END_KEY: &[u8] = &[0xFF; 9];
 
 /// What one job passes to the next.
 #[derive(Default)]
@@ -23,7 +20,7 @@ struct ScanState {
     /// The databases of the latest page. Only the worker's thread can take their snapshots.
     unmeasured: Vec<(String, KeyspaceId)>,
     /// `None` after the last page.
-    next_key: Option<Vec<u8>>,
+    next_database: Option<DatabaseId>,
 }
 
 impl ScanState {
@@ -32,19 +29,15 @@ impl ScanState {
         for ((name, _), snapshot) in self.unmeasured.iter().zip(snapshots) {
             sizes.push((name, snapshot.estimate_size_bytes(ReadMode::Blocking)?));
         }
-        let mut rows = Vec::new();
-        if let Some(start) = &self.next_key {
-            let range = ScanRange { start, end: END_KEY, is_reverse: false, limit: PAGE_RECORD_COUNT };
-            records.scan(range, ReadMode::Blocking, &mut rows)?;
+        let mut next = Self { largest: select_largest(sizes.into_iter(), MAX_REPORT_LENGTH), ..Self::default() };
+        if let Some(first_database) = self.next_database {
+            let page = scan_records(records, first_database, PAGE_RECORD_COUNT, ReadMode::Blocking)?;
+            for (_, record) in page.records {
+                next.unmeasured.extend(record.get_serving_copy().map(|copy| (record.name, copy.keyspace)));
+            }
+            next.next_database = page.next_database;
         }
-        let decoded = rows.iter().map(|(_, value)| DatabaseRecord::decode_record(Some(value)));
-        Ok(Self {
-            largest: select_largest(sizes.into_iter(), MAX_REPORT_LENGTH),
-            unmeasured: decoded
-                .filter_map(|record| Some((record.name.clone(), record.get_serving_copy()?.keyspace)))
-                .collect(),
-            next_key: rows.get(PAGE_RECORD_COUNT - 1).map(|(key, _)| build_successor_key(key)),
-        })
+        Ok(next)
     }
 }
 
@@ -60,14 +53,16 @@ impl DiskUsageScan {
     pub fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, max_count: u32) {
         self.callers.insert(caller, max_count);
         if self.job.is_none() {
-            self.spawn_job(context, ScanState { next_key: Some(Vec::new()), ..ScanState::default() });
+            self.spawn_job(context, ScanState { next_database: Some(DatabaseId(0)), ..ScanState::default() });
         }
     }
 
     pub fn handle_job(&mut self, context: &mut dyn LeaderContext, output: JobOutput) {
         self.job = None;
         match *output.downcast::<Result<ScanState, ReadError>>().expect("the job returns the state of its scan") {
-            Ok(state) if state.next_key.is_some() || !state.unmeasured.is_empty() => self.spawn_job(context, state),
+            Ok(state) if state.next_database.is_some() || !state.unmeasured.is_empty() => {
+                self.spawn_job(context, state)
+            }
             Ok(state) => {
                 for (caller, max_count) in std::mem::take(&mut self.callers) {
                     let largest = state.largest.iter().take(max_count as usize).cloned().collect();
