@@ -154,6 +154,9 @@ impl Database {
             let operation = task.get_data_operation()?;
             let transaction = copy.find_transaction_of(operation);
             let (user, origin) = match operation.get_statement() {
+                Some(statement) if statement.origin.is_empty() => {
+                    (statement.user, transaction.map_or(&statement.origin, |(_, open)| &open.origin))
+                }
                 Some(statement) => (statement.user, &statement.origin),
                 None if matches!(operation, DataOperation::Commit { .. }) => {
                     transaction.map(|(_, open)| (open.user, &open.origin))?
