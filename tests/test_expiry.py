@@ -62,6 +62,7 @@ def test_timestamps_are_unique_and_follow_the_commit_order(database: Database) -
             counter = database.counters.find_one_and_update(
                 {}, {"$inc": {"count": 1}}, upsert=True, return_document=ReturnDocument.AFTER, session=session
             )
+            assert counter is not None
             database.log.update_one({"_id": note_id}, {"$set": {"position": counter["count"]}}, session=session)
 
         with database.client.start_session() as session:

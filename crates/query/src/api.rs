@@ -132,6 +132,9 @@ pub enum Maintenance {
     Continue,
     CompactStatistics,
     StartStatistics,
+    /// Follows a build step that the size limit has rejected, because the entries of earlier steps count toward that
+    /// limit. A build whose command is still running starts again.
+    DropIndexBuilds,
 }
 
 /// The least role that may run a command.

@@ -96,9 +96,8 @@ impl Statement<'_> {
             metadata = self.get_metadata();
         }
         function(&CollectionWriter {
-            statement: self,
-            collection: metadata.require_collection(collection_name)?,
             bypasses,
+            ..CollectionWriter::new(self, metadata.require_collection(collection_name)?)
         })
     }
 }

@@ -55,16 +55,16 @@ impl Statement<'_> {
     pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
         let metadata = self.get_metadata();
         for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
-            let writer = CollectionWriter::new(self, collection);
+            let writer = CollectionWriter { deletion_budget: Some(budget), ..CollectionWriter::new(self, collection) };
             let mut range = build_date_range(index, self.context.now_ms.saturating_sub(lifetime_ms));
             let is_reverse = index.pattern.fields[0].is_descending;
-            self.keyspace.visit_rows(&mut range, is_reverse, usize::MAX, |key, document_key| {
+            self.keyspace.visit_rows(&mut range, is_reverse, usize::MAX, |_, document_key| {
                 if budget.is_exhausted() {
                     return Ok(false);
                 }
                 // A document with several expired dates is already deleted at its second entry.
                 if let Some(document) = self.keyspace.get(&document_key)? {
-                    collection.indexes.iter().for_each(|_| budget.charge_write(key.len()));
+                    budget.charge_write(document_key.len());
                     budget.charge_read(document.len());
                     writer.delete_document(Document::new(&document))?;
                 }

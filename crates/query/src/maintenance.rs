@@ -36,6 +36,7 @@ impl Statement<'_> {
             Maintenance::Continue => {}
             Maintenance::CompactStatistics => self.compact_statistics()?,
             Maintenance::StartStatistics => self.start_statistics()?,
+            Maintenance::DropIndexBuilds => self.drop_index_builds(|_| true)?,
         }
         self.advance_statistics()?;
         let (time_ms, expiry_forecast) = (self.context.now_ms, self.delete_obsolete_rows()?);

@@ -1,8 +1,9 @@
 //! Exact row counts and sizes of collections and indexes.
 //!
-//! They come from a scan, until one such scan is long or the database nears its size limit. From then on, for at least `RETENTION_MS`, the database stores
-//! them. One counter would make all writers conflict, so each statement writes its changes, without reading, to a row
-//! under its random seed. The statistics are the sum of those rows, which an occasional step replaces with one.
+//! They come from a scan, until one such scan is long or the database nears its size limit. From then on, for at least
+//! `RETENTION_MS`, the database stores them. One counter would make all writers conflict, so each statement writes its
+//! changes, without reading, to a row under its random seed. The statistics are the sum of those rows, which an
+//! occasional step replaces with one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

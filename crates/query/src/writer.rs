@@ -26,6 +26,8 @@ pub(crate) struct CollectionWriter<'s, 'a> {
     pub statement: &'s Statement<'a>,
     pub collection: &'s Collection<'s>,
     pub bypasses: Bypasses,
+    /// Is charged for each removed index entry, of which one document can have millions.
+    pub deletion_budget: Option<&'s StepBudget>,
 }
 
 impl Statement<'_> {
@@ -39,7 +41,7 @@ impl Statement<'_> {
 
 impl<'s, 'a> CollectionWriter<'s, 'a> {
     pub fn new(statement: &'s Statement<'a>, collection: &'s Collection<'s>) -> Self {
-        Self { statement, collection, bypasses: Bypasses::default() }
+        Self { statement, collection, bypasses: Bypasses::default(), deletion_budget: None }
     }
 
     /// Stores `document` with its `_id`, or a generated one, as the first field. Returns the stored document.
@@ -145,6 +147,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
     }
 
     fn remove_index_entry(&self, key: Bytes, document_key: &[u8]) -> Result<()> {
+        self.deletion_budget.inspect(|budget| budget.charge_write(key.len()));
         self.statement.record_row_change(&key, document_key, -1);
         self.statement.keyspace.delete(key)
     }

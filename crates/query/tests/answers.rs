@@ -4,7 +4,7 @@
 mod support;
 
 use bson::{Bson, Document, doc};
-use hearthdb_query::{CommandClass, classify_command, format_command_comment, format_command_shape};
+use hearthdb_query::{CommandClass, Maintenance, classify_command, format_command_comment, format_command_shape};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -106,13 +106,12 @@ fn recreate_indexes_from_their_listing() {
         database.run_command("{create: 'items', collation: {locale: 'en', strength: 2}}");
     }
     original.run_command(
-        "{createIndexes: 'items', indexes: [{key: {a: 1}, unique: true, collation: {locale: 'simple'}},
+        "{createIndexes: 'items', indexes: [{key: {a: 1}, unique: true},
         {key: {b: 1}, sparse: false, background: true, v: 1}, {key: {c: 1}, expireAfterSeconds: 5, collation: {locale: 'sv'}}]}",
     );
     let listing = original.run_command("{listIndexes: 'items'}");
     copy.send_command(&doc! { "createIndexes": "items", "indexes": listing.get("results") });
     assert_eq!(copy.keyspace.rows, original.keyspace.rows);
-    copy.run_command("{insert: 'items', documents: [{a: 'x'}, {a: 'X'}]}");
 }
 
 #[test]
@@ -211,4 +210,54 @@ fn describe_commands_without_their_values() {
     assert_eq!(format_command_comment(&command).unwrap(), r"x\ny");
     let filter: Document = (0..10_000).map(|index| (format!("f{index}"), 1.into())).collect();
     assert!(format_command_shape(&doc! { "find": "users", "filter": filter }.to_vec().unwrap()).len() < 1100);
+}
+
+#[test]
+fn count_index_entries_toward_a_step_of_expiry() {
+    let expiry = bson::DateTime::from_millis(-1);
+    let mut database = create_items((0..20).map(|_| doc! { "until": expiry, "tags": Vec::from_iter(0..200) }));
+    database
+        .run_command("{createIndexes: 'items', indexes: [{key: {tags: 1}}, {key: {until: 1}, expireAfterSeconds: 0}]}");
+    (database.context.limits.max_step_bytes, database.maintenance) = (10_000, Some(Maintenance::Continue));
+    for expected_count in (0..20).rev() {
+        assert!(database.run_maintenance_step());
+        assert_eq!(database.run_command("{count: 'items'}").get_i32("n").unwrap(), expected_count);
+    }
+}
+
+#[test]
+fn drop_the_entries_of_a_rejected_index_build() {
+    let mut database = create_items((0..300).map(|id| doc! { "_id": id, "a": id }));
+    database.context.limits.max_step_bytes = 10_000;
+    let row_count = database.keyspace.rows.len();
+    let command = parse_document("{createIndexes: 'items', indexes: [{key: {a: 1}}]}");
+    assert!(database.execute_command(&command).unwrap().is_unfinished && database.keyspace.rows.len() > row_count);
+    database.maintenance = Some(Maintenance::DropIndexBuilds);
+    database.finish_maintenance();
+    assert_eq!(database.keyspace.rows.len(), row_count);
+}
+
+/// A restore copies the documents, but not the database's latest timestamp.
+#[test]
+fn continue_timestamps_in_a_copy_within_the_same_second() {
+    let generate_timestamps = |now_ms: i64| {
+        let mut database = create_items((0..3).map(|id| doc! { "_id": id }));
+        database.context.now_ms = now_ms;
+        database.run_command(
+            "{update: 'items', updates: [{q: {}, u: {$currentDate: {a: {$type: 'timestamp'}}}, multi: true}]}",
+        );
+        let reply = database.run_command("{distinct: 'items', key: 'a'}");
+        reply.get_array("values").unwrap().iter().map(|value| value.as_timestamp().unwrap()).collect::<Vec<_>>()
+    };
+    let timestamps = [5000, 5001, 5999, 6000].map(generate_timestamps).concat();
+    assert!(timestamps.len() == 12 && timestamps.is_sorted_by(|left, right| left < right), "{timestamps:?}");
+}
+
+#[test]
+fn count_current_date_as_a_modification_within_one_millisecond() {
+    let mut database = create_items([doc! {}].into_iter());
+    for _ in 0..2 {
+        let reply = database.run_command("{update: 'items', updates: [{q: {}, u: {$currentDate: {a: true}}}]}");
+        assert_eq!(reply.get_i32("nModified").unwrap(), 1);
+    }
 }

@@ -19,6 +19,12 @@ enum UpdateKind<'a> {
     Pipeline(Pipeline<'a>),
 }
 
+pub struct UpdatedDocument {
+    pub bytes: Vec<u8>,
+    /// It counts as modified even if `bytes` equal the original, as after a `$push` whose `$slice` removes the element.
+    pub is_always_modified: bool,
+}
+
 impl<'a> Update<'a> {
     pub fn parse(specification: Value<'a>, array_filters: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
         Ok(Self(match specification {
@@ -43,7 +49,7 @@ impl<'a> Update<'a> {
     }
 
     /// Returns the updated `document`, which has matched `filter`.
-    pub fn apply(&self, document: Document<'_>, filter: &Filter<'_>, scope: &Scope<'_>) -> Result<Vec<u8>> {
+    pub fn apply(&self, document: Document<'_>, filter: &Filter<'_>, scope: &Scope<'_>) -> Result<UpdatedDocument> {
         self.transform_document(document, Some(filter), scope)
     }
 
@@ -71,7 +77,7 @@ impl<'a> Update<'a> {
         }
         let targets: Vec<_> = equalities.iter().map(|(path, operation)| (*path, operation)).collect();
         let seed = rewrite::rewrite_document(Document::EMPTY, &targets, 0, scope)?;
-        self.transform_document(Document::new(&seed), None, scope)
+        Ok(self.transform_document(Document::new(&seed.bytes), None, scope)?.bytes)
     }
 
     /// `filter` is `None` for an upsert's insertion.
@@ -80,7 +86,7 @@ impl<'a> Update<'a> {
         document: Document<'_>,
         filter: Option<&Filter<'_>>,
         scope: &Scope<'_>,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<UpdatedDocument> {
         let id = document.get("_id");
         scope.environment.prepare_copy(document.as_bytes().len())?;
         let result = match &self.0 {
@@ -91,7 +97,7 @@ impl<'a> Update<'a> {
                 build_replacement(Document::new(&replacement), id, true, scope)?
             }
         };
-        let new_id = Document::new(&result).get("_id");
+        let new_id = Document::new(&result.bytes).get("_id");
         let has_new_type = self.has_operators() && id.get_element_type() != new_id.get_element_type();
         if !id.is_missing()
             && (has_new_type || Scope::new(scope.environment, None, &[]).compare_values(id, new_id)?.is_ne())
@@ -107,13 +113,14 @@ fn build_replacement(
     id: Value<'_>,
     allows_dollar_prefix: bool,
     scope: &Scope<'_>,
-) -> Result<Vec<u8>> {
+) -> Result<UpdatedDocument> {
     scope.environment.check_memory(2 * replacement.as_bytes().len())?;
     scope.environment.charge_work(replacement.as_bytes().len() / 2)?;
     if !allows_dollar_prefix {
         replacement.iter_elements().try_for_each(|element| check_top_level_name(element.name))?;
     }
-    Ok(replacement.copy_with_id(replacement.get("_id").replace_missing(id)))
+    let bytes = replacement.copy_with_id(replacement.get("_id").replace_missing(id));
+    Ok(UpdatedDocument { bytes, is_always_modified: false })
 }
 
 #[inline]

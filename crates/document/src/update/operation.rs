@@ -11,6 +11,8 @@ use crate::{ArrayBuilder, CowValue, Document, Filter, OwnedValue, Result, Scope,
 pub(super) enum Operation<'a> {
     Set(Value<'a>),
     SetOnInsert(Value<'a>),
+    /// `$currentDate` with the type `date`.
+    SetCurrentDate,
     /// `$currentDate` with the type `timestamp`, which gives each field of each document another value.
     SetTimestamp,
     Unset,
@@ -106,9 +108,7 @@ fn require_number(operand: Value<'_>) -> Result<Value<'_>> {
 fn parse_current_date<'a>(operand: Value<'a>, scope: &Scope<'_>) -> Result<Operation<'a>> {
     scope.environment.record_clock_dependency();
     Ok(match (operand, operand.as_document().and_then(Document::get_only_field)) {
-        (Value::Boolean(_), _) | (_, Some(("$type", Value::String(b"date")))) => {
-            Operation::Set(Value::Date(scope.environment.now_ms))
-        }
+        (Value::Boolean(_), _) | (_, Some(("$type", Value::String(b"date")))) => Operation::SetCurrentDate,
         (_, Some(("$type", Value::String(b"timestamp")))) => Operation::SetTimestamp,
         _ => fail!(BadValue, "$currentDate needs true, {{$type: 'date'}} or {{$type: 'timestamp'}}, but got {operand}"),
     })
@@ -150,6 +150,20 @@ impl Operation<'_> {
         !matches!(self, Self::Unset | Self::RenameSource | Self::Pop { .. } | Self::Pull(_))
     }
 
+    /// Returns whether MongoDB counts and validates the operation on `current` even if the bytes stay the same.
+    #[inline]
+    pub fn is_always_modification(&self, current: Value<'_>) -> bool {
+        match self {
+            Self::SetCurrentDate => true,
+            Self::Unset => !current.is_missing(),
+            Self::Arithmetic(..) => current.is_nan(),
+            Self::Push(push) => {
+                !push.values.is_empty() || (push.order.is_some() && current != Value::Array(Document::EMPTY))
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the new value of the field at `path` of `root`. `Missing` removes the field.
     #[inline]
     pub fn apply<'v>(
@@ -173,6 +187,7 @@ impl Operation<'_> {
         };
         Ok(CowValue::Borrowed(match *self {
             Self::Set(value) | Self::SetOnInsert(value) => value,
+            Self::SetCurrentDate => Value::Date(scope.environment.now_ms),
             Self::SetTimestamp => scope.environment.generate_timestamp()?,
             Self::Unset | Self::RenameSource => Value::Missing,
             Self::RenameDestination(source) => {
@@ -183,7 +198,7 @@ impl Operation<'_> {
                 operand
             }
             Self::Arithmetic(arithmetic, operand) => {
-                let current = current.replace_missing(Value::Int32(0));
+                let (stored, current) = (current, current.replace_missing(Value::Int32(0)));
                 if !current.is_number() {
                     return Err(build_type_error(14, "a number"));
                 }
@@ -192,7 +207,15 @@ impl Operation<'_> {
                 if let (Some(_), Some(_), None) = (current.as_integer(), operand.as_integer(), result.as_integer()) {
                     fail!(BadValue, "the update of '{}' from {current} by {operand} overflows", to_text(path));
                 }
-                result
+                // An equal result keeps the stored sign of a zero, and the stored precision of a decimal.
+                match (stored, result) {
+                    (Value::Double(_), Value::Double(_)) | (Value::Decimal(_), Value::Decimal(_))
+                        if scope.compare_values(stored, result)?.is_eq() =>
+                    {
+                        stored
+                    }
+                    _ => result,
+                }
             }
             Self::SetIfOrdered(ordering, value) if scope.compare_values(value, current)? == ordering => value,
             Self::SetIfOrdered(..) => current,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
+use super::UpdatedDocument;
 use super::operation::{Operation, find_operand_parser, matches_as_field};
 use super::rewrite::{Target, rewrite_document, sort_by_path};
 use crate::path::{check_path_depth, follow_path, iter_components, split_path};
@@ -134,7 +135,12 @@ impl<'a> Modifications<'a> {
     }
 
     /// `filter` is `None` for an upsert's insertion.
-    pub fn apply(&self, document: Document<'_>, filter: Option<&Filter<'_>>, scope: &Scope<'_>) -> Result<Vec<u8>> {
+    pub fn apply(
+        &self,
+        document: Document<'_>,
+        filter: Option<&Filter<'_>>,
+        scope: &Scope<'_>,
+    ) -> Result<UpdatedDocument> {
         scope.environment.charge_work(10 * self.entries.len())?;
         let is_applied = |target: &Target<'_>| filter.is_none() || !matches!(target.1, Operation::SetOnInsert(_));
         let targets = self.entries.iter().map(|(path, operation)| (*path, operation));

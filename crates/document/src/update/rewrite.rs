@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use smallvec::SmallVec;
 
+use super::UpdatedDocument;
 use super::operation::Operation;
 use crate::path::{iter_components, parse_array_index, split_path};
 use crate::{Document, IndexName, Result, Scope, Value, Writer, to_text};
@@ -36,13 +37,13 @@ pub(super) fn rewrite_document(
     targets: &[Target<'_>],
     expected_growth_bytes: usize,
     scope: &Scope<'_>,
-) -> Result<Vec<u8>> {
+) -> Result<UpdatedDocument> {
     let capacity_bytes = root.as_bytes().len() + expected_growth_bytes;
     let mut memory = scope.environment.create_reservation();
     memory.grow(capacity_bytes + 32 * targets.len())?;
     scope.environment.charge_work(30 * targets.len() + root.as_bytes().len() / 8)?;
     let writer = Writer::with_capacity(capacity_bytes);
-    let mut rewriter = Rewriter { root, scope, writer, capacity_bytes };
+    let mut rewriter = Rewriter { root, scope, writer, capacity_bytes, is_always_modified: false };
     if let Err(error) = rewriter.write_fields(root, targets, 0) {
         drop((rewriter, memory));
         // Of several errors MongoDB reports the first in path order, whereas this pass is in document order.
@@ -51,7 +52,8 @@ pub(super) fn rewrite_document(
         }
         return Err(error);
     }
-    Ok(crate::writer::trim_capacity(rewriter.writer.into_bytes()))
+    let bytes = crate::writer::trim_capacity(rewriter.writer.into_bytes());
+    Ok(UpdatedDocument { bytes, is_always_modified: rewriter.is_always_modified })
 }
 
 /// Groups targets by the component at byte `offset` of their paths, which are equal up to that offset.
@@ -69,6 +71,7 @@ struct Rewriter<'a> {
     writer: Writer,
     /// The part of the writer that is reserved.
     capacity_bytes: usize,
+    is_always_modified: bool,
 }
 
 impl Rewriter<'_> {
@@ -147,6 +150,7 @@ impl Rewriter<'_> {
             _ if path.len() < child_offset => {
                 let mut memory = self.scope.environment.create_reservation();
                 memory.grow(self.get_excess_bytes())?;
+                self.is_always_modified |= operation.is_always_modification(current);
                 let value = operation.apply(current, path, self.root, self.scope)?;
                 self.scope
                     .environment

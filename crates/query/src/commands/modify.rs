@@ -129,7 +129,7 @@ impl<'a> Modification<'a> {
         }
         let mut outcome = Outcome::default();
         if let Some(collection) = source.collection {
-            let writer = CollectionWriter { statement, collection, bypasses: self.bypasses };
+            let writer = CollectionWriter { bypasses: self.bypasses, ..CollectionWriter::new(statement, collection) };
             let mut scan = source.start_scan(selection)?;
             // An update can move a document's index entry into the part of the range that is still to be read.
             let primary_prefix = &collection.get_primary_index().prefix;
@@ -138,11 +138,12 @@ impl<'a> Modification<'a> {
                 && !scan.plan.ranges.iter().all(|range| range.start.starts_with(primary_prefix));
             scan.run(source, selection, usize::MAX, &mut |previous| {
                 if let Some(update) = &update {
-                    let mut current = Bytes::from(update.apply(Document::new(&previous), &selection.filter, scope)?);
+                    let updated = update.apply(Document::new(&previous), &selection.filter, scope)?;
+                    let mut current = Bytes::from(updated.bytes);
                     if update.is_replacement() {
                         current = writer.replace_empty_timestamps(current)?;
                     }
-                    if current != previous {
+                    if updated.is_always_modified || current != previous {
                         writer.replace_document(Document::new(&previous), &current)?;
                         outcome.modified_count += 1;
                     }

@@ -115,13 +115,7 @@ impl<'a> Index<'a> {
     /// Returns the specification as `listIndexes` reports it.
     pub fn build_specification(&self) -> OwnedValue {
         if !self.is_primary {
-            let mut specification = Writer::default();
-            specification.append_fields(self.specification);
-            // Without this, an index created from the listing would inherit the collection's collation.
-            if self.collation.is_none() && !self.has_collection_collation {
-                specification.append("collation", build_document! { "locale" => "simple" }.as_value());
-            }
-            return specification.into_value();
+            return Value::Document(self.specification).to_owned_value();
         }
         let collation = self.get_collation_specification();
         build_document! { "v" => 2, "key" => self.key, "name" => self.name, "collation" => collation }

@@ -28,14 +28,7 @@ fn compute_digest(document: &Document) -> String {
 fn run_commands(server: &mut dyn Server, commands: &[Document]) -> Vec<Document> {
     let replies = commands.iter().cloned().map(|mut command| {
         let comment = command.remove("comment").map(|comment| comment.to_string()).unwrap_or_default();
-        let mut reply = server.run_to_completion(&command);
-        // MongoDB counts these as modifications even if the array stays the same.
-        if command.contains_key("updates")
-            && ["$slice", "$sort", "$unset"].iter().any(|name| command.to_string().contains(name))
-        {
-            reply.remove("nModified");
-        }
-        normalization::normalize_reply(reply, &comment)
+        normalization::normalize_reply(server.run_to_completion(&command), &comment)
     });
     replies.collect()
 }

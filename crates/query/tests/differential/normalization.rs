@@ -54,10 +54,6 @@ fn normalize_document(document: &mut Document, sorts_fields: bool) {
     for name in IGNORED_FIELDS {
         document.remove(name);
     }
-    // MongoDB 7.0 omits this from a listing, although the index would otherwise inherit the collection's collation.
-    if document.get_document("collation").is_ok_and(|collation| *collation == doc! { "locale": "simple" }) {
-        document.remove("collation");
-    }
     if sorts_fields {
         sort_fields(document);
     }
