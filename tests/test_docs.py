@@ -13,7 +13,7 @@ from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Cluster, run_hearthdb
 
 PAGES = {
     str(path.relative_to(REPOSITORY_DIRECTORY)): path.read_text()
-    for pattern in ("README.md", "docs/*.md", "examples/*/README.md")
+    for pattern in ("README.md", "CHANGELOG.md", "docs/*.md", "examples/*/README.md")
     for path in sorted(REPOSITORY_DIRECTORY.glob(pattern))
 }
 # On these pages, blocks in the languages `sh`, `python` and `js` run. A block that builds HearthDB, needs other
