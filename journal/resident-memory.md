@@ -34,5 +34,9 @@ A short purge delay costs page faults at all times ([event-loop.md](event-loop.m
 main job 4 to 8% of CPU time. So both stay, a thread purges only above the budget, and the default number of read
 threads follows the budget. A first version purged at every check while above it, which lowered nothing further.
 
+Alone on the cores, with files evicted and a budget of 256 MiB, the release peaked at 577 to 651 MiB and 19,134
+transactions/s, and this version at 308 to 312 MiB and 17,319/s, or 16,697/s with 64 read threads. Those are single runs
+of 15 s on a machine with host steal, and the versions differ in much else, so the cost of the purge itself is unknown.
+
 The block cache counts requested bytes, not size classes, which are up to a quarter larger. That was left, because the
 engine's shares are never full together.
