@@ -78,9 +78,11 @@ def test_list_kill_and_log_operation_of_another_front(cluster: Cluster) -> None:
 def test_limit_user_to_its_own_operations(cluster: Cluster) -> None:
     database = create_slow_database(cluster)
     owner, other_user = connect_tenant(cluster, database, 0), connect_tenant(cluster, database, 1)
-    with ThreadPoolExecutor(1) as executor:
-        read = executor.submit(owner[database.name].entries.find_one, SLOW_FILTER)
-        opid = wait_for_operation(owner, database, **{"$ownOps": True})["opid"]
+    with owner.start_session() as session, ThreadPoolExecutor(1) as executor:
+        session.start_transaction()
+        owner[database.name].profile.find_one(session=session)
+        read = executor.submit(owner[database.name].entries.find_one, SLOW_FILTER, session=session)
+        opid = wait_for_operation(owner, database, lsid=session.session_id, **{"$ownOps": True})["opid"]
         assert list(other_user.admin.aggregate([{"$currentOp": {}}])) == []
         assert not other_user.admin.command("killOp", op=opid)["killed"]
         for command in ("currentOp", "listTopDatabases"):

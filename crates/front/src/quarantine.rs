@@ -106,8 +106,8 @@ impl Quarantine {
     ) -> bool {
         self.update_suspect(now, database, command, |suspect| {
             let previous_leadership = suspect.lost_leadership.replace((handle.epoch, handle.term));
-            let is_convicted =
-                previous_leadership.is_some_and(|(epoch, term)| epoch == handle.epoch && term < handle.term);
+            let is_convicted = !suspect.rejection_period.is_zero()
+                || previous_leadership.is_some_and(|(epoch, term)| epoch == handle.epoch && term < handle.term);
             if is_convicted {
                 suspect.convict(now);
             }

@@ -276,6 +276,9 @@ impl FrontWorker {
             DataOperation::Read { .. } | DataOperation::Begin { .. } | DataOperation::Write { term: 0, .. }
         );
         self.record_request(&route);
+        // Only the leader that began a transaction executes its later statements.
+        let max_lost_leader_count =
+            max_lost_leader_count.filter(|_| !matches!(operation.action, DataOperation::Continue { .. }));
         let request = build_request(&route, operation.action.clone());
         operation.route = Some(route);
         let options = CallOptions { timeout, expects_claim };

@@ -159,7 +159,8 @@ impl FrontWorker {
         };
 
         let Command { body, role, generic, .. } = command;
-        let origin = Origin {
+        // The store keeps the origin of a transaction's first statement.
+        let origin = (store.is_none() || generic.comment.is_some()).then(|| Origin {
             user_name: &user.name,
             front_name: &self.shared.settings.node_name,
             application_name: self
@@ -168,8 +169,9 @@ impl FrontWorker {
                 .and_then(|connection| connection.application_name.as_deref()),
             session: generic.session,
             comment: generic.comment.as_deref(),
-        };
-        let statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin.encode());
+        });
+        let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
+        let statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
         let schema = SchemaHint::default();
         let is_empty =
             is_reserved_database(&database_name) || (matches!(role, TransactionRole::Later(_)) && store.is_none());
