@@ -49,7 +49,7 @@ a related bug: after one resend the refusal became a retryable "unknown", and th
 
 ## Listing operations
 
-Fronts accept no connections from nodes and do not know each other. So each statement carries its user, front and
+Fronts accept no connections from nodes and do not know each other. So a statement carries its user, front and
 comment, about 50 bytes, and the leaders answer `currentOp`. A relay through the stores would cost the main job nothing,
 but a front cannot tell whether the write that it kills has been applied.
 
@@ -58,3 +58,7 @@ but a front cannot tell whether the write that it kills has been applied.
 Three alternating runs at 15,000 transactions per second, `quick` profile, on a machine with host steal: the fronts used
 2.39, 2.52 and 2.47 cores before, and 2.49, 2.55 and 2.53 after. In a profile of one saturated front, its own code was
 24.3% of the samples before and 22.5% after; the rest is the kernel and libc.
+
+So a transaction now sends its origin only with its first statement, and with statements that have a comment. The same
+comparison then gave 2.56, 2.60 and 2.52 cores before, and 2.65, 2.60 and 2.54 after. Host steal was higher in that run,
+so the gain is not established.
