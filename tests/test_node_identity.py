@@ -108,8 +108,9 @@ def run_instance(
             process.kill()
 
 
+@pytest.mark.parametrize("is_replacement_killed", [False, True])
 @pytest.mark.parametrize("role", ["store", "catalog"])
-def test_resumed_node_exits_after_its_replacement(role: str, tmp_path: Path) -> None:
+def test_resumed_node_exits_after_its_replacement(role: str, is_replacement_killed: bool, tmp_path: Path) -> None:
     with run_cluster(arguments=["--rtt-ms", "2-4"]) if role == "catalog" else run_cluster([HOME]) as cluster:
         wait_until(lambda: all(map(is_ready, cluster.list_nodes(role))), "the nodes have recovered")
         node = cluster.list_nodes(role)[1]
@@ -124,11 +125,18 @@ def test_resumed_node_exits_after_its_replacement(role: str, tmp_path: Path) -> 
             switch.disconnect_instance()
             with run_instance(cluster, node, switch, tmp_path / "second") as second:
                 acknowledged.append(write_entry(database))
+                if is_replacement_killed:
+                    second.kill()
+                    second.wait()
                 first.send_signal(signal.SIGCONT)
                 assert first.wait(timeout=60) == 1
                 assert "has superseded this one" in (tmp_path / "first.log").read_text()
+                acknowledged.append(write_entry(database))
+                check_entries(database, acknowledged)
+                assert is_replacement_killed or second.poll() is None
+            # The superseded instance has left a disk on which the node recovers.
+            with run_instance(cluster, node, switch, tmp_path / "first"):
                 check_entries(database, [*acknowledged, write_entry(database)])
-                assert second.poll() is None
 
 
 def test_node_with_swapped_regions_exits(two_region_cluster: Cluster, tmp_path: Path) -> None:
