@@ -213,7 +213,7 @@ impl Replication {
         self.update_group(shard, |group, host| group.handle_removal(host, position));
     }
 
-    /// Removes the replica of a group that was given up before it formed. No membership adds it again.
+    /// Removes the replica of a group that placement abandoned before it formed. No membership adds it again.
     pub fn abandon_replica(&mut self, shard: ShardId) {
         self.update_group(shard, Group::abandon_replica);
     }

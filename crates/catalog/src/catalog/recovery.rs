@@ -8,7 +8,7 @@
 //! # Invariants
 //! - A history's number is above that of every earlier history, because any two majorities intersect.
 //! - A history starts with every acknowledged revocation and schema, because a majority of the directories held them.
-//! - A claim is sent only after it is committed, so a replaced leader cannot outbid its successor.
+//! - A claim is sent only after it is committed, so a replaced leader cannot claim a higher number than its successor.
 
 use super::state::{Metadata, read_metadata};
 use crate::quorum::{find_majority_value, get_last_override_term};
@@ -241,7 +241,7 @@ impl Recovery {
             Some(DirectoryResponse::SnapshotPage(page)) if page.position.min_sequence >= min_page_sequence => {
                 self.propose_update(context, |replica, writes| result = replica.apply_page(writes, feed, page));
             }
-            // The directory that sent the earlier pages is gone, and this one is behind it.
+            // The directory that sent the earlier pages has failed, and this one is behind it.
             Some(DirectoryResponse::SnapshotPage(_)) => {
                 self.propose_update(context, |replica, writes| replica.discard_entries(writes));
                 return self.start_claim(context, 0);

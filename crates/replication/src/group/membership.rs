@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hearthdb_base::NodeId;
 use hearthdb_protocol::replication::{Entry, LogPosition, Membership, MessageBody, VoteRequest};
 
-/// The removal position of a group that was given up. It is later than every membership.
+/// The removal position of a group that placement has abandoned. It is later than every membership.
 const ABANDONED_POSITION: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
 
 impl Group {
