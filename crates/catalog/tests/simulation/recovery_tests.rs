@@ -16,6 +16,12 @@ fn list_names(cluster: &mut Cluster) -> Vec<String> {
     cluster.check_converged().into_iter().map(|database| database.name).collect()
 }
 
+/// Also waits until the leader's calls have timed out. The model resends them until then, which would reveal lost changes.
+fn stop_catalog(cluster: &mut Cluster) {
+    cluster.stop_leader(ShardId::CATALOG);
+    cluster.run_for_ms(11_000);
+}
+
 #[test]
 fn an_old_or_empty_catalog_takes_back_what_the_directories_hold() {
     for (region_count, is_wiped, user_count) in [(1, false, 1), (3, false, 1), (3, true, 1), (3, true, 9000)] {
@@ -81,6 +87,7 @@ fn changes_that_only_an_unreachable_directory_holds_are_merged_when_it_returns()
     }
     cluster.run_for_ms(1500);
 
+    stop_catalog(&mut cluster);
     cluster.isolated_regions.remove(&0);
     cluster.roll_back(ShardId::CATALOG, surviving_index);
     cluster.run_for_ms(12_000);
@@ -121,6 +128,7 @@ fn lost_password_changes_do_not_undo_a_later_one() {
         cluster.run_for_ms(1000);
     }
     assert_eq!(get_password(&cluster.resolve_user(3, "app").unwrap().unwrap()), 3);
+    stop_catalog(&mut cluster);
     cluster.isolated_regions.remove(&0);
     cluster.roll_back(ShardId::CATALOG, surviving_index);
     cluster.run_for_ms(12_000);
@@ -144,9 +152,7 @@ fn partial_copies_of_lost_moves_are_discarded() {
         let copy_completion_probability = std::mem::replace(&mut cluster.copy_completion_probability, 0.0);
         names.iter().for_each(|name| _ = cluster.run_command(1, build_move(name, 2, false)).unwrap());
         cluster.run_for_ms(1000);
-        cluster.stop_leader(ShardId::CATALOG);
-        // The model resends the calls of a stopped leader until they time out.
-        cluster.run_for_ms(11_000);
+        stop_catalog(&mut cluster);
         assert!(cluster.data_shards.databases.values().all(|database| database.has_unused_copy()));
 
         cluster.copy_completion_probability = copy_completion_probability;
@@ -178,9 +184,7 @@ fn moves_that_only_the_data_shards_know_are_finished() {
         });
         names.iter().for_each(|name| _ = cluster.start_command(1, build_move(name, 2, false)));
         cluster.run_for_ms(10_000);
-        cluster.stop_leader(ShardId::CATALOG);
-        // The model resends the calls of a stopped leader until they time out.
-        cluster.run_for_ms(11_000);
+        stop_catalog(&mut cluster);
         cluster.filter_request = Box::new(|_, _| true);
 
         cluster.roll_back(ShardId::CATALOG, surviving_index);
@@ -207,8 +211,7 @@ fn commands_that_only_a_replaced_leader_logged_are_neither_acknowledged_nor_carr
     }
     cluster.run_for_ms(500);
     let diverged_log = cluster.copy_log(ShardId::CATALOG);
-    cluster.stop_leader(ShardId::CATALOG);
-    cluster.run_for_ms(11_000);
+    stop_catalog(&mut cluster);
     cluster.filter_request = Box::new(|_, _| true);
     cluster.roll_back(ShardId::CATALOG, common_index);
     cluster.run_for_ms(2000);
