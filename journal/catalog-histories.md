@@ -44,7 +44,9 @@ creation of a user is dropped, since a `dropUser` in between has answered "not f
   served. The cluster test found it.
 
 ## Cost and evidence
-An election takes two more commits and one more round trip between regions; this was not timed. Random rollbacks,
+An election takes two more commits and one more round trip between regions. With the default round trips, the first
+`createDatabase` after a killed leader takes 0.99-1.02 s instead of 0.76-0.77 s, and after a paused one 2.65-2.71 s
+instead of 2.23-2.38 s (three each, a development build, a machine that was not idle). Random rollbacks,
 partitions and commands passed 300 seeds of `all_directories_agree_with_the_catalog_after_random_losses`.
 
 ## Corrections after a second reading
@@ -54,3 +56,7 @@ partitions and commands passed 300 seeds of `all_directories_agree_with_the_cata
   the catalog enters the lost move as running and cancels it in the usual way.
 - A lost `addRegion` frees its id. Refusing new regions until every directory has answered would block the replacement of a
   region that is gone. Instead, a topology of a later history may replace the last region, whose own nodes then exit.
+- A lost switch looked like two databases with one name, so the name kept the dropped one. The merge now asks whether the
+  lost history had created the catalog's database, and if so takes the new route as its replacement.
+- The merge tests never had an unreachable directory: the model resent the stopped leader's pushes across the new
+  partition. A regression test that passed without its fix showed this.

@@ -7,7 +7,7 @@ use super::tasks::{Step, Task};
 use super::waiters::Outcome;
 use hearthdb_base::DatabaseId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{DatabaseLocation, Reply, build_recovered_name, split_id};
+use hearthdb_protocol::catalog::{DatabaseLocation, Reply, build_recovered_name};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::service::LeaderContext;
 
@@ -28,8 +28,7 @@ impl Catalog {
             }
         }
         let Some(database) = database.filter(|_| !matches!(task, Some(Task { step: Step::Drop, .. }))) else {
-            let (history_number, offset) = split_id(id.0);
-            if task.is_none() && self.state.metadata.history.has_lost_name_change(history_number, offset) {
+            if task.is_none() && !self.state.metadata.history.has_created_database(id) {
                 let message = format!("the catalog has lost the creation of database {name:?}");
                 return Ok(Outcome::from_refusal(build_refusal(ErrorCode::NamespaceNotFound, message)));
             }

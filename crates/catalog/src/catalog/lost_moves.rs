@@ -9,7 +9,7 @@ use super::state::Blocked;
 use super::tasks::Step;
 use super::{Catalog, Work};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{Entry, EntryKey, Route, split_id};
+use hearthdb_protocol::catalog::{Entry, EntryKey, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{
     LifecycleOperation, LifecycleRequest, LifecycleResponse, UnusedCopy, UnusedCopyKind,
@@ -108,10 +108,9 @@ impl Catalog {
                 return Err(Blocked::Temporarily(format!("database {name:?} has an operation in progress")));
             }
             let database = self.read_database(context, name)?.filter(|database| database.route.database == id);
-            let (history_number, offset) = split_id(id.0);
             match database {
                 Some(database) => self.end_lost_move(shard, copy, database),
-                None if self.state.metadata.history.has_lost_name_change(history_number, offset) => {}
+                None if !self.state.metadata.history.has_created_database(id) => {}
                 None => self.delete_unused_copy(shard, copy),
             }
         }

@@ -20,6 +20,7 @@ use hearthdb_protocol::service::LeaderContext;
 use hearthdb_protocol::topology::NodeDescriptor;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -58,14 +59,18 @@ impl RegionLink {
         let DirectoryPosition { history: tag, sequences, highest_sequences } = position;
         self.is_in_current_history = tag.number == applied.history.get_number();
         self.sequences = if self.is_in_current_history { sequences } else { FeedSequences::default() };
-        let is_diverged = |history: &&History| {
+        let is_diverged = |history: &Arc<History>| {
             tag.number < applied.history.get_number() && !applied.history.continues(history, highest_sequences)
         };
-        let Some(history) = tag.history.as_deref().filter(is_diverged) else { return self.salvage = None };
-        if self.salvage.as_ref().is_none_or(|old| (old.history_number, old.end_sequences) != (tag.number, sequences)) {
-            let fork_sequences = applied.history.find_common_prefix(history);
+        let Some(history) = tag.history.filter(is_diverged) else { return self.salvage = None };
+        if self
+            .salvage
+            .as_ref()
+            .is_none_or(|old| (old.history.get_number(), old.end_sequences) != (tag.number, sequences))
+        {
+            let fork_sequences = applied.history.find_common_prefix(&history);
             tracing::warn!(region = region.0, ?fork_sequences, ?sequences, "a directory has diverged from the catalog");
-            self.salvage = Some(Salvage::new(tag.number, fork_sequences.unwrap_or(sequences), sequences));
+            self.salvage = Some(Salvage::new(history, fork_sequences.unwrap_or(sequences), sequences));
         }
     }
 }
@@ -153,7 +158,7 @@ impl Regions {
                 sequences: applied.get_sequences(),
                 trim_sequences,
                 clock: CatalogClock { position: command_position, generation: applied.generation },
-                salvaged_position: salvage.map(|salvage| (salvage.history_number, salvage.end_sequences)),
+                salvaged_position: salvage.map(|salvage| (salvage.history.get_number(), salvage.end_sequences)),
             };
             let request = Request::Directory(DirectoryRequest::Push(Box::new(push)));
             let call = context.start_call(ShardId::for_directory(region.id), request, CALL_TIMEOUT);

@@ -5,10 +5,10 @@
 //!
 //! | Lost change | Effect |
 //! | --- | --- |
-//! | A revocation | Repeated, unless the user was created after the loss |
+//! | A revocation | Repeated, unless the user was created or revoked after the loss |
 //! | A new user or role | None: a `dropUser` since the loss has reported that the user does not exist |
 //! | A new database | Gets its name back, or `build_recovered_name` if another database has the name |
-//! | A move or drop | Repeated, because the data shards have carried it out |
+//! | A move, drop or switch | Repeated, because the data shards have carried it out |
 //! | A schema version | Superseded by a higher version, because databases may have adopted it |
 
 use super::commands::Failure;
@@ -18,12 +18,13 @@ use super::{Catalog, Work};
 use crate::rows::decode_value;
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_protocol::catalog::{
-    Change, DirectoryRequest, DirectoryResponse, Entry, EntryKey, Feed, FeedSequences, Route, STAGED_NAME_PREFIX,
-    STAGING_LEASE, Schema, StagedName, User, build_recovered_name, split_id,
+    Change, DirectoryRequest, DirectoryResponse, Entry, EntryKey, Feed, FeedSequences, History, Route,
+    STAGED_NAME_PREFIX, STAGING_LEASE, Schema, StagedName, User, build_recovered_name, split_id,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::LeaderContext;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,7 +32,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHANGES_PER_CALL: usize = 1024;
 
 pub struct Salvage {
-    pub history_number: u64,
+    /// The directory's history.
+    pub history: Arc<History>,
     /// The changes up to these have been read, or are not lost.
     read_sequences: FeedSequences,
     pub end_sequences: FeedSequences,
@@ -44,9 +46,9 @@ pub struct Salvage {
 }
 
 impl Salvage {
-    pub fn new(history_number: u64, fork_sequences: FeedSequences, end_sequences: FeedSequences) -> Self {
+    pub fn new(history: Arc<History>, fork_sequences: FeedSequences, end_sequences: FeedSequences) -> Self {
         Self {
-            history_number,
+            history,
             read_sequences: fork_sequences,
             end_sequences,
             call: None,
@@ -92,7 +94,7 @@ impl Catalog {
             if !salvage.changes.is_empty() {
                 merging_regions.extend((!std::mem::replace(&mut salvage.is_merging, true)).then_some(region));
             } else if let Some(feed) = salvage.find_unread_feed().filter(|_| salvage.call.is_none()) {
-                let (history_number, after_sequence) = (salvage.history_number, salvage.read_sequences[feed]);
+                let (history_number, after_sequence) = (salvage.history.get_number(), salvage.read_sequences[feed]);
                 let request = Request::Directory(DirectoryRequest::ReadFeed { history_number, feed, after_sequence });
                 salvage.call = Some((context.start_call(ShardId::for_directory(region), request, READ_TIMEOUT), feed));
             }
@@ -108,8 +110,8 @@ impl Catalog {
         for _ in 0..MAX_CHANGES_PER_CALL {
             let Some(salvage) = self.regions.get_salvage(region) else { return Ok(()) };
             let Some(change) = salvage.changes.front().cloned() else { break };
-            let history_number = salvage.history_number;
-            match self.merge_lost_change(context, history_number, &change) {
+            let lost_history = salvage.history.clone();
+            match self.merge_lost_change(context, &lost_history, &change) {
                 Err(Failure::Blocked(blocked)) => return Err(blocked),
                 Err(Failure::Refused(refusal)) => {
                     tracing::error!(key = ?change.key, reason = refusal.message, "cannot repeat a lost change");
@@ -127,12 +129,14 @@ impl Catalog {
     fn merge_lost_change(
         &mut self,
         context: &mut dyn LeaderContext,
-        history_number: u64,
+        lost_history: &History,
         change: &Change,
     ) -> Result<(), Failure> {
-        let existed_before_loss = |id: u64| split_id(id).0 <= history_number;
+        let can_have_been_dropped = |route: &Route| {
+            lost_history.has_created_database(route.database) && self.tasks.find_task(route.database).is_none()
+        };
         match (&change.key, &change.entry, self.state.read_entry(context, &change.key)?) {
-            (_, None, Some(Entry::User(user))) if existed_before_loss(user.id.0) => {
+            (_, None, Some(Entry::User(user))) if split_id(user.id.0).0 <= lost_history.get_number() => {
                 self.replace_user(&user, None)?;
                 tracing::warn!(user = ?user.name, "repeated a dropUser that the catalog had lost");
             }
@@ -157,10 +161,15 @@ impl Catalog {
                 tracing::warn!(?key, version = schema.version, "published a schema again because of a lost version");
                 self.state.publish_entry(key.clone(), Some(Entry::Schema(schema)));
             }
-            (EntryKey::Route(name), None, Some(Entry::Route(route)))
-                if existed_before_loss(route.database.0) && self.tasks.find_task(route.database).is_none() =>
+            (EntryKey::Route(name), None, Some(Entry::Route(route))) if can_have_been_dropped(&route) => {
+                self.forget_database(context, name)?;
+            }
+            // A switch drops the live database and replaces its route in one change.
+            (EntryKey::Route(name), Some(Entry::Route(lost)), Some(Entry::Route(route)))
+                if route.database < lost.database && can_have_been_dropped(&route) =>
             {
                 self.forget_database(context, name)?;
+                self.merge_lost_route(context, name, lost, None)?;
             }
             (EntryKey::Route(name), Some(Entry::Route(lost)), entry) => {
                 self.merge_lost_route(context, name, lost, entry.and_then(Entry::into_route))?;

@@ -17,7 +17,7 @@ fn list_names(cluster: &mut Cluster) -> Vec<String> {
 }
 
 /// Also waits until the leader's calls have timed out. The model resends them until then, which would reveal lost changes.
-fn stop_catalog(cluster: &mut Cluster) {
+pub fn stop_catalog(cluster: &mut Cluster) {
     cluster.stop_leader(ShardId::CATALOG);
     cluster.run_for_ms(11_000);
 }

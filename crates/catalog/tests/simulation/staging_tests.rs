@@ -1,6 +1,7 @@
 //! Staged databases, and their switch to the final name.
 
 use crate::cluster::Cluster;
+use crate::recovery_tests::stop_catalog;
 use crate::requests::{build_create, build_drop, build_move};
 use hearthdb_base::ShardId;
 use hearthdb_catalog::{DirectoryEvent, RefreshReason};
@@ -105,4 +106,30 @@ fn a_front_replaces_a_cached_route_that_has_a_higher_id() {
     let event = cluster.run_request(2, |client, _| client.refresh_route("journal", &old_route, RefreshReason::NotHere));
     let DirectoryEvent::RouteResolved { result, .. } = event else { panic!() };
     assert_eq!(result, Ok(Some(staged.route)));
+}
+
+#[test]
+fn a_switch_that_only_an_unreachable_directory_holds_is_repeated() {
+    for is_staging_lost in [false, true] {
+        let mut cluster = Cluster::new(3, 1);
+        cluster.run_command(1, build_create("journal", 3)).unwrap();
+        let early_staged = (!is_staging_lost).then(|| stage_database(&mut cluster, "journal"));
+        cluster.run_for_ms(1000);
+        let surviving_index = cluster.get_applied_index(ShardId::CATALOG);
+        cluster.isolated_regions.extend([0, 3]);
+        let staged = early_staged.unwrap_or_else(|| {
+            let Ok(Reply::Database(staged)) = cluster.run_command(3, build_stage("journal", true)) else { panic!() };
+            *staged
+        });
+        cluster.run_command(3, build_commit(&staged)).unwrap();
+        stop_catalog(&mut cluster);
+        cluster.isolated_regions.remove(&0);
+        cluster.roll_back(ShardId::CATALOG, surviving_index);
+        cluster.run_for_ms(5000);
+
+        cluster.isolated_regions.clear();
+        cluster.run_for_ms(70_000);
+        let [live] = &cluster.check_converged()[..] else { panic!("expected one database") };
+        assert_eq!((&*live.name, &live.route), ("journal", &staged.route));
+    }
 }

@@ -5,6 +5,7 @@
 //! starts with the number. So nothing repeats, even if the catalog's own disks go back in time.
 
 use super::{Feed, FeedSequences, PerFeed};
+use hearthdb_base::DatabaseId;
 use serde::{Deserialize, Serialize};
 
 /// An identifier is a history's number followed by a counter of this many bits.
@@ -68,12 +69,13 @@ impl History {
         Feed::ALL.into_iter().all(|feed| sequences[feed] <= prefix[feed])
     }
 
-    /// Returns whether this history is known to lack change `offset` of those that history `number` added to the names
-    /// feed. Histories that are older than the retained ones count as complete.
-    pub fn has_lost_name_change(&self, number: u64, offset: u64) -> bool {
+    /// Returns whether this history has the creation of `database`, whose counter is its offset among the changes that
+    /// its own history added to the names feed. Histories that are older than the retained ones count as complete.
+    pub fn has_created_database(&self, database: DatabaseId) -> bool {
+        let (number, offset) = split_id(database.0);
         match self.iterate_starts().find(|start| start.number == number) {
-            Some(start) => start.sequences.names + offset > self.find_end(number).names,
-            None => self.iterate_starts().any(|start| start.number < number),
+            Some(start) => start.sequences.names + offset <= self.find_end(number).names,
+            None => self.iterate_starts().all(|start| start.number > number),
         }
     }
 
@@ -115,7 +117,8 @@ mod tests {
             assert!(!history.continues(&other, build_sequences(expected_prefix + 1)));
         }
         let lost_changes = [(1, 15), (1, 16), (3, 1), (5, 25), (5, 26), (6, 1000), (7, 1)];
-        let results = lost_changes.map(|(number, offset)| history.has_lost_name_change(number, offset));
+        let results = lost_changes
+            .map(|(number, offset)| !history.has_created_database(DatabaseId(number << COUNTER_BITS | offset)));
         assert_eq!(results, [false, true, true, false, true, false, true]);
     }
 
