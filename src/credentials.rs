@@ -9,7 +9,8 @@ use std::path::PathBuf;
 pub enum CredentialsCommand {
     /// Write a random cluster secret or password to a new file with mode 0600
     GenerateSecret { file: PathBuf },
-    /// Write NAME.crt and NAME.key, signed by the authority in --dir, which is created if it is missing
+    /// Write NAME.crt and NAME.key, signed by the authority in --dir, which is created if it is missing.
+    /// Repeating a NAME replaces its files
     GenerateCertificate {
         #[arg(value_parser = crate::config::parse_name)]
         name: String,
@@ -29,7 +30,11 @@ pub fn run_command(command: CredentialsCommand) -> anyhow::Result<()> {
             Secret::load_or_create(&file)?;
         }
         CredentialsCommand::GenerateCertificate { name, dir, hosts } => {
+            let is_renewal = dir.join(format!("{name}.crt")).exists();
             print!("[tls]\n{}", toml::to_string(&issue_certificate(&dir, &name, &hosts)?)?);
+            if is_renewal {
+                eprintln!("warning: replaced the existing {name}.crt and {name}.key in {}", dir.display());
+            }
         }
     }
     Ok(())

@@ -1,15 +1,17 @@
 """The manual's examples run, and the files, sections, flags, metrics and tests that it names exist."""
 
+import contextlib
 import functools
 import os
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Cluster, run_hearthdb
+from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Cluster, reserve_ports, run_hearthdb, wait_until
 
 PAGES = {
     str(path.relative_to(REPOSITORY_DIRECTORY)): path.read_text()
@@ -27,11 +29,12 @@ def read_sources(*patterns: str) -> str:
 
 
 @pytest.mark.parametrize("page", ["README.md", *(f"docs/{topic}.md" for topic in USER_TOPICS)])
-def test_run_examples(private_cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, page: str) -> None:
+def test_run_examples_twice(cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, page: str) -> None:
+    """All pages use one cluster, as a reader does."""
     (tmp_path / "hearthdb").symlink_to(BINARY_PATH)
-    (tmp_path / "data").symlink_to(private_cluster.directory)
+    (tmp_path / "data").symlink_to(cluster.directory)
     (tmp_path / "node_modules").symlink_to(REPOSITORY_DIRECTORY / "node_modules")
-    monkeypatch.setenv("HEARTHDB_URI", private_cluster.get_uri())
+    monkeypatch.setenv("HEARTHDB_URI", cluster.get_uri())
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     interpreters = {
         "sh": ["bash", "-euxo", "pipefail", "-c"],
@@ -43,8 +46,51 @@ def test_run_examples(private_cluster: Cluster, tmp_path: Path, monkeypatch: pyt
         if language in interpreters:
             programs[language] = programs.get(language, "") + code
     assert programs
-    for language, program in programs.items():
+    for language, program in [*programs.items()] * 2:
         subprocess.run([*interpreters[language], program], cwd=tmp_path, check=True)
+        if "cluster restart" in program:
+            cluster.wait_for_replicas("eu-west")
+
+
+def test_follow_deployment_steps(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Runs the commands of "First start" for every node, with a directory and a loopback port in place of a machine."""
+    section = PAGES["docs/deployment.md"].partition("## First start")[2].partition("\n## ")[0]
+    generation, start, check = (code.splitlines() for _, code in CODE_BLOCK_PATTERN.findall(section))
+    (tmp_path / "hearthdb").symlink_to(BINARY_PATH)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.chdir(tmp_path)
+    configuration = (REPOSITORY_DIRECTORY / "packaging/hearthdb.toml").read_text()
+    addresses = dict(re.findall(r'name = "([\w-]+)", .*address = "([^"]+)"', configuration))
+    addresses["us-east-front-0"] = "0.0.0.0:27017"
+
+    with reserve_ports() as base_port, contextlib.ExitStack() as cleanup:
+        # Each node also listens on the next port.
+        ports = {name: base_port + 2 * index for index, name in enumerate(addresses)}
+
+        def localize_text(text: str) -> str:
+            for name, address in addresses.items():
+                text = text.replace(address, f"127.0.0.1:{ports[name]}")
+            return re.sub(r"[\w.-]+\.example\.com", "127.0.0.1", text).replace(":27017", f":{ports['us-east-front-0']}")
+
+        def select_command(lines: list[str], name: str) -> str:
+            role = name.split("-")[2]
+            (line,) = (line for line in lines if f"-{role}-0" in line or f"hearthdb {role} " in line)
+            return localize_text(line.replace(f"us-east-{role}-0", name))
+
+        subprocess.run("&&".join(line for line in generation if "generate-secret" in line), shell=True, check=True)
+        for name in addresses:
+            subprocess.run(select_command(generation, name), shell=True, check=True)
+            Path(name).mkdir()
+            Path(name, "hearthdb.toml").write_text(localize_text(configuration))
+            for path in ["cluster.secret", "certificates/ca.pem", *["root.password"] * ("catalog" in name)]:
+                shutil.copy(path, name)
+            for extension in ("crt", "key"):
+                shutil.copy(f"certificates/{name}.{extension}", f"{name}/node.{extension}")
+            command = re.sub("/(etc|var/lib)/hearthdb", name, select_command(start, name))
+            process = cleanup.enter_context(subprocess.Popen([*command.split(), "--threads", "1"]))
+            cleanup.callback(process.kill)
+        check_command = ["bash", "-ec", localize_text("\n".join(check))]
+        wait_until(lambda: subprocess.run(check_command).returncode == 0, "`status --check` succeeds", interval_s=0.5)
 
 
 def list_anchors(path: Path) -> list[str]:
@@ -86,8 +132,18 @@ def test_define_documented_metrics() -> None:
     assert [name for name in names if f'"hearthdb_{name}"' not in sources] == []
 
 
+def test_list_all_configuration_keys() -> None:
+    sources = read_sources("src/config/mod.rs", "crates/*/src/settings.rs", "crates/protocol/src/limits.rs")
+    structs = "".join(re.findall(r"(?s)deny_unknown_fields\)\]\npub struct .*?\n}", sources))
+    keys = re.findall(r"(?<!skip\)\]\n)    pub (\w+):", structs)
+    assert "max_open_files" in keys
+    assert [key for key in keys if not re.search(rf"[`.\[]{key}[`\]]", PAGES["docs/configuration.md"])] == []
+
+
 def test_define_tests_of_guarantees() -> None:
     sources = read_sources("tests/test_*.py")
     names = re.findall(r"\b(test_\w+)`", PAGES["docs/guarantees.md"])
     assert names
     assert [name for name in names if f"def {name}(" not in sources] == []
+    file_names = re.findall(r"`(test_\w+\.py)", PAGES["docs/guarantees.md"])
+    assert [name for name in file_names if not (REPOSITORY_DIRECTORY / "tests" / name).exists()] == []
