@@ -14,7 +14,7 @@ without reading the implementation, and sees only what stock PyMongo clients see
 | Docs | Strict serializability, with predicates, indexes, cursors and aborted readers; survival of any number of crashes and a minority of bad disks; exactly once through any front; true "not written" errors; only documented errors; only retryable errors from moves and elections; queued moves complete; one home after concurrent creates; dropped data stays gone; names, revocations and schemas apply at once without faults; schemas within 8 s; local refusal after 8 s and immediate refusal after 10 s; transactions without the catalog; recovery without an operator |
 
 Not checked here, and left to the other tests: confinement by roles, the last root user, `cancelMove`, deletion of a
-move's unused copy, unique indexes, size and duration limits, full disks, the quorum override, adding a region, that a
+move's unused copy, unique indexes, size and duration limits, full disks, erasure, isolation between tenants, adding a region, that a
 rolling restart aborts no transaction, the errors of control commands without a catalog, and outcomes older than about
 10 s. Process kills cannot show a missing sync.
 
@@ -98,9 +98,45 @@ out the first run, the runs with planted bugs, the overload experiments and the 
 
 ## Two corrections that weakened the check
 
-A later review of the diffs found these. Both are open.
+A later review of the diffs found these. Both are closed.
 
-- `is_outcome_query` accepts a successful commit retry after a role removal even if the first attempt had no reply. That
-  could hide a commit that was first applied after the limit.
-- Clients slow down by up to 8 times while the machine stalls. That lowers contention, can understate write pauses, and
-  is not shown in the report.
+- A successful commit retry after a role removal was accepted even if the first attempt had no reply, which could hide a
+  commit that was first applied after the limit. Now `root` must have seen the write before the retry is sent.
+- Clients slowed down by up to 8 times during stalls, unreported. Now the report gives their pace (62% of nominal on two
+  cores), the probes of the write pause never slow down, and `--max-slowdown 1` turns it off.
+
+## Load, five features and lost quorums
+
+The check gained the load generator, clients for expiry, timestamps, large commits, restores and timed-out drops, two
+faults, and a lossy mode. That mode has clients of its own, because a loss of commits violates most other promises. Its
+phases are sequential, so the record says exactly which writes the survivors lack.
+
+Release 0.1.0 (`f3f6b10`) served as the planted bug. In 256 s it gave 116 violations of expiry, 78 of timestamps, 206 of
+restores and 45 late drops, and a replaced store did not recover. In the lossy mode, new users could not log in after the
+first override of the catalog. No real run has failed the checks of large commits, of foreign data or of two homes: only
+constructed records have.
+
+What failed:
+
+- **A mistake in the check.** A replacement store on another port never caught up, because leaders dial the configured
+  address for that. Now the old process runs behind a relay, and the replacement has the address.
+- **A mistake in the check.** Kills after a delay of up to 2 s hit 4 of 41 restores, which take 0.75 s. The delay now
+  follows the last restore's duration.
+- **The replacement of a paused store took 47 s to recover**, in one of two tries. Peers kept a connection to the old
+  process. Since `bb823c1`, six such faults took 12 to 25 s each, of which at least 10 s are the fault's own waits.
+- **Isolating two of five stores failed six trivial statements with 11601** (seed 25), as if they had taken down a
+  leader. Each shard had one failover. The check does not accept that code.
+
+The machine was shared, with a load average of up to 180. Rates are per region.
+
+| Commit | Replicas | Options | Seconds (stalled) | Faults | Operations | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `3ec55f2` | 3 | The default | 84 (0) | 10 | 39,952 | Kept |
+| `3ec55f2` | 3 | The default on 2 cores | 82 (10) | 7 | 21,771 | Kept |
+| `3ec55f2` | 3 | Seed 21, 70% of saturation on 8 cores: 1,401 to 1,745/s | 130 (7) | 7 | 55,922 | Kept |
+| `3ec55f2` | 3 | Seed 22, 70% on 6 cores that others then overloaded: under a third of the offered load committed | 271 (113) | 10 | 79,770 | Kept |
+| `3ec55f2` | 5 | Seed 23, 300/s | 342 (140) | 17 | 109,209 | Kept |
+| `3ec55f2` | 5 | Lossy, seed 3, 100/s | 216 | 7 | 3,069 steps | Kept |
+| `bb823c1` | 3 | Seed 24, 200/s, small buffers | 468 (160) | 30 | 152,515 | Kept |
+| `bb823c1` | 5 | Seed 25, 100/s, the two new faults and `overlapping` | 371 (73) | 17 | 89,979 | The 11601 above |
+| `bb823c1` | 3 | Lossy, seed 26, 421/s | 424 | 12 | 5,258 steps | Kept |
