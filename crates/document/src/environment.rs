@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 
 use crate::comparison::compare_metered;
-use crate::key_encoding::{KeyBuffer, append_key_metered};
+use crate::key_encoding::{KeyBuffer, append_integer_key, append_key_metered};
 use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value};
 
 /// Work is reported to the meter once this much has accumulated.
@@ -76,6 +76,7 @@ pub struct Environment<'a> {
 }
 
 impl<'a> Environment<'a> {
+    #[inline]
     pub fn new(
         now_ms: i64,
         random_seed: u64,
@@ -103,6 +104,7 @@ impl<'a> Environment<'a> {
     }
 
     /// Allows updates that generate timestamps.
+    #[inline]
     pub fn with_timestamp_source(self, source: &'a dyn Fn() -> Result<u64>) -> Self {
         Self { timestamp_source: Some(source), ..self }
     }
@@ -178,6 +180,7 @@ impl<'a> Environment<'a> {
     }
 
     /// Returns whether a specification that was parsed since the last call uses the current time.
+    #[inline]
     pub fn take_clock_dependency(&self) -> bool {
         self.has_clock_dependency.take()
     }
@@ -264,6 +267,7 @@ impl<'a> Environment<'a> {
         self.used_memory_bytes.get()
     }
 
+    #[inline]
     pub fn create_reservation(&self) -> MemoryReservation<'_> {
         MemoryReservation { environment: self, size_bytes: 0 }
     }
@@ -318,6 +322,7 @@ impl MemoryReservation<'_> {
 }
 
 impl Drop for MemoryReservation<'_> {
+    #[inline]
     fn drop(&mut self) {
         self.shrink(self.size_bytes);
     }
@@ -394,6 +399,10 @@ impl<'a> Scope<'a> {
     /// Like `key_encoding::append_key`, with the scope's collation.
     #[inline]
     pub fn append_key(&self, key: &mut KeyBuffer, value: Value<'_>, is_descending: bool) -> Result<()> {
+        if let Some(number) = value.as_integer() {
+            append_integer_key(key, number, is_descending);
+            return self.environment.charge_work(15);
+        }
         append_key_metered(key, value, is_descending, self.collation, &|value, name_bytes, key_bytes| {
             self.environment.charge_work(name_bytes)?;
             self.charge_scalar(value, key_bytes + name_bytes)

@@ -144,6 +144,20 @@ fn append_string(key: &mut KeyBuffer, mut text: &[u8]) {
     key.push(0);
 }
 
+/// Equals `append_key` of an integer, the most common key, in far fewer instructions.
+#[inline]
+pub(crate) fn append_integer_key(key: &mut KeyBuffer, number: i64, is_descending: bool) {
+    if number == i64::MIN {
+        return append_key(key, number.into(), is_descending, None);
+    }
+    let doubled = number.unsigned_abs() << 1;
+    let length = 8 - (doubled.leading_zeros() / 8) as u8;
+    let tag = if number < 0 { ZERO_TAG - length } else { ZERO_TAG + length };
+    key.push(if is_descending { !tag } else { tag });
+    let magnitude = if (number < 0) == is_descending { doubled } else { !doubled };
+    (0..length).rev().for_each(|index| key.push((magnitude >> (8 * index)) as u8));
+}
+
 fn append_number(key: &mut KeyBuffer, value: Value<'_>) {
     // The integer part saturates at `u64::MAX`.
     let (is_negative, (integer, has_fraction)) = match value {
@@ -197,4 +211,22 @@ fn append_magnitude(key: &mut KeyBuffer, value: Value<'_>) {
 pub fn decode_date(key: &[u8], is_descending: bool) -> Option<i64> {
     let [tag, payload @ ..] = key.first_chunk::<9>()?.map(|byte| if is_descending { !byte } else { byte });
     (tag == encode_key(Value::Date(0), None)[0]).then(|| i64::from_be_bytes(payload) ^ i64::MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encode_integers_alike_on_both_paths() {
+        let numbers = (0..64).flat_map(|shift| [-1, 0, 1].map(|offset| (1i64 << shift).wrapping_add(offset)));
+        for number in numbers.flat_map(|number| [number, number.wrapping_neg()]) {
+            for is_descending in [false, true] {
+                let (mut key, mut expected_key) = (KeyBuffer::new(), KeyBuffer::new());
+                append_integer_key(&mut key, number, is_descending);
+                append_key(&mut expected_key, number.into(), is_descending, None);
+                assert_eq!(key, expected_key, "number={number}");
+            }
+        }
+    }
 }

@@ -75,7 +75,11 @@ impl Environment<'_> {
             merged.clear();
             run_length *= 2;
         }
-        // Follows each cycle of the permutation.
+        self.apply_permutation(items, order)
+    }
+
+    /// Moves the item at `order[index]` to `index`, by following each cycle of the permutation.
+    pub(crate) fn apply_permutation<T>(&self, items: &mut [T], mut order: Vec<u32>) -> Result<()> {
         for start in 0..items.len() {
             let mut index = start;
             loop {

@@ -88,6 +88,13 @@ impl<'a> Document<'a> {
         self.iter_elements().find(|element| element.name == name).map_or(Value::Missing, Element::get_value)
     }
 
+    /// Returns the name of the first field, or an empty one.
+    #[inline]
+    pub fn get_first_name(self) -> &'a [u8] {
+        let rest = self.0.get(5..).unwrap_or_default();
+        &rest[..find_terminator(rest).unwrap_or(0)]
+    }
+
     /// Returns the document's field if it has exactly one.
     pub fn get_only_field(self) -> Option<(&'a str, Value<'a>)> {
         let mut fields = self.iter_named();
@@ -120,6 +127,32 @@ pub(crate) fn iter_elements(bytes: &[u8]) -> impl Iterator<Item = Element<'_>> {
     Elements(bytes)
 }
 
+/// Marks a size to which the length at the start of the value is added.
+const HAS_LENGTH: u8 = 0x80;
+/// Stands for two null-terminated strings.
+const REGEX_SIZE: u8 = 0xFF;
+/// The size of a value by element type. A lookup is cheaper than the indirect jump of a `match`.
+static VALUE_SIZES: [u8; 256] = {
+    let (mut sizes, mut element_type) = ([0; 256], 0);
+    while element_type < sizes.len() {
+        sizes[element_type] = match element_type {
+            0x01 | 0x09 | 0x11 | 0x12 => 8,
+            0x02 | 0x0D | 0x0E => HAS_LENGTH + 4,
+            0x03 | 0x04 | 0x0F => HAS_LENGTH,
+            0x05 => HAS_LENGTH + 5,
+            0x07 => 12,
+            0x08 => 1,
+            0x0B => REGEX_SIZE,
+            0x0C => HAS_LENGTH + 16,
+            0x10 => 4,
+            0x13 => 16,
+            _ => 0,
+        };
+        element_type += 1;
+    }
+    sizes
+};
+
 #[derive(Clone)]
 struct Elements<'a>(&'a [u8]);
 
@@ -132,18 +165,10 @@ impl<'a> Iterator for Elements<'a> {
         let name_length = find_terminator(rest)?;
         let value = &rest[name_length + 1..];
         let read_length = || value.first_chunk().map(|bytes| u32::from_le_bytes(*bytes) as usize);
-        let value_size = match element_type {
-            0x01 | 0x09 | 0x11 | 0x12 => 8,
-            0x02 | 0x0D | 0x0E => 4 + read_length()?,
-            0x03 | 0x04 | 0x0F => read_length()?,
-            0x05 => 5 + read_length()?,
-            0x07 => 12,
-            0x08 => 1,
-            0x0B => value.split_inclusive(|&byte| byte == 0).take(2).map(<[u8]>::len).sum(),
-            0x0C => 16 + read_length()?,
-            0x10 => 4,
-            0x13 => 16,
-            _ => 0,
+        let value_size = match VALUE_SIZES[usize::from(element_type)] {
+            size @ ..HAS_LENGTH => usize::from(size),
+            REGEX_SIZE => value.split_inclusive(|&byte| byte == 0).take(2).map(<[u8]>::len).sum(),
+            size => usize::from(size - HAS_LENGTH) + read_length()?,
         };
         let (bytes, remaining) = self.0.split_at_checked(name_length + 2 + value_size)?;
         self.0 = remaining;

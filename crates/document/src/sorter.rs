@@ -1,5 +1,7 @@
 //! Stable in-memory sorts by encoded key, for documents and for the elements of arrays.
 
+use std::cmp::Ordering;
+
 use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
 use crate::path::get_nested_element;
 use crate::{Environment, KeyPattern, MemoryReservation, Result, Scope, Value, measure_key_comparison};
@@ -35,8 +37,21 @@ impl<'a, T> Sorter<'a, T> {
     }
 
     fn sort_and_truncate(&mut self) -> Result<()> {
-        let measure_entry = |entry: &(KeyBuffer, T, usize)| measure_key_comparison(&entry.0);
-        self.environment.sort_items(&mut self.entries, measure_entry, |left, right| left.0.cmp(&right.0))?;
+        let (environment, mut memory) = (self.environment, self.environment.create_reservation());
+        memory.grow((size_of::<AbbreviatedKey>() + size_of::<u32>()) * self.entries.len())?;
+        environment.charge_work(5 * self.entries.len())?;
+        let mut keys: Vec<_> =
+            self.entries.iter().zip(0..).map(|(entry, index)| AbbreviatedKey::new(&entry.0, index)).collect();
+        let get_full_key = |key: &AbbreviatedKey| &self.entries[key.get_index() as usize].0;
+        environment.sort_items(
+            &mut keys,
+            |key| measure_key_comparison(if key.is_truncated() { get_full_key(key) } else { &[] }),
+            |left, right| match left.get_prefix().cmp(&right.get_prefix()) {
+                Ordering::Equal if left.is_truncated() => get_full_key(left).cmp(get_full_key(right)),
+                ordering => ordering,
+            },
+        )?;
+        environment.apply_permutation(&mut self.entries, keys.iter().map(AbbreviatedKey::get_index).collect())?;
         let kept_count = self.limit.min(self.entries.len());
         self.memory.shrink(self.entries.drain(kept_count..).map(|entry| entry.2).sum());
         Ok(())
@@ -50,6 +65,38 @@ impl<'a, T> Sorter<'a, T> {
             memory.shrink(size_bytes - size_of::<(KeyBuffer, T, usize)>());
             item
         }))
+    }
+}
+
+/// A key's first bytes, its length and its entry's index. A sort moves and compares these much faster than entries.
+struct AbbreviatedKey(u128);
+
+impl AbbreviatedKey {
+    const PREFIX_BYTES: usize = 11;
+
+    #[inline]
+    fn new(key: &[u8], index: u32) -> Self {
+        let (mut bytes, length) = ([0; 16], key.len().min(Self::PREFIX_BYTES));
+        bytes[..length].copy_from_slice(&key[..length]);
+        // The length orders keys that differ only in trailing zeros.
+        bytes[Self::PREFIX_BYTES] = key.len().min(Self::PREFIX_BYTES + 1) as u8;
+        Self(u128::from_be_bytes(bytes) | u128::from(index))
+    }
+
+    /// Prefixes that differ have the order of their keys.
+    #[inline]
+    fn get_prefix(&self) -> u128 {
+        self.0 >> u32::BITS
+    }
+
+    #[inline]
+    fn is_truncated(&self) -> bool {
+        usize::from(self.get_prefix() as u8) > Self::PREFIX_BYTES
+    }
+
+    #[inline]
+    fn get_index(&self) -> u32 {
+        self.0 as u32
     }
 }
 
@@ -92,5 +139,30 @@ impl<'a> ElementOrder<'a> {
             sorter.push(key, value, 0)?;
         }
         sorter.into_sorted()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn sort_stably_by_keys_of_any_length() {
+        let (cache, random) = (Default::default(), &mut SmallRng::seed_from_u64(1));
+        let environment = Environment::new(0, 0, usize::MAX, &cache, &|_| Ok(()));
+        for (item_count, limit) in [(0, 1), (100, usize::MAX), (3000, 40), (3000, usize::MAX)] {
+            let mut generate_key =
+                || (0..random.random_range(0..15)).map(|_| random.random_ratio(1, 8).into()).collect();
+            let keys: Vec<KeyBuffer> = (0..item_count).map(|_| generate_key()).collect();
+            let mut sorter = Sorter::new(&environment, limit);
+            keys.iter().enumerate().for_each(|(index, key)| sorter.push(key.clone(), index, 0).unwrap());
+            let mut expected_indexes = Vec::from_iter(0..item_count);
+            expected_indexes.sort_by_key(|&index| &keys[index]);
+            expected_indexes.truncate(limit);
+            assert_eq!(Vec::from_iter(sorter.into_sorted().unwrap()), expected_indexes);
+        }
     }
 }

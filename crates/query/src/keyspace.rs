@@ -102,16 +102,19 @@ impl<'a> Keyspace<'a> {
         self.is_interrupted.get()
     }
 
-    #[inline]
+    #[inline(always)]
     fn call_access<T>(&self, call: impl FnOnce(&mut dyn KeyValueAccess) -> Result<T, Interrupt>) -> Result<T> {
         let result = if self.is_interrupted() { Err(Interrupt) } else { call(*self.access.borrow_mut()) };
-        result.map_err(|Interrupt| {
-            self.is_interrupted.set(true);
-            CommandError::new(ErrorCode::Interrupted, String::new())
-        })
+        result.map_err(|Interrupt| self.record_interrupt())
     }
 
-    #[inline]
+    #[cold]
+    fn record_interrupt(&self) -> CommandError {
+        self.is_interrupted.set(true);
+        CommandError::new(ErrorCode::Interrupted, String::new())
+    }
+
+    #[inline(always)]
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         self.call_access(|access| {
             let result = access.get(truncate_key(key));

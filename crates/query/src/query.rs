@@ -137,7 +137,7 @@ impl<'s, 'a> Source<'s, 'a> {
         self.statement.keyspace.report_plan(&PlanSummary { collection: self.collection, plan: &scan.plan });
     }
 
-    #[inline]
+    #[inline(always)]
     fn plan_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
         let plan = match self.collection {
             Some(collection) => {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, measure_heap_bytes};
 use hearthdb_document::path::split_path;
-use hearthdb_document::{Document, MemoryReservation, Result, Value, measure_key_comparison, to_text};
+use hearthdb_document::{Document, Element, MemoryReservation, Result, Value, measure_key_comparison, to_text};
 use smallvec::SmallVec;
 
 use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
@@ -47,20 +47,25 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
     /// Stores `document` with its `_id`, or a generated one, as the first field. Returns the stored document.
     pub fn insert_document(&self, document: Document<'_>) -> Result<Bytes> {
         self.statement.environment.prepare_copy(document.as_bytes().len())?;
-        let mut ids = document.iter_elements().enumerate().filter(|(_, element)| element.name == b"_id");
-        let stored: Bytes = match (ids.next(), ids.next()) {
-            (_, Some(_)) => fail!(BadValue, "a document cannot have more than one _id field"),
-            (Some((0, _)), _) => Bytes::copy_from_slice(document.as_bytes()),
-            (Some((_, id)), _) => document.copy_with_id(id.get_value()).into(),
-            (None, _) => document.copy_with_id(self.statement.environment.generate_object_id()).into(),
+        let (mut id, mut has_timestamp) = (None, false);
+        for element in document.iter_elements() {
+            has_timestamp |= element.bytes[0] == Value::Timestamp(0).get_element_type();
+            if element.name == b"_id" && id.replace(element).is_some() {
+                fail!(BadValue, "a document cannot have more than one _id field");
+            }
+        }
+        let id = id.map_or_else(|| self.statement.environment.generate_object_id(), Element::get_value);
+        let stored: Bytes = match document.get_first_name() {
+            b"_id" => Bytes::copy_from_slice(document.as_bytes()),
+            _ => document.copy_with_id(id).into(),
         };
-        match Document::new(&stored).get("_id") {
-            id @ (Value::Array(_) | Value::Regex(_) | Value::Undefined) => {
+        match id {
+            Value::Array(_) | Value::Regex(_) | Value::Undefined => {
                 fail!(InvalidIdField, "the '_id' value cannot be of type {}", id.get_type_name())
             }
-            id => check_id_names(id)?,
+            _ => check_id_names(id)?,
         }
-        let stored = self.replace_empty_timestamps(stored)?;
+        let stored = if has_timestamp { self.replace_empty_timestamps(stored)? } else { stored };
         self.write_document(None, Some(&stored))?;
         Ok(stored)
     }

@@ -261,3 +261,14 @@ fn count_current_date_as_a_modification_within_one_millisecond() {
         assert_eq!(reply.get_i32("nModified").unwrap(), 1);
     }
 }
+
+#[test]
+fn match_caseless_letters_whose_other_case_is_not_ascii() {
+    let mut database =
+        create_items(["\u{212A}\u{17F}", "KS", "\u{C9}x", "x"].into_iter().map(|text| doc! { "text": text }));
+    for (pattern, expected_count) in
+        [("(?i)ks", 2), ("(?i)k.*", 2), ("(?i).+s", 2), ("(?i)éX", 1), ("x(*ACCEPT)y", 2), ("(?<=É)x", 1)]
+    {
+        assert_eq!(count_matches(&mut database, pattern), Ok(expected_count), "{pattern}");
+    }
+}

@@ -86,6 +86,9 @@ impl Regex {
     }
 
     pub(crate) fn is_match(&self, text: &[u8], environment: &Environment<'_>) -> Result<bool> {
+        if self.program.as_ref().is_some_and(|program| program.lacks_required_byte(text)) {
+            return environment.charge_work(20 + text.len() / 16).map(|()| false);
+        }
         // `memcmp` on the dangling pointer of an empty vector is slower than most matches.
         let has_prefix = self.literal_prefix.is_empty() || text.starts_with(&self.literal_prefix);
         Ok(has_prefix && self.find_match((to_text(text), 0), false, environment)?.is_some())

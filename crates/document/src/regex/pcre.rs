@@ -65,6 +65,8 @@ pub(super) struct Code {
     pub size_bytes: usize,
     /// The memory for each backtracking point.
     pub frame_bytes: usize,
+    /// The first and the last literal byte of every match, if there is one. Either may match without regard to case.
+    pub required_bytes: [Option<u8>; 2],
 }
 
 // SAFETY: PCRE2 never changes compiled code after `pcre2_compile`, unless the JIT is used.
@@ -106,7 +108,18 @@ impl Code {
             pcre2_pattern_info_8(pointer.as_ptr(), PCRE2_INFO_SIZE, (&raw mut size_bytes).cast());
             pcre2_pattern_info_8(pointer.as_ptr(), PCRE2_INFO_FRAMESIZE, (&raw mut frame_bytes).cast());
         }
-        Ok(Self { pointer, group_count: capture_count + 1, size_bytes, frame_bytes })
+        let items =
+            [(PCRE2_INFO_FIRSTCODETYPE, PCRE2_INFO_FIRSTCODEUNIT), (PCRE2_INFO_LASTCODETYPE, PCRE2_INFO_LASTCODEUNIT)];
+        let required_bytes = items.map(|(type_item, unit_item)| {
+            let (mut code_type, mut unit) = (0u32, 0u32);
+            // SAFETY: pcre2api documents `uint32_t` for all four items.
+            unsafe {
+                pcre2_pattern_info_8(pointer.as_ptr(), type_item, (&raw mut code_type).cast());
+                pcre2_pattern_info_8(pointer.as_ptr(), unit_item, (&raw mut unit).cast());
+            }
+            (code_type == 1).then_some(unit as u8)
+        });
+        Ok(Self { pointer, group_count: capture_count + 1, size_bytes, frame_bytes, required_bytes })
     }
 }
 

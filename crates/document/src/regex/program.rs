@@ -23,6 +23,7 @@ const HEAP_GROWTH_FACTOR: usize = 4;
 /// A match that backtracks more starts again with `VisitedStates`, if it can.
 const MATCH_LIMIT_BEFORE_MEMOIZATION: u32 = 100_000;
 const MIN_GROUP_CAPACITY: u32 = 16;
+const MAX_PREFILTERED_TEXT_BYTES: usize = 1024;
 
 pub(super) struct Program {
     code: Code,
@@ -132,6 +133,16 @@ impl Program {
         let is_indicator = |character: &char| ('\u{1F1E6}'..='\u{1F1FF}').contains(character);
         let indicator_count = if self.has_grapheme_item { text.chars().filter(is_indicator).count() } else { 0 };
         text.len() * self.scan_ns_per_byte + indicator_count * indicator_count
+    }
+
+    /// Repeats PCRE2's own first test, without the set-up of a match, which costs more than scanning a short text.
+    #[inline]
+    pub fn lacks_required_byte(&self, text: &[u8]) -> bool {
+        // PCRE2 records no byte of a caseless character that has another case outside ASCII.
+        let is_absent =
+            |byte: &u8| memchr::memchr2(byte.to_ascii_lowercase(), byte.to_ascii_uppercase(), text).is_none();
+        text.len() <= MAX_PREFILTERED_TEXT_BYTES
+            && self.code.required_bytes.iter().flatten().filter(|byte| byte.is_ascii()).any(is_absent)
     }
 
     /// Searches from `offset` on. Returns the groups of the first match, or an empty list unless `needs_groups`.

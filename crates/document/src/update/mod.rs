@@ -100,6 +100,7 @@ impl<'a> Update<'a> {
         let new_id = Document::new(&result.bytes).get("_id");
         let has_new_type = self.has_operators() && id.get_element_type() != new_id.get_element_type();
         if !id.is_missing()
+            && id != new_id
             && (has_new_type || Scope::new(scope.environment, None, &[]).compare_values(id, new_id)?.is_ne())
         {
             fail!(ImmutableField, "the update would change the immutable field '_id' from {id} to {new_id}");

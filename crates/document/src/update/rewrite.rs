@@ -21,9 +21,16 @@ fn get_name_order(name: &[u8]) -> (&[u8], Option<usize>) {
 }
 
 fn compare_paths(left: &[u8], right: &[u8]) -> Ordering {
+    // Names that start with different letters are not indexes, and need not be split.
+    if let ([left @ b'A'..=b'z', ..], [right @ b'A'..=b'z', ..]) = (left, right)
+        && left != right
+    {
+        return left.cmp(right);
+    }
     iter_components(left).map(get_name_order).cmp(iter_components(right).map(get_name_order))
 }
 
+#[inline]
 pub(super) fn sort_by_path<T>(entries: &mut [(&[u8], T)], scope: &Scope<'_>) -> Result<()> {
     let measure_entry = |entry: &(&[u8], T)| 30 + 4 * entry.0.len();
     scope.environment.sort_items(entries, measure_entry, |left, right| compare_paths(left.0, right.0))?;

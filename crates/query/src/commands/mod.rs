@@ -9,7 +9,7 @@ mod read;
 mod statistics;
 mod write;
 
-use hearthdb_document::{Document, Result, Value, to_text};
+use hearthdb_document::{Document, Element, Result, Value, to_text};
 pub(crate) use read::get_more;
 
 use crate::query::Query;
@@ -75,7 +75,7 @@ pub(crate) fn run_command(statement: &Statement<'_>, command: Document<'_>) -> R
 
 #[inline]
 pub(crate) fn get_command_name(command: Document<'_>) -> &[u8] {
-    command.iter_elements().next().map_or(&[], |element| element.name)
+    command.get_first_name()
 }
 
 #[inline]
@@ -91,7 +91,10 @@ fn parse_collection_name(command: Document<'_>) -> Result<&str> {
 /// Returns the fields after the command's name. A null option counts as absent.
 #[inline]
 fn iter_options(command: Document<'_>) -> impl Iterator<Item = (&[u8], Value<'_>)> {
-    command.iter().skip(1).filter(|option| !matches!(option.1, Value::Null))
+    let mut elements = command.iter_elements();
+    elements.next();
+    let is_present = |element: &Element<'_>| element.bytes[0] != Value::Null.get_element_type();
+    elements.filter(is_present).map(|element| (element.name, element.get_value()))
 }
 
 /// Returns `Missing` for a null option.

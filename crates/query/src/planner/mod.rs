@@ -138,7 +138,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn choose_candidate(&self, filter: &Filter<'_>, constraints: &'a [Constraint<'a>]) -> Result<Candidate<'a>> {
         let mut best = self.build_candidate(self.collection.get_primary_index(), constraints)?;
         for index in self.collection.get_secondary_indexes() {

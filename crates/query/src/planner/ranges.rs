@@ -16,7 +16,7 @@ use crate::metadata::Index;
 /// `scope` has the collation of `index`.
 pub(super) fn append_ranges(
     ranges: &mut KeyRanges,
-    prefix: KeyBuffer,
+    mut prefix: KeyBuffer,
     (index, bounds): (&Index<'_>, &[FieldBounds<'_>]),
     position: usize,
     scope: &Scope<'_>,
@@ -34,7 +34,8 @@ pub(super) fn append_ranges(
         }
         FieldBounds::Unbounded => ranges.push(KeyRange::from_prefix(prefix)),
         FieldBounds::Points(&[value]) if !index.is_multikey_field(position) => {
-            append_ranges(ranges, encode_point(value)?, (index, bounds), position + 1, scope)?
+            scope.append_key(&mut prefix, value, index.pattern.fields[position].is_descending)?;
+            append_ranges(ranges, prefix, (index, bounds), position + 1, scope)?
         }
         FieldBounds::Points(values) => {
             let alternatives = values
