@@ -107,16 +107,17 @@ impl Database {
 
     pub fn handle_task(&mut self, shard: &mut Shard<'_>, mut task: Task) {
         self.last_used_at = shard.now;
+        // A front sends `Cancel` with the caller of the request that it cancels, so it must not count as a resend.
+        if let TaskKind::Data(caller, request) = &task.kind
+            && let DataOperation::Cancel { call } = request.operation
+        {
+            let id = self.scheduler.find_task(Caller { call, ..*caller });
+            return id.into_iter().for_each(|id| self.scheduler.cancel_task(id, Cancellation::Abandoned, shard.now));
+        }
         if task.get_caller().is_some_and(|caller| self.scheduler.renew_request(shard, caller)) {
             return;
         }
         if let TaskKind::Data(caller, request) = &task.kind {
-            if let DataOperation::Cancel { call } = request.operation {
-                let id = self.scheduler.find_task(Caller { call, ..*caller });
-                return id
-                    .into_iter()
-                    .for_each(|id| self.scheduler.cancel_task(id, Cancellation::Abandoned, shard.now));
-            }
             if self.killed_requests.contains_request(*caller) {
                 task.progress.cancellation = Some(Cancellation::Killed);
             } else if self.scheduler.is_full() && serving::get_schema_hint(&request.operation).is_some() {

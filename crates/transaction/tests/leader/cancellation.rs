@@ -51,7 +51,7 @@ fn interrupt_running_and_queued_reads() {
             shard.service.handle_timer(&mut shard.context);
         } else {
             for caller in &callers {
-                shard.send_operation(DataOperation::Cancel { call: caller.call });
+                shard.cancel_request(*caller);
             }
         }
         assert_eq!(get_error_code(&Session::new(1).run_write(shard, &build_increment_all())), None);
@@ -63,8 +63,8 @@ fn interrupt_running_and_queued_reads() {
 fn execute_the_retry_of_a_cancelled_write() {
     let shard = &mut create_shard();
     let write = Session::new(1).build_write(&build_increment_all(), SchemaHint::default());
-    let call = shard.send_operation(write.clone()).call;
-    shard.send_operation(DataOperation::Cancel { call });
+    let caller = shard.send_operation(write.clone());
+    shard.cancel_request(caller);
     shard.run_until_idle();
     assert_eq!(read_count(shard, 0), 0);
     assert_eq!(get_error_code(&shard.run_operation(write)), None);
@@ -76,8 +76,8 @@ fn abort_the_transaction_of_a_cancelled_statement() {
     let (shard, mut session) = (&mut create_shard(), Session::new(1));
     session.begin_transaction(shard, &build_increment(0));
     let statement = session.build_continue(&build_increment_all());
-    let call = shard.send_operation(statement.clone()).call;
-    shard.send_operation(DataOperation::Cancel { call });
+    let caller = shard.send_operation(statement.clone());
+    shard.cancel_request(caller);
     shard.run_until_idle();
     assert_eq!(get_error_code(&shard.run_operation(statement)), Some(251));
     assert_eq!(session.commit_transaction(shard), Some(251));

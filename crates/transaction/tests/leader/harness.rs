@@ -290,6 +290,11 @@ impl TestShard {
         self.service.handle_request(&mut self.context, caller, request);
     }
 
+    /// Like a front, sends the cancellation with the request's own call id.
+    pub fn cancel_request(&mut self, caller: Caller) {
+        self.resend_operation(caller, DataOperation::Cancel { call: caller.call });
+    }
+
     /// Like a front, gives a write the current term unless it has one.
     fn build_request(&self, mut operation: DataOperation) -> Request {
         if let DataOperation::Write { term: term @ 0, .. } = &mut operation {

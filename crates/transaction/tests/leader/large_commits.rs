@@ -91,7 +91,7 @@ fn leave_nothing_of_an_interrupted_commit() {
         shard.apply_proposals();
         match loses_leader {
             true => shard.replace_leader(),
-            false => drop(shard.send_operation(DataOperation::Cancel { call: caller.call })),
+            false => shard.cancel_request(caller),
         }
         shard.run_until_idle();
         assert_eq!(count_habits(shard, doc! {"count": 0}), HABIT_COUNT);
