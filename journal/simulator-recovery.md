@@ -65,4 +65,6 @@ Most of these failed less than one seed in a thousand, so the 100 seeds of CI wo
 - A database that moves into the region while the survivors are cut off can lose older commits too, because only the lost
   nodes then hold them.
 - A write with an unknown outcome may land after a later delete. Only control commands are ordered.
+- With the short retention of outcomes, a network duplicate inserted a deleted document again, which looked like a failed
+  erasure. The client that deletes and compacts now runs only with the long retention.
 - Jobs that a slow disk had delayed ran up to 30 s after the fault, and so missed the erasure deadline.

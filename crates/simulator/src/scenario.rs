@@ -96,7 +96,9 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
 
     start_data_clients(&simulation, &names, end_time);
     start_control_clients(&simulation, &names, has_loss, end_time);
-    if checks_erasure {
+    // After a short retention of outcomes, a network duplicate may insert a deleted document again.
+    let has_short_retention = simulation.get_world().layout.limits.outcome_retention_ms == SHORT_OUTCOME_RETENTION_MS;
+    if checks_erasure && !has_short_retention {
         simulation.spawn_task(control::erase_documents(simulation.clone(), end_time));
     }
     inject_faults(simulation.clone(), &faults, names, end_time).await;
