@@ -60,8 +60,7 @@ pub async fn create_indexes(
     Ok(())
 }
 
-/// In a backup of version 1, an index without `collation` has the simple one, whereas `createIndexes` would give it
-/// the collection's.
+/// `listIndexes` omits the simple collation, whereas `createIndexes` would give an index without one the collection's.
 fn add_missing_collation(index: &RawDocument, collection_options: &RawDocument) -> RawDocumentBuf {
     let mut index = index.to_owned();
     if collection_options.get_document("collation").is_ok() && index.get_document("collation").is_err() {
