@@ -4,6 +4,9 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
 
+/// The Cyrillic and Greek letters that common fonts draw like an ASCII letter.
+const HOMOGLYPHS: &str = "аеорсухіјѕАВЕКМНОРСТХІЈЅοΑΒΕΖΗΙΚΜΝΟΡΤΥΧ";
+
 /// Joiners and variation selectors, which are part of the spelling of emoji and of some scripts.
 fn is_shaping_control(character: char) -> bool {
     matches!(character, '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}')
@@ -33,6 +36,21 @@ pub fn check_characters(text: &str) -> Result<(), String> {
     }
     if !ComposingNormalizerBorrowed::new_nfc().is_normalized(text) {
         return Err("is not in Unicode normalization form C, so it differs from the same text as typed".into());
+    }
+    Ok(())
+}
+
+/// As `check_characters`, and also rejects a word that looks like ASCII but has letters of another script. That check
+/// is only for names, because a pattern may put the ends of two character ranges side by side.
+pub fn check_name_characters(name: &str) -> Result<(), String> {
+    check_characters(name)?;
+    for word in name.split(|character: char| !character.is_alphabetic()) {
+        if word.contains(|character: char| character.is_ascii())
+            && word.chars().all(|character| character.is_ascii() || HOMOGLYPHS.contains(character))
+            && let Some(homoglyph) = word.chars().find(|character| !character.is_ascii())
+        {
+            return Err(format!("contains U+{:04X}, which only looks like an ASCII letter", u32::from(homoglyph)));
+        }
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Reads an Extended JSON object, and rejects what a JSON parser would silently drop or round.
 
+use super::characters::check_name_characters;
 use super::{check_characters, get_line_number, read_text_file};
 use anyhow::{Context, anyhow};
 use bson::Document;
@@ -53,10 +54,18 @@ fn check_tokens(text: &str) -> Result<(), (usize, String)> {
     Ok(())
 }
 
-/// `source` is the text between the quotes. An escape sequence in it is visible, and therefore accepted.
+/// `source` is the text between the quotes. An escape sequence in it is visible, and therefore accepted, except `\b`:
+/// its author means a pattern's word boundary, but JSON makes it a backspace, which matches nothing.
 fn check_string(source: &str, is_key: bool) -> Result<(), String> {
+    if source.split(r"\\").any(|part| part.contains(r"\b")) {
+        return Err(format!(
+            r#""{source:.100}" contains \b, a backspace in JSON; write \\b for a word boundary, or \u0008"#
+        ));
+    }
     let result = if is_key && source.trim_matches(' ') != source {
         Err("starts or ends with a space".into())
+    } else if is_key {
+        check_name_characters(source)
     } else {
         check_characters(source)
     };
@@ -102,6 +111,12 @@ mod tests {
     }
 
     #[test]
+    fn accept_word_boundaries_and_ranges_of_two_scripts() {
+        let document = parse_document(r#"{"pattern": "\\b[a-zа-я]\u0008"}"#).unwrap();
+        assert_eq!(document, doc! {"pattern": "\\b[a-zа-я]\u{8}"});
+    }
+
+    #[test]
     fn reject_what_would_be_dropped_or_rounded() {
         for (member, expected_cause) in [
             (r#""habits": {}"#, r#"the key "habits" is repeated from line 1"#),
@@ -112,6 +127,9 @@ mod tests {
             (r#""a": 9007199254740993.0"#, "a double"),
             (r#""a": 0.1234567890123456789012"#, "a double"),
             (r#""a": 1e-400"#, "a double"),
+            (r#""a": {"pattern": "\bcat"}"#, "backspace"),
+            (r#""a": {"pattern": "\\\b"}"#, "backspace"),
+            ("\"h\u{430}bits\": {}", "U+0430"),
             (r#""habits ": {}"#, "space"),
             ("\"habits\u{2060}\": {}", "U+2060"),
             ("\"a\": {\"required\": [\"cafe\u{301}\"]}", "normalization form C"),

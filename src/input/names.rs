@@ -1,6 +1,7 @@
 //! Database names from the command line and from a file with one name per line.
 
-use super::{check_characters, open_text_file};
+use super::characters::check_name_characters;
+use super::open_text_file;
 use anyhow::{Context, ensure};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointMapData;
@@ -88,11 +89,11 @@ impl DatabaseNames {
     }
 
     /// The shell has already removed quotes and comments from an argument, so most punctuation in it is intended.
-    fn check_argument(&self, name: &str) -> Result<(), InvalidName> {
+    pub fn check_argument(&self, name: &str) -> Result<(), InvalidName> {
         let result = match name.chars().find(|character| matches!(character, ',' | ';')) {
             _ if self.verbatim => Ok(()),
             Some(separator) => Err(format!("contains {separator:?}, but names are separated by spaces")),
-            None => check_characters(name),
+            None => check_name_characters(name),
         };
         result.map_err(|problem| InvalidName { name: name.to_owned(), location: String::new(), problem })
     }
@@ -118,7 +119,7 @@ fn check_line(name: &str, is_first_name: bool) -> Result<(), String> {
     if name.contains([' ', '\t']) {
         return Err("has several words or columns, but one name per line is expected".into());
     }
-    check_characters(name)?;
+    check_name_characters(name)?;
     let is_allowed = |&(offset, character): &(usize, char)| {
         let is_inside = offset > 0 && offset + 1 < name.len();
         is_letter_or_digit(character) || matches!(character, '_' | '-') || (is_inside && matches!(character, '@' | '+'))
@@ -153,7 +154,7 @@ mod tests {
 
     #[test]
     fn read_files_as_editors_save_them() {
-        let names = ["user_1", "-Zoë-", "日記", "हिन्दी", "ana+1@example", "name"];
+        let names = ["user_1", "-Zoë-", "日記", "हिन्दी", "ana+1@example", "user_Вера", "userИван", "name"];
         let mut files = Vec::new();
         for separator in ["\n", "\r\n", "\r", " \t\r\n\r\n  ", "\n\u{feff}"] {
             let text = names.join(separator);
@@ -179,6 +180,8 @@ mod tests {
             ("t\0e\0a\0m\0", "U+0000"),
             ("rene\u{301}", "normalization form C"),
             ("pro\u{fb01}le", "ligature"),
+            ("te\u{430}m_7", "U+0430"),
+            ("7_\u{39f}slo", "U+039F"),
             ("team_7,", "','"),
             ("team_7;us-east", "';'"),
             ("team_7|us-east", "'|'"),
