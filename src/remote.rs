@@ -100,7 +100,7 @@ impl Connection {
 
     /// Returns the names in the order of the regions' ids.
     pub async fn list_region_names(&self) -> anyhow::Result<Vec<String>> {
-        let catalog = self.run_admin_command(doc! {"describeCatalog": 1}).await?;
+        let catalog = self.run_idempotent_command(doc! {"describeCatalog": 1}).await?;
         list_documents(&catalog, "regions").map(|region| Ok(region.get_str("name")?.to_owned())).collect()
     }
 
@@ -119,6 +119,10 @@ impl Connection {
 
 pub fn has_error_code(error: &Error, codes: &[ErrorCode]) -> bool {
     codes.iter().any(|code| error.get_code() == Some(code.get_number()))
+}
+
+pub fn has_cause(error: &anyhow::Error, codes: &[ErrorCode]) -> bool {
+    error.downcast_ref().is_some_and(|error| has_error_code(error, codes))
 }
 
 /// Returns whether an idempotent command may succeed soon, on this front or on another.

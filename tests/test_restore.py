@@ -87,6 +87,26 @@ def test_readers_see_the_live_or_the_restored_database(cluster: Cluster, databas
     assert live_count in counts and counts <= {live_count, 8000}
 
 
+def test_backup_reads_the_replacement_of_a_database(cluster: Cluster, tmp_path: Path) -> None:
+    remote_database = cluster.create_database("eu-west")
+    remote_database.notes.insert_one({})
+    small_path, path = write_backup(cluster, tmp_path, remote_database), tmp_path / "interrupted"
+    # Each collection takes the backup two round trips between regions.
+    for index in range(100):
+        remote_database.create_collection(f"collection_{index}")
+    command = [BINARY_PATH, "backup", remote_database.name, "--output", path, "--dir", cluster.directory, "--json"]
+
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as backup:
+        wait_until(lambda: cluster.sum_metric("hearthdb_open_transactions", "store", "eu-west"), "the backup reads")
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            restore_backup(cluster, small_path, "--drop")
+            remote_database.notes.insert_many([{}, {}, {}])
+        finally:
+            backup.send_signal(signal.SIGCONT)
+        assert json.loads(backup.communicate()[0])["documents"] == 4
+
+
 def test_restore_keeps_the_current_home(cluster: Cluster, database: Database, tmp_path: Path) -> None:
     database.notes.insert_one({"_id": "old"})
     path, copy = write_backup(cluster, tmp_path, database), database.client[generate_name()]

@@ -6,17 +6,21 @@ use super::users::dump_users;
 use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
 use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_reply};
-use crate::remote::{Connection, MAX_PAGE_SIZE, remove_null_fields};
+use crate::remote::{Connection, MAX_PAGE_SIZE, has_cause, remove_null_fields};
 use anyhow::Context;
 use bson::{Document, RawDocumentBuf, doc};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{StreamExt, TryStreamExt};
+use hearthdb_document::ErrorCode;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
 use tokio::sync::Semaphore;
+
+/// How often a database may be replaced during its read, before the backup fails.
+const MAX_REPLACEMENT_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 #[command(mut_group("selection", |group| group.args(["region", "prefix", "all"])))]
@@ -47,6 +51,7 @@ impl BackupArgs {
 }
 
 pub async fn write_backup(connection: &Connection, args: BackupArgs) -> anyhow::Result<()> {
+    args.prefix.iter().try_for_each(|prefix| args.names.check_argument(prefix))?;
     let describe_error = || format!("cannot write {}", args.output.display());
     let mut archive = ArchiveWriter::create(&args.output).with_context(describe_error)?;
     let mut cluster_counts = Document::new();
@@ -73,6 +78,9 @@ pub async fn write_backup(connection: &Connection, args: BackupArgs) -> anyhow::
     }
     let size_bytes = archive.finish_archive().with_context(describe_error)? as i64;
     progress.finish_and_clear();
+    if progress.position() == 0 && !args.all {
+        eprintln!("warning: no database matches the selection, so the backup is empty");
+    }
     let mut summary =
         doc! {"databases": progress.position() as i64, "documents": document_count, "sizeBytes": size_bytes};
     summary.extend(cluster_counts);
@@ -122,14 +130,24 @@ struct Dumper<'a> {
 }
 
 impl Dumper<'_> {
-    /// Returns `None` for a listed database that has been dropped since.
-    async fn dump_unless_dropped(&self, description: Document) -> anyhow::Result<Option<Dump>> {
-        let name = description.get_str("name")?;
-        match self.dump_database(name, &description).await {
-            Err(_) if self.skips_dropped_databases && matches!(self.connection.find_database(name).await, Ok(None)) => {
-                Ok(None)
+    /// Returns `None` for a listed database that has been dropped since. If a restore or a create has given its name to
+    /// another database, that one is read instead.
+    async fn dump_unless_dropped(&self, mut description: Document) -> anyhow::Result<Option<Dump>> {
+        let (name, mut replacement_count) = (description.get_str("name")?.to_owned(), 0);
+        loop {
+            let error = match self.dump_database(&name, &description).await {
+                Ok(dump) => return Ok(Some(dump)),
+                Err(error) => error,
+            };
+            let was_dropped = has_cause(&error, &[ErrorCode::NamespaceNotFound]);
+            match self.connection.find_database(&name).await {
+                Ok(None) if self.skips_dropped_databases => return Ok(None),
+                Ok(Some(replacement)) if was_dropped && replacement_count < MAX_REPLACEMENT_COUNT => {
+                    description = replacement;
+                    replacement_count += 1;
+                }
+                _ => return Err(error.context(format!("cannot back up database {name:?}"))),
             }
-            result => result.map(Some).with_context(|| format!("cannot back up database {name:?}")),
         }
     }
 

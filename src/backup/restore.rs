@@ -12,7 +12,7 @@ use super::users::restore_users;
 use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
 use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_failure, print_reply};
-use crate::remote::{Connection, has_error_code, ignore_error};
+use crate::remote::{Connection, has_cause, ignore_error};
 use anyhow::{Context, ensure};
 use bson::{Document, doc};
 use futures_util::{StreamExt, stream};
@@ -146,6 +146,7 @@ fn open_archive(args: &RestoreArgs) -> anyhow::Result<ArchiveReader> {
 
 /// Returns `None` for the whole backup.
 fn select_names(args: &RestoreArgs) -> anyhow::Result<Option<BTreeSet<String>>> {
+    args.new_name.iter().try_for_each(|name| args.names.check_argument(name))?;
     let names = match (args.names.is_empty(), &args.new_name) {
         (true, None) => return Ok(None),
         (true, Some(_)) => {
@@ -192,10 +193,6 @@ async fn open_entry(entry: &Entry) -> anyhow::Result<EntryReader> {
     tokio::task::spawn_blocking(move || entry.open_reader()).await?
 }
 
-fn has_cause(error: &anyhow::Error, codes: &[ErrorCode]) -> bool {
-    error.downcast_ref().is_some_and(|error| has_error_code(error, codes))
-}
-
 impl Restorer<'_> {
     async fn restore_or_report(&self, entry: Result<Entry, Corruption>) {
         let (label, result) = match entry {
@@ -204,7 +201,8 @@ impl Restorer<'_> {
         };
         self.progress.inc(1);
         let Err(error) = result else { return };
-        let subject = label.as_ref().map(|label| format!("cannot restore {label}: ")).unwrap_or_default();
+        let target = self.args.new_name.as_ref().map(|name| format!(" as {name:?}")).unwrap_or_default();
+        let subject = label.as_ref().map(|label| format!("cannot restore {label}{target}: ")).unwrap_or_default();
         self.report_failure(label.map(|label| label.name), format!("{subject}{error:#}"));
         if matches!(error.downcast_ref(), Some(Error::Network { .. }))
             || has_cause(&error, &[ErrorCode::Unauthorized, ErrorCode::AuthenticationFailed])

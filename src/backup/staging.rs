@@ -2,7 +2,7 @@
 //!
 //! The catalog deletes a copy whose lease is not renewed, so a killed restore needs no cleanup.
 
-use crate::remote::{Connection, has_error_code, is_retryable_error, remove_null_fields};
+use crate::remote::{Connection, has_cause, has_error_code, is_retryable_error, remove_null_fields};
 use bson::doc;
 use hearthdb_client::{Error, retry_request};
 use hearthdb_document::ErrorCode;
@@ -64,7 +64,16 @@ impl<'a> StagedDatabase<'a> {
             // This never affects a copy that has been switched. If it fails, the lease expires.
             let _ = self.connection.run_admin_command(doc! {"abortStagedDatabase": &self.name}).await;
         }
-        result
+        match result {
+            // The server's message names the copy, and suggests creating it.
+            Err(error) if has_cause(&error, &[ErrorCode::NamespaceNotFound]) => {
+                let lease_seconds = self.lease.as_secs();
+                anyhow::bail!(
+                    "its copy was aborted, or its lease was not renewed for {lease_seconds} s; repeat the restore"
+                )
+            }
+            result => result,
+        }
     }
 
     async fn renew_lease(&self) -> std::convert::Infallible {
