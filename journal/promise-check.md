@@ -140,3 +140,5 @@ The machine was shared, with a load average of up to 180. Rates are per region.
 | `bb823c1` | 3 | Seed 24, 200/s, small buffers | 468 (160) | 30 | 152,515 | Kept |
 | `bb823c1` | 5 | Seed 25, 100/s, the two new faults and `overlapping` | 371 (73) | 17 | 89,979 | The 11601 above |
 | `bb823c1` | 3 | Lossy, seed 26, 421/s | 424 | 12 | 5,258 steps | Kept |
+| `bb823c1` | 5 | Seed 27, isolated and paused minorities | 95 (5) | 12 | 36,910 | None violated |
+| `bb823c1` | 5 | Seed 25, `resume_replaced_store` only | 126 (6) | 8 | 43,445 | 11601, 13 times |
