@@ -2,7 +2,7 @@
 
 use crate::memory::StoreMemory;
 use crate::rejected_writes::RejectedWrites;
-use crate::scheduler::ThreadSharing;
+use crate::scheduler::{LastSmallCommit, ThreadSharing};
 use hearthdb_base::Instant;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::QueryCache;
@@ -40,6 +40,7 @@ impl WorkerResources {
             rejected_writes: RefCell::default(),
             query_cache: RefCell::default(),
             thread_sharing: ThreadSharing::default(),
+            last_small_commit: LastSmallCommit::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
             version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
             transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
@@ -71,6 +72,7 @@ pub(crate) struct Resources {
     pub rejected_writes: RefCell<RejectedWrites>,
     pub query_cache: RefCell<QueryCache>,
     pub thread_sharing: ThreadSharing,
+    pub last_small_commit: LastSmallCommit,
     pub transaction_bytes: Rc<Account>,
     pub version_bytes: Rc<Account>,
     pub transfer_bytes: Rc<Account>,

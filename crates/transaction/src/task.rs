@@ -121,6 +121,8 @@ pub(crate) enum Blocked {
     UnsentReplies,
     /// Until a part of the task's large commit is applied.
     StagedParts,
+    /// Until the time that the task has reserved for the next part of its large commit.
+    PacedUntil(Instant),
     /// The task has done one step of its work, and lets the others run.
     Yield,
     /// Until a job has brought data into the cache.

@@ -1,9 +1,10 @@
-//! The totals that the worker threads of one store share. Each is a fraction of the store's memory budget.
+//! The totals that the worker threads of one store share. Those of memory are fractions of its memory budget.
 
 mod replies;
 mod snapshots;
 mod statements;
 
+use crate::scheduler::PartPacer;
 pub(crate) use replies::{FrontBacklog, UnsentReplies};
 pub(crate) use statements::{MemoryGrant, MemoryRequest, MemoryUsage};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,6 +15,7 @@ pub struct StoreMemory {
     pub(crate) statements: Arc<statements::StatementPools>,
     pub(crate) snapshots: Arc<snapshots::SnapshotTotal>,
     pub(crate) replies: Arc<replies::ReplyTotals>,
+    pub(crate) part_pacer: Arc<PartPacer>,
 }
 
 impl StoreMemory {
@@ -22,6 +24,7 @@ impl StoreMemory {
             statements: Arc::new(statements::StatementPools::new(memory_budget_bytes)),
             snapshots: Arc::new(snapshots::SnapshotTotal::new(memory_budget_bytes)),
             replies: Arc::new(replies::ReplyTotals::new(memory_budget_bytes)),
+            part_pacer: Arc::default(),
         }
     }
 }

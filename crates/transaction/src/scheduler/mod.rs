@@ -10,8 +10,10 @@
 
 mod budget;
 mod jobs;
+mod part_pacer;
 
 pub(crate) use budget::{MAX_INLINE_DURATION, ThreadSharing};
+pub(crate) use part_pacer::{LastSmallCommit, PartPacer};
 
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Cancellation, Task, TaskId};
@@ -227,7 +229,7 @@ impl TaskScheduler {
         let (id, now) = (task.progress.id, shard.now);
         let (operation_state, wake_at) = match cause {
             Blocked::Wait | Blocked::StagedParts => (OperationState::WaitingForDatabase, None),
-            Blocked::WaitUntil(time) => (OperationState::WaitingForDatabase, Some(time)),
+            Blocked::WaitUntil(time) | Blocked::PacedUntil(time) => (OperationState::WaitingForDatabase, Some(time)),
             Blocked::Poll => (OperationState::WaitingForDatabase, Some(now + POLL_INTERVAL)),
             Blocked::UnsentReplies => (OperationState::WaitingForMemory, Some(now + MEMORY_POLL_INTERVAL)),
             Blocked::Yield => return self.defer_task(task, now),

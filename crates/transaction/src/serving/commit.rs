@@ -174,6 +174,7 @@ impl ServingCopy {
             self.captured_changes.iter_mut().for_each(|changes| changes.add_shared_writes(writes.clone()));
             self.versions.add_large_commit(proposal, writes);
         } else {
+            shard.resources.last_small_commit.record_commit(shard.database, shard.now);
             self.captured_changes.iter_mut().for_each(|changes| changes.add_small_commit(&writes));
             self.versions.add_commit(proposal, writes);
         }

@@ -29,6 +29,8 @@ struct Holder {
     staged_part_count: usize,
     last_part_proposal: ProposalId,
     next_paced_part_at: Instant,
+    /// The time that `PartPacer` has given to the next part.
+    reserved_part_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -92,6 +94,14 @@ impl WritePriority {
             if shard.context.get_write_pressure() == WritePressure::Elevated && shard.now < holder.next_paced_part_at {
                 return Err(Blocked::Poll);
             }
+            if shard.resources.last_small_commit.requires_pacing(shard.database, shard.now) {
+                let pacer = &shard.resources.store_memory.part_pacer;
+                let part_at = *holder.reserved_part_at.get_or_insert_with(|| pacer.reserve_time(shard.now));
+                if shard.now < part_at {
+                    return Err(Blocked::PacedUntil(part_at));
+                }
+            }
+            holder.reserved_part_at = None;
             holder.next_paced_part_at = shard.now + PACED_PART_INTERVAL;
             let part_index = holder.staged_part_count;
             holder.last_part_proposal = shard.propose(|batch| batch.stage_part(keyspace, term, part_index, part));
@@ -107,6 +117,7 @@ impl WritePriority {
             staged_part_count: 0,
             last_part_proposal: ProposalId(0),
             next_paced_part_at: Instant::default(),
+            reserved_part_at: None,
         });
         assert_eq!(holder.task, task, "two tasks have the write priority");
         holder

@@ -3,11 +3,13 @@
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::{Binary, Document, doc, spec::BinarySubtype};
-use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::activity::ActivityRequest;
+use hearthdb_protocol::data::{DataOperation, DataResponse, SchemaHint};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::service::{Caller, WritePressure};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use std::time::Duration;
 
 const HABIT_COUNT: i32 = 6000;
 
@@ -29,8 +31,8 @@ fn count_habits(shard: &mut TestShard, filter: Document) -> i32 {
     decode_reply(&shard.get_response(caller).unwrap()).get_i32("n").unwrap()
 }
 
-/// Sends an increment of all habits, and returns once its first parts are proposed.
-fn start_large_commit(shard: &mut TestShard, in_transaction: bool) -> (Caller, DataOperation) {
+/// Sends an increment of all habits.
+fn send_large_commit(shard: &mut TestShard, in_transaction: bool) -> (Caller, DataOperation) {
     let mut session = Session::new(1);
     let operation = if in_transaction {
         session.begin_transaction(shard, &build_increment_all());
@@ -38,7 +40,12 @@ fn start_large_commit(shard: &mut TestShard, in_transaction: bool) -> (Caller, D
     } else {
         session.build_write(&build_increment_all(), Default::default())
     };
-    let caller = shard.send_operation(operation.clone());
+    (shard.send_operation(operation.clone()), operation)
+}
+
+/// Like `send_large_commit`, but returns once the first parts are proposed.
+fn start_large_commit(shard: &mut TestShard, in_transaction: bool) -> (Caller, DataOperation) {
+    let (caller, operation) = send_large_commit(shard, in_transaction);
     shard.run_jobs();
     assert!(shard.context.unapplied.len() > 1);
     (caller, operation)
@@ -61,6 +68,7 @@ fn commit_atomically_in_bounded_entries_beside_another_database() {
             shard.apply_proposals();
             assert_eq!(get_error_code(&shard.get_response(write).unwrap()), None);
             (shard.database.0, round_count) = (42, round_count + 1);
+            shard.context.now = shard.context.now + Duration::from_millis(4);
         }
         assert!(round_count >= 3);
         assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
@@ -160,5 +168,68 @@ fn stage_a_large_stored_reply_and_return_it_to_a_retry() {
         assert_eq!(reply.get_document("value").unwrap().get_str("text").unwrap().len(), 3 << 20);
         shard.replace_leader();
         assert!(decode_reply(&shard.run_operation(write)) == reply);
+    }
+}
+
+#[test]
+fn pace_parts_only_beside_small_commits_of_another_database() {
+    for (in_transaction, idle_ms, is_paced) in [(false, 0, true), (true, 0, true), (false, 100, false)] {
+        let shard = &mut create_large_database();
+        shard.select_database(43);
+        Session::new(2).run_write(shard, &build_insert([doc! {}]));
+        shard.select_database(42);
+        shard.advance_time(Duration::from_millis(idle_ms));
+        let (initial_bytes, (caller, _)) = (shard.context.applied_bytes, send_large_commit(shard, in_transaction));
+        shard.run_until_idle();
+        assert_eq!(shard.get_response(caller).is_none(), is_paced);
+        if is_paced {
+            // The wait keeps the write priority, so this write follows the large one and no part is sent twice.
+            let multiply = build_update(7, doc! {"$mul": {"count": 10}});
+            shard.send_operation(Session::new(3).build_write(&multiply, Default::default()));
+            shard.advance_time(Duration::from_millis(20));
+            assert_eq!((shard.context.applied_bytes - initial_bytes) / (128 << 10), 11);
+            shard.advance_time(Duration::from_millis(40));
+            assert_eq!(read_count(shard, 7), 10);
+        }
+        assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
+        assert_eq!(count_habits(shard, doc! {"count": 0}), 0);
+    }
+}
+
+#[test]
+fn stage_the_index_build_of_a_schema_on_a_full_disk() {
+    let shard = &mut create_large_database();
+    shard.context.pressure = WritePressure::DiskFull;
+    let collections = doc! {"habits": {"indexes": [{"key": {"icon": 1}, "name": "by_icon"}]}};
+    let schema = SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()) };
+    let caller = shard.send_operation(Session::new(1).build_write(&build_delete(doc! {"_id": 0}), schema));
+    while shard.get_response(caller).is_none() {
+        shard.run_jobs();
+        let largest_bytes = shard.context.unapplied.iter().map(|batch| batch.get_size_bytes()).max();
+        assert!(largest_bytes.is_some_and(|bytes| bytes <= 1 << 20), "largest_bytes={largest_bytes:?}");
+        shard.apply_proposals();
+    }
+    assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
+}
+
+#[test]
+fn discard_the_parts_when_the_disk_fills_or_the_commit_is_killed() {
+    for (in_transaction, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let shard = &mut create_large_database();
+        let (caller, operation) = start_large_commit(shard, in_transaction);
+        if is_killed {
+            let id = shard.list_operations()[0].id;
+            shard.run_activity(ActivityRequest::KillOperation { id, user: None });
+        } else {
+            shard.context.pressure = WritePressure::DiskFull;
+        }
+        shard.run_until_idle();
+        assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), Some(if is_killed { 11601 } else { 14031 }));
+        shard.context.pressure = WritePressure::None;
+        shard.resend_operation(caller, operation);
+        shard.run_until_idle();
+        assert_eq!(count_habits(shard, doc! {"count": 0}), HABIT_COUNT);
+        assert_eq!(get_error_code(&Session::new(2).run_write(shard, &build_increment_all())), None);
+        assert_eq!(count_habits(shard, doc! {"count": 1}), HABIT_COUNT);
     }
 }
