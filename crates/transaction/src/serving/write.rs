@@ -110,7 +110,8 @@ impl ServingCopy {
             let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
             if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
-            } else if !self.is_rejected_for_full_disk(shard, writes) {
+            } else if !(matches!(program.kind, ProgramKind::Command) && self.is_rejected_for_full_disk(shard, writes)) {
+                // Only commands are rejected. Schema and maintenance steps are proposed on a full disk too.
                 self.write_priority.stage_writes(shard, self.identity.keyspace, progress.id, writes)?;
             }
         }
@@ -118,7 +119,7 @@ impl ServingCopy {
             return Ok((finished.output, finished.read_write_set.writes));
         }
         let reserve = || {
-            let has_write_priority = progress.retry_count > 0;
+            let has_write_priority = progress.retry_count > 0 || self.write_priority.get_holder() == Some(progress.id);
             if has_write_priority {
                 self.write_priority.acquire(progress.id);
             }
