@@ -12,7 +12,7 @@ from pymongo.errors import OperationFailure
 
 from harness import Cluster, Database, run_cluster, wait_until
 
-STAMP = {"$currentDate": {"revision": {"$type": "timestamp"}}}
+SET_TIMESTAMP = {"$currentDate": {"revision": {"$type": "timestamp"}}}
 
 
 @pytest.fixture(scope="module")
@@ -50,15 +50,15 @@ def test_full_database_shrinks_by_update_and_by_expiry(database: Database) -> No
 
 
 def test_timestamps_are_unique_and_follow_the_commit_order(database: Database) -> None:
-    database.notes.bulk_write([UpdateOne({"_id": index}, STAMP, upsert=True) for index in range(4)])
-    database.notes.update_many({}, STAMP)
+    database.notes.bulk_write([UpdateOne({"_id": index}, SET_TIMESTAMP, upsert=True) for index in range(4)])
+    database.notes.update_many({}, SET_TIMESTAMP)
     database.notes.insert_one({"_id": 4, "revision": Timestamp(0, 0)})
     revisions = [note["revision"] for note in database.notes.find()]
     assert revisions == sorted(set(revisions))
 
     def write_note(note_id: int) -> None:
-        def stamp_note(session: ClientSession) -> None:
-            database.log.update_one({"_id": note_id}, STAMP, upsert=True, session=session)
+        def record_timestamp(session: ClientSession) -> None:
+            database.log.update_one({"_id": note_id}, SET_TIMESTAMP, upsert=True, session=session)
             counter = database.counters.find_one_and_update(
                 {}, {"$inc": {"count": 1}}, upsert=True, return_document=ReturnDocument.AFTER, session=session
             )
@@ -66,7 +66,7 @@ def test_timestamps_are_unique_and_follow_the_commit_order(database: Database) -
             database.log.update_one({"_id": note_id}, {"$set": {"position": counter["count"]}}, session=session)
 
         with database.client.start_session() as session:
-            session.with_transaction(stamp_note)
+            session.with_transaction(record_timestamp)
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(write_note, range(40)))

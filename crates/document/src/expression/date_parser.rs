@@ -87,7 +87,7 @@ fn lacks_complete_date(text: &str) -> bool {
 struct Scanner<'a>(&'a str);
 
 impl<'a> Scanner<'a> {
-    fn attempt<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+    fn try_read<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
         let mut scanner = *self;
         read(&mut scanner).inspect(|_| *self = scanner)
     }
@@ -103,7 +103,7 @@ impl<'a> Scanner<'a> {
     }
 
     fn read_number(&mut self, min_digits: usize, max_digits: usize) -> Option<i32> {
-        self.attempt(|scanner| {
+        self.try_read(|scanner| {
             Some(scanner.read_while(max_digits, u8::is_ascii_digit))
                 .filter(|digits| digits.len() >= min_digits)?
                 .parse()
@@ -112,7 +112,7 @@ impl<'a> Scanner<'a> {
     }
 
     fn read_number_after(&mut self, prefix: &str, min_digits: usize, max_digits: usize) -> Option<i32> {
-        self.attempt(|scanner| scanner.read_literal(prefix).and_then(|()| scanner.read_number(min_digits, max_digits)))
+        self.try_read(|scanner| scanner.read_literal(prefix).and_then(|()| scanner.read_number(min_digits, max_digits)))
     }
 
     /// Reads the digits of a fraction of a second, and returns its whole microseconds.
@@ -123,7 +123,7 @@ impl<'a> Scanner<'a> {
 
     /// Reads one of `names`, in full or as three letters, and returns its position from 1.
     fn read_name(&mut self, names: &[&str]) -> Option<i32> {
-        self.attempt(|scanner| {
+        self.try_read(|scanner| {
             let word = scanner.read_while(usize::MAX, u8::is_ascii_alphabetic);
             let is_named = |name: &&str| word.eq_ignore_ascii_case(name) || word.eq_ignore_ascii_case(&name[..3]);
             names.iter().position(is_named).map(|index| index as i32 + 1)
@@ -136,7 +136,7 @@ impl<'a> Scanner<'a> {
 
     /// Reads `Z`, `UTC`, `GMT`, or `+hh`, `+hhmm` or `+hh:mm` after an optional `GMT`.
     fn read_offset(&mut self) -> Option<Offset> {
-        let numeric = self.attempt(|scanner| {
+        let numeric = self.try_read(|scanner| {
             scanner.read_literal("GMT");
             let (sign, hours) = (scanner.read_sign()?, scanner.read_number(2, 2)?);
             let minutes = scanner.read_number_after(":", 2, 2).or_else(|| scanner.read_number(2, 2)).unwrap_or(0);
@@ -146,7 +146,7 @@ impl<'a> Scanner<'a> {
                 .filter(|_| is_complete && hours < 24 && minutes < 60)
         });
         numeric.or_else(|| {
-            self.attempt(|scanner| {
+            self.try_read(|scanner| {
                 let is_utc = matches!(scanner.read_while(4, u8::is_ascii_alphabetic), "Z" | "z" | "UTC" | "GMT");
                 (is_utc && !scanner.0.starts_with(['+', '-', '/'])).then_some(Offset::UTC)
             })
@@ -184,7 +184,7 @@ impl<'a> Scanner<'a> {
                 Some([scanner.read_number_after(" ", 4, 4)?, month, day])
             },
         ];
-        forms.into_iter().find_map(|form| self.attempt(form))
+        forms.into_iter().find_map(|form| self.try_read(form))
     }
 
     /// Reads `h:mm`, `h:mm:ss` or `h:mm:ss.f`. Returns the hour, the minute, the second and the microsecond.
@@ -197,7 +197,7 @@ impl<'a> Scanner<'a> {
 
     /// Reads what follows the `T` of ISO 8601.
     fn read_iso_time(&mut self, allows_fraction: bool) -> Option<[i32; 4]> {
-        self.attempt(|scanner| scanner.read_time(2, allows_fraction)).or_else(|| {
+        self.try_read(|scanner| scanner.read_time(2, allows_fraction)).or_else(|| {
             let hour = self.read_number(2, 2).filter(|hour| *hour < 24)?;
             let rest =
                 self.read_number(4, 4).map_or(Some(0), |rest| (rest / 100 < 60 && rest % 100 < 60).then_some(rest))?;
@@ -231,7 +231,7 @@ fn build_time([hour, minute, second, microsecond]: [i32; 4]) -> Parsed<Time> {
 
 fn parse_common_forms(text: &str) -> Parsed<(Date, Time, Option<Offset>)> {
     let scanner = &mut Scanner(text);
-    let weekday = scanner.attempt(|scanner| {
+    let weekday = scanner.try_read(|scanner| {
         let weekday = scanner.read_name(&WEEKDAY_NAMES)?;
         scanner.read_literal(",");
         scanner.read_literal(" ").map(|()| weekday)
@@ -242,14 +242,14 @@ fn parse_common_forms(text: &str) -> Parsed<(Date, Time, Option<Offset>)> {
             Some([year, scanner.read_number_after(separator, 2, 2)?, scanner.read_number_after(separator, 2, 2)?])
         }
     };
-    let extended_date = scanner.attempt(read_iso_date("-"));
-    let iso_date = extended_date.or_else(|| scanner.attempt(read_iso_date("")));
+    let extended_date = scanner.try_read(read_iso_date("-"));
+    let iso_date = extended_date.or_else(|| scanner.try_read(read_iso_date("")));
     let date = iso_date.or_else(|| scanner.read_other_date()).ok_or(Unsupported)?;
     let time = match iso_date.and_then(|_| scanner.read_literal("T").or_else(|| scanner.read_literal("t"))) {
         Some(()) => Some(scanner.read_iso_time(extended_date.is_some()).ok_or(Unsupported)?),
-        None => scanner.attempt(Scanner::read_spaced_time),
+        None => scanner.try_read(Scanner::read_spaced_time),
     };
-    let offset = scanner.attempt(|scanner| {
+    let offset = scanner.try_read(|scanner| {
         (scanner.read_literal(" ").is_some() || time.is_some() || extended_date.is_some())
             .then(|| scanner.read_offset())?
     });

@@ -27,12 +27,13 @@ pub(super) struct VisitedStates<'a> {
 }
 
 impl<'a> VisitedStates<'a> {
-    pub fn measure(pattern_bytes: usize, text_bytes: usize) -> usize {
+    pub fn measure_bytes(pattern_bytes: usize, text_bytes: usize) -> usize {
         ((pattern_bytes + 1) * (text_bytes + 1)).div_ceil(8)
     }
 
     pub fn new(pattern_bytes: usize, text_bytes: usize, environment: &'a Environment<'a>) -> Result<Self> {
-        let (size_bytes, mut memory) = (Self::measure(pattern_bytes, text_bytes), environment.create_reservation());
+        let (size_bytes, mut memory) =
+            (Self::measure_bytes(pattern_bytes, text_bytes), environment.create_reservation());
         memory.grow(size_bytes)?;
         environment.charge_work(size_bytes / 8)?;
         Ok(Self { bits: vec![0; size_bytes], row_length: text_bytes + 1, _memory: memory })

@@ -165,7 +165,7 @@ impl Program {
             .unwrap_or_else(|| Matcher::new(self.code.group_count.max(MIN_GROUP_CAPACITY)));
         let step_ns = 10 + self.code.frame_bytes / 16;
         let fits = |&length: &usize| {
-            VisitedStates::measure(length, text.len()) <= environment.get_available_memory_bytes() / 4
+            VisitedStates::measure_bytes(length, text.len()) <= environment.get_available_memory_bytes() / 4
         };
         let memoizable_length = self.memoizable_length.filter(|_| !needs_groups).filter(fits);
         let match_limit = match self.has_callouts {
