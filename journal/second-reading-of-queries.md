@@ -34,6 +34,20 @@ callgrind, in a build with one codegen unit. They include the in-memory keyspace
 The changes were measured in two groups, not one by one. A pattern that starts and ends with classes gains nothing from
 the required bytes. A count through an index still takes 7% more than in 0.1.0, and a group by week 11%.
 
+Wrong guess: fewer instructions would make the sort as fast as before. It still took 1.3 times as long, probably from
+mispredicted branches in the merges of runs of 512. Abbreviated keys are now estimated at 3 ns per comparison, so one call
+of the standard library sorts up to about 6,000 of them. The instruction counts above precede that change.
+
+| Best of 12 alternating runs, us (the worst were up to 1.8 times that) | 0.1.0 | Now |
+| --- | --- | --- |
+| find by `_id` | 0.62 | 0.63 |
+| `$set` by `_id` | 1.35 | 1.32 |
+| insert 150 B | 0.94 | 0.94 |
+| upsert | 1.62 | 1.58 |
+| scan 6,000 | 414 | 423 |
+| regex 6,000 | 587 | 578 |
+| sort 6,000 | 1,193 | 1,122 |
+
 ## Left
 
 - Memoization sees no state inside a repeated character, so `^(a+)+$` is quadratic: 1 s on 5,000 characters in a

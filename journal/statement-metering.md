@@ -42,7 +42,8 @@ replacement of empty timestamps.
 | scan 6,000 | 433 | 459 |
 | sort 6,000 | 1,165 | 1,566 |
 
-The profile of the small statements shows no single cause. `$push` to 1,000 indexed elements takes half as long, because
+The profile of the small statements shows no single cause; [later changes](second-reading-of-queries.md#instructions)
+won the time back. `$push` to 1,000 indexed elements takes half as long, because
 the old and the new keys are now merged instead of searched.
 
 ## Wrong guesses

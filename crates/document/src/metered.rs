@@ -7,9 +7,9 @@ use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
 use crate::{ArrayWriter, CowValue, Document, Environment, MemoryReservation, OwnedValue, Result, Scope, Value};
 
 /// A sort that is estimated to take no longer is one call of the standard library.
-const MAX_UNINTERRUPTED_SORT_NS: usize = 100_000;
+const MAX_UNINTERRUPTED_SORT_NS: usize = 250_000;
 /// A longer sort merges runs of at most `2^MAX_RUN_LENGTH_LOG` items.
-const MAX_RUN_LENGTH_LOG: usize = 9;
+const MAX_RUN_LENGTH_LOG: usize = 13;
 /// An element's type, index and fixed-size part.
 const MAX_ELEMENT_OVERHEAD_BYTES: usize = 32;
 
@@ -26,7 +26,7 @@ impl Environment<'_> {
         }
         let estimate_sort_ns =
             |items: &[T]| items.iter().map(&measure_item).sum::<usize>() * items.len().ilog2() as usize;
-        if items.len() < 1024
+        if items.len() <= 1 << MAX_RUN_LENGTH_LOG
             && let duration_ns @ ..=MAX_UNINTERRUPTED_SORT_NS = estimate_sort_ns(items)
         {
             self.charge_work(duration_ns)?;

@@ -45,7 +45,13 @@ impl<'a, T> Sorter<'a, T> {
         let get_full_key = |key: &AbbreviatedKey| &self.entries[key.get_index() as usize].0;
         environment.sort_items(
             &mut keys,
-            |key| measure_key_comparison(if key.is_truncated() { get_full_key(key) } else { &[] }),
+            |key| {
+                if key.is_truncated() {
+                    measure_key_comparison(get_full_key(key))
+                } else {
+                    AbbreviatedKey::COMPARISON_NS
+                }
+            },
             |left, right| match left.get_prefix().cmp(&right.get_prefix()) {
                 Ordering::Equal if left.is_truncated() => get_full_key(left).cmp(get_full_key(right)),
                 ordering => ordering,
@@ -73,6 +79,7 @@ struct AbbreviatedKey(u128);
 
 impl AbbreviatedKey {
     const PREFIX_BYTES: usize = 11;
+    const COMPARISON_NS: usize = 3;
 
     #[inline]
     fn new(key: &[u8], index: u32) -> Self {
@@ -153,7 +160,7 @@ mod tests {
     fn sort_stably_by_keys_of_any_length() {
         let (cache, random) = (Default::default(), &mut SmallRng::seed_from_u64(1));
         let environment = Environment::new(0, 0, usize::MAX, &cache, &|_| Ok(()));
-        for (item_count, limit) in [(0, 1), (100, usize::MAX), (3000, 40), (3000, usize::MAX)] {
+        for (item_count, limit) in [(0, 1), (100, usize::MAX), (3000, 40), (20_000, usize::MAX)] {
             let mut generate_key =
                 || (0..random.random_range(0..15)).map(|_| random.random_ratio(1, 8).into()).collect();
             let keys: Vec<KeyBuffer> = (0..item_count).map(|_| generate_key()).collect();
