@@ -96,7 +96,7 @@ def test_backup_reads_the_replacement_of_a_database(cluster: Cluster, tmp_path: 
         remote_database.create_collection(f"collection_{index}")
     command = [BINARY_PATH, "backup", remote_database.name, "--output", path, "--dir", cluster.directory, "--json"]
 
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as backup:
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as backup:
         wait_until(lambda: cluster.sum_metric("hearthdb_open_transactions", "store", "eu-west"), "the backup reads")
         backup.send_signal(signal.SIGSTOP)
         try:
