@@ -60,3 +60,6 @@ partitions and commands passed 300 seeds of `all_directories_agree_with_the_cata
   lost history had created the catalog's database, and if so takes the new route as its replacement.
 - The merge tests never had an unreachable directory: the model resent the stopped leader's pushes across the new
   partition. A regression test that passed without its fix showed this.
+- A catalog on old disks resumed an activation at a home that the database had left twice since. It published that shard's
+  answer, and the route went back one epoch for a moment. One simulator seed in 300 showed it. Such steps now address the
+  recovered home.

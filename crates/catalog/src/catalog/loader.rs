@@ -184,6 +184,12 @@ impl Catalog {
                     running_moves.insert(task.name.clone(), move_id);
                     (task.home, build_lost_move_cancellation(&task.name, move_id, target))
                 }
+                // An earlier home would answer with its successor, which may be earlier than the route too.
+                (Some(route), step @ (Step::Activate { .. } | Step::Drop), None)
+                    if route.home.epoch > task.home.epoch =>
+                {
+                    (route.home, step.clone())
+                }
                 (_, step, None) => (task.home, step.clone()),
             };
             self.tasks.put_task(&mut self.state, Task { home, step, ..task });

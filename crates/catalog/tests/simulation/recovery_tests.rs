@@ -8,7 +8,7 @@ use crate::requests::{
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{CatalogRequest, DirectoryRequest, Feed, Reply};
-use hearthdb_protocol::lifecycle::LifecycleOperation;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::Request;
 use rand::Rng;
 
@@ -163,6 +163,35 @@ fn partial_copies_of_lost_moves_are_discarded() {
         cluster.run_for_ms(15_000);
         assert_eq!(Vec::from_iter(cluster.check_converged().into_iter().map(|database| database.region)), ["1", "3"]);
     }
+}
+
+#[test]
+fn a_step_from_before_the_loss_addresses_the_recovered_home() {
+    let mut cluster = Cluster::new(3, 9);
+    cluster.run_command(1, build_create("journal", 1)).unwrap();
+    let get_activated_epoch = |request: &Request| match request {
+        Request::Lifecycle(LifecycleRequest { operation: LifecycleOperation::CompleteMove { epoch, .. }, .. }) => {
+            Some(*epoch)
+        }
+        _ => None,
+    };
+    cluster.filter_request = Box::new(move |_, request| get_activated_epoch(request).is_none());
+    cluster.run_command(1, build_move("journal", 2, false)).unwrap();
+    cluster.run_for_ms(3000);
+    let surviving_index = cluster.get_applied_index(ShardId::CATALOG);
+    cluster.filter_request = Box::new(|_, _| true);
+    [3, 1].into_iter().for_each(|region| _ = cluster.run_command(1, build_move("journal", region, true)).unwrap());
+    cluster.run_for_ms(1000);
+    stop_catalog(&mut cluster);
+
+    // An earlier home would answer with its successor, which the catalog would publish in place of the later route.
+    let (sender, receiver) = std::sync::mpsc::channel();
+    cluster.filter_request =
+        Box::new(move |_, request| get_activated_epoch(request).is_none_or(|epoch| sender.send(epoch).is_ok()));
+    cluster.roll_back(ShardId::CATALOG, surviving_index);
+    cluster.run_for_ms(5000);
+    assert_eq!(Vec::from_iter(receiver.try_iter()), [4]);
+    assert_eq!(cluster.check_converged()[0].route.home.epoch, 4);
 }
 
 #[test]
