@@ -11,7 +11,7 @@ use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
 use hearthdb_protocol::service::WritePressure;
-use hearthdb_query::{StatementOutput, get_command_properties};
+use hearthdb_query::{Maintenance, StatementOutput, get_command_properties};
 
 fn build_response(reply: Bytes) -> DataResponse {
     DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
@@ -81,6 +81,10 @@ impl ServingCopy {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
                 shard.resources.rejected_writes.borrow_mut().add_write(id);
                 return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::CurrentTerm));
+            }
+            // The entries of an index build's earlier steps count toward the limit, and no command can drop them.
+            if properties.runs_in_steps {
+                self.executor.add_maintenance(Maintenance::DropIndexBuilds);
             }
             (output, writes) = (build_error_output(&error), WriteSet::default());
         }

@@ -81,3 +81,19 @@ fn shrink_and_delete_a_document_whose_index_entries_exceed_the_write_limit() {
     }
     assert_eq!(read_size(shard), 0);
 }
+
+#[test]
+fn free_the_entries_of_an_index_build_that_exceeds_the_limit() {
+    let limits =
+        Limits { max_database_bytes: MAX_DATABASE_BYTES, max_transaction_write_bytes: 20_000, ..Limits::default() };
+    let (shard, mut session) = (&mut create_habits(limits, 1), Session::new(1));
+    for id in 1..=80 {
+        assert_eq!(
+            run_command(shard, &mut session, &build_insert([doc! {"_id": id, "text": "x".repeat(900)}]), false),
+            None
+        );
+    }
+    let create_index = doc! {"createIndexes": "habits", "indexes": [{"key": {"text": 1}}]};
+    assert_eq!(run_command(shard, &mut session, &create_index, false), Some(14031));
+    assert_eq!(run_command(shard, &mut session, &build_insert([doc! {"text": "x".repeat(15_000)}]), false), None);
+}
