@@ -44,6 +44,13 @@ machine can count twice that way: through a stale route of another thread, or as
 home of a move. Now losses count per request and per home, and across requests only for a transaction whose retry ran
 in a later term.
 
+**Wrong second design.** Any two replaced leaders counted. The promise check then saw 19 trivial statements fail with
+11601 under ordinary minority faults with five replicas. A leader that falls silent seems to hold every request of the
+next 750 ms, an idle route still names a leader that died long ago, and a probe can show a planned transfer before the
+old leader's redirect arrives. Six of the failures coincide with planned transfers; we did not trace the others. Now a loss counts only if the
+leader reported a long run, or its connection was reset after the request was sent. So a statement that hangs a worker
+thread without a report is resent; the measured time limit on that thread is what prevents it.
+
 A withheld write keeps code 6, without its label, because programs already read 6 as "unknown". `killOp` of a write had
 a related bug: after one resend the refusal became a retryable "unknown", and the driver ran the write again.
 

@@ -5,16 +5,16 @@
 //! | Evidence | Lost leaders that convict it |
 //! | --- | --- |
 //! | The leader reported the statement as long-running | 1 |
-//! | An identical statement was convicted, and none has been executed since | 1 |
-//! | None: any request can be in flight when a machine fails | 2 of one shard |
+//! | An identical statement was convicted, and none has been executed since | 1 that crashed |
+//! | None: any request can be in flight when a machine fails | 2 of one shard that crashed |
 //!
 //! A convicted statement gets an error that no driver retries, and identical ones are rejected for a period that grows
 //! with each conviction. A statement after a transaction's first cannot reach two leaders, but the driver's retry of
-//! the transaction does, so its losses are counted across identical statements.
+//! the transaction does, so its losses are counted across the identical statements of one session.
 
 use crate::sharded_map::ShardedMap;
 use hearthdb_base::{DatabaseId, Instant};
-use hearthdb_protocol::data::TransactionHandle;
+use hearthdb_protocol::data::{SessionKey, TransactionHandle};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -31,8 +31,8 @@ type Fingerprint = (DatabaseId, u64);
 
 #[derive(Default)]
 struct Suspect {
-    /// The epoch and term of the last leader whose loss aborted the statement's transaction.
-    lost_leadership: Option<(u64, u64)>,
+    /// The last transaction of the statement that the loss of a leader aborted.
+    lost_transaction: Option<(SessionKey, TransactionHandle)>,
     /// Zero until the first conviction.
     rejection_period: Duration,
     rejected_until: Instant,
@@ -102,12 +102,14 @@ impl Quarantine {
         now: Instant,
         database: DatabaseId,
         command: &[u8],
+        session: SessionKey,
         handle: TransactionHandle,
     ) -> bool {
         self.update_suspect(now, database, command, |suspect| {
-            let previous_leadership = suspect.lost_leadership.replace((handle.epoch, handle.term));
-            let is_convicted = !suspect.rejection_period.is_zero()
-                || previous_leadership.is_some_and(|(epoch, term)| epoch == handle.epoch && term < handle.term);
+            let is_retry = suspect.lost_transaction.replace((session, handle)).is_some_and(|(lost_session, lost)| {
+                (lost_session, lost.epoch) == (session, handle.epoch) && lost.term < handle.term
+            });
+            let is_convicted = is_retry || !suspect.rejection_period.is_zero();
             if is_convicted {
                 suspect.convict(now);
             }

@@ -34,7 +34,7 @@ pub struct Completion<T> {
     pub result: Result<Response, CallError>,
     /// The request was sent more than once, so a delivery other than the answered one may have taken effect.
     pub was_resent: bool,
-    /// The leaders that were replaced while they held the request, without any answer to it.
+    /// The leaders that crashed while they held the request, or were replaced while they ran it for long.
     pub lost_leader_count: u8,
     /// The call failed because `lost_leader_count` reached the value of `Router::limit_leader_losses`.
     pub was_withheld: bool,
@@ -62,6 +62,9 @@ pub(crate) struct Call<T> {
     pub redirect_count: u8,
     /// The term in which the last recipient is known to have led, until it answers.
     pub holder_term: Option<u64>,
+    /// That recipient has crashed or reported a long run. A leader that merely falls silent proves nothing: most of the
+    /// requests that it seems to hold were sent after it had failed.
+    pub is_suspect: bool,
     pub max_lost_leader_count: Option<u8>,
     pub is_withheld: bool,
     lost_leader_count: u8,
@@ -81,6 +84,7 @@ impl<T> Call<T> {
             unconfirmed: None,
             redirect_count: 0,
             holder_term: None,
+            is_suspect: false,
             max_lost_leader_count: None,
             is_withheld: false,
             lost_leader_count: 0,
@@ -107,6 +111,7 @@ impl<T> Call<T> {
         if let Some((term, leader)) = route.last_known_leadership
             && self.recipient == Some(leader)
             && self.unconfirmed.is_none()
+            && term > route.crashed_term
         {
             self.holder_term.get_or_insert(term);
         }
@@ -115,7 +120,7 @@ impl<T> Call<T> {
     /// Called before a resend. Sets `is_withheld` if the request must not reach another leader.
     pub fn count_lost_leader(&mut self, route: &Route) {
         let known_term = route.last_known_leadership.map_or(0, |(term, _)| term);
-        if self.holder_term.take_if(|term| *term < known_term).is_some() {
+        if self.holder_term.take_if(|term| *term < known_term).is_some() && std::mem::take(&mut self.is_suspect) {
             self.lost_leader_count = self.lost_leader_count.saturating_add(1);
             self.is_withheld = self.max_lost_leader_count.is_some_and(|max_count| self.lost_leader_count >= max_count);
         }

@@ -44,6 +44,8 @@ pub(crate) struct Route {
     max_observed_term: u64,
     /// The highest term whose leader any replica has named, and that leader.
     pub last_known_leadership: Option<(u64, NodeId)>,
+    /// The highest term whose leader's connection was reset. A request that is sent later did not cause that.
+    pub crashed_term: u64,
     observations: SmallVec<[Observation; 5]>,
 }
 
@@ -62,6 +64,7 @@ impl Route {
             last_probed_nodes: NodeList::new(),
             max_observed_term: 0,
             last_known_leadership: None,
+            crashed_term: 0,
             observations: SmallVec::new(),
         }
     }

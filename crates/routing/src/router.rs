@@ -125,9 +125,14 @@ impl<T> Router<T> {
         id
     }
 
-    /// Fails `call` instead of sending it again once `max_count` leaders have been replaced while they held it.
+    /// Fails `call` instead of sending it again once `max_count` leaders have crashed while they held it.
     pub fn limit_leader_losses(&mut self, call: CallId, max_count: u8) {
         self.calls.entry(call).and_modify(|call| call.max_lost_leader_count = Some(max_count));
+    }
+
+    /// Fails `call` instead of sending it to another leader, however its present one is lost.
+    pub fn record_long_run(&mut self, call: CallId) {
+        self.calls.entry(call).and_modify(|call| (call.is_suspect, call.max_lost_leader_count) = (true, Some(1)));
     }
 
     /// Sends a request that has no response, once, to the presumed leader of `shard`. It may be lost.
@@ -177,8 +182,15 @@ impl<T> Router<T> {
 
     pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
         let mut was_leader = false;
+        for call in self.calls.values_mut().filter(|call| call.recipient == Some(node)) {
+            call.update_holder_term(&self.routes[call.route_index]);
+            call.is_suspect |= call.holder_term.is_some();
+        }
         for route in &mut self.routes {
             was_leader |= route.leader.take_if(|leader| *leader == node).is_some();
+            if let Some((term, _)) = route.last_known_leadership.filter(|(_, leader)| *leader == node) {
+                route.crashed_term = term;
+            }
         }
         if was_leader {
             self.disconnected_nodes.push(node);
@@ -412,7 +424,7 @@ impl<T> Router<T> {
 
     fn handle_not_leader(&mut self, context: &mut dyn Context, node: NodeId, id: CallId, hint: Option<NodeId>) {
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.recipient == Some(node)) else { return };
-        (call.recipient, call.holder_term) = (None, None);
+        (call.recipient, call.holder_term, call.is_suspect) = (None, None, false);
         call.redirect_count = call.redirect_count.saturating_add(1);
         let route_index = call.route_index;
         self.update_route(context, route_index, |route| {

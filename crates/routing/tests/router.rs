@@ -336,11 +336,31 @@ fn withhold_a_request_after_the_allowed_number_of_lost_leaders() {
         fixture.advance_time(300);
         let probe_id = fixture.flush_probes();
         fixture.deliver_answer(leader, probe_id, term, leader, true);
+        fixture.router.handle_peer_disconnected(&mut fixture.context, NodeId::from_name(leader));
     }
     fixture.assert_recipients(call, &["a", "b"]);
     let completion = fixture.router.poll_completion().unwrap();
     assert_eq!((completion.lost_leader_count, completion.was_withheld), (2, true));
     assert_eq!(completion.result.unwrap_err(), CallError::OutcomeUnknown);
+}
+
+#[test]
+fn count_a_silent_leader_only_for_a_request_that_it_ran_for_long() {
+    for (is_long_running, expected_recipients) in [(false, &["a", "b", "c"][..]), (true, &["a"])] {
+        let mut fixture = Fixture::new();
+        let call = fixture.start_call(false);
+        fixture.router.limit_leader_losses(call, 1);
+        if is_long_running {
+            fixture.router.record_long_run(call);
+        }
+        for (term, leader) in [(1, "a"), (2, "b"), (3, "c")].into_iter().take(expected_recipients.len() + 1) {
+            fixture.advance_time(300);
+            let probe_id = fixture.flush_probes();
+            fixture.deliver_answer(leader, probe_id, term, leader, true);
+        }
+        fixture.assert_recipients(call, expected_recipients);
+        assert_eq!(fixture.router.poll_completion().is_some(), is_long_running);
+    }
 }
 
 #[test]

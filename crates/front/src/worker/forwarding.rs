@@ -113,10 +113,10 @@ impl Operation {
         let Some(Statement { command, .. }) = self.action.get_statement() else { return false };
         match (response, &self.action) {
             (Some(Response::Data(DataResponse::Executed { .. })), _) => quarantine.record_execution(database, command),
-            (Some(Response::Data(DataResponse::Aborted { .. })), DataOperation::Continue { handle, .. })
+            (Some(Response::Data(DataResponse::Aborted { .. })), DataOperation::Continue { id, handle, .. })
                 if self.lost_leader_count > 0 =>
             {
-                return quarantine.record_lost_transaction(now, database, command, *handle);
+                return quarantine.record_lost_transaction(now, database, command, id.session, *handle);
             }
             _ if was_withheld => quarantine.convict_statement(now, database, command),
             _ => {}

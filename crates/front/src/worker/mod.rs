@@ -244,7 +244,7 @@ impl Worker for FrontWorker {
         match event {
             Event::ClientData { connection, data } => self.handle_client_data(context, connection, data),
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
-                self.router.limit_leader_losses(call, 1);
+                self.router.record_long_run(call);
             }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),

@@ -4,8 +4,8 @@ use crate::fixture::LOCAL_HOME;
 use hearthdb_base::DatabaseId;
 use hearthdb_front::derive_verifier;
 use hearthdb_protocol::catalog::{
-    CatalogClock, HistoryTag, Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, RevocationProof, Role, RoleGrant,
-    Route, ScramVerifier, User, UserId,
+    CatalogClock, Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, HistoryTag,
+    RevocationProof, Role, RoleGrant, Route, ScramVerifier, User, UserId,
 };
 use hearthdb_protocol::message::{Request, Response};
 use std::sync::{Arc, LazyLock};
@@ -42,7 +42,13 @@ impl FakeCatalog {
         }
         let build_change = |&name: &&str| Change { key: EntryKey::User(name.into()), entry: None, names_sequence: 1 };
         let update = ControlUpdate::Changes(self.dropped_users.iter().map(build_change).collect());
-        DirectoryResponse::Proof(RevocationProof { history: HistoryTag::default(), control_sequence, age_us: Some(0), update, clock: CatalogClock { position: 0, generation: 1 } })
+        DirectoryResponse::Proof(RevocationProof {
+            history: HistoryTag::default(),
+            control_sequence,
+            age_us: Some(0),
+            update,
+            clock: CatalogClock { position: 0, generation: 1 },
+        })
     }
 
     fn find_entry(&self, key: &EntryKey) -> Option<Entry> {
