@@ -76,3 +76,37 @@ The host was disturbed during the last four rows. A database that saturates a sh
 through than before; we did not isolate the cause. The first version cost the main job 2 to 9%, much of it cache misses
 on the scheduler's empty queues, which a database without tasks now never reads. It also let credit lengthen each quantum
 of a busy database, and the bystanders of the scans had a p99 of 24 to 44 ms where the release had 18 to 32.
+
+A later profile of the appended database's worker, which is saturated, showed no single cause. Scheduling, B-trees and
+allocation had 15% of its samples, against 7% in the release, whose deferred requests waited in a plain queue and not in a
+table. That overstates the difference, because only the release was built with link-time optimization. The rates of equal
+runs varied from 10,700 to 13,200 appends per second, so we changed nothing.
+
+## A rate for the parts of large commits
+
+The window of 8 parts bounds the queue in front of a small commit, but not the bandwidth, and every sync also writes the
+parts before it. A smaller window, or a pause in proportion to a part's latency, would starve a shard with distant
+replicas. So the large commits of a store share one part per 2 ms, or 66 MB/s, and only on threads where another database
+has made a small commit in the last 100 ms. Bulk loads alone are not paced, also into several databases.
+
+Six expensive tenants of one kind beside 2,000 transactions a second, `quick` profile, three stores on one disk, each
+figure one run of 12 s on a new cluster. The host disturbed the second figures and the row `commits`.
+
+| Kind | Interval | Bystander p50, ms | Bystander p99, ms | Tenants' operations per second |
+| --- | --- | --- | --- | --- |
+| `documents` | None | 13.6, 18.5 | 58.7, 88.0 | 171, 158 |
+| | 2 ms | 9.1, 9.8 | 36.8, 45.1 | 167, 148 |
+| | 5 ms | 6.5 | 38.8 | 103 |
+| | 20 ms | 5.3 | 28.7 | 70 |
+| `commits` | None | 6.4 | 30.5 | 3.7 |
+| | 2 ms | 6.4 | 21.4 | 3.8 |
+| `deletions` | None | 4.5, 4.9 | 14.7, 15.8 | 12.4, 11.0 |
+| | 2 ms | 4.6, 5.3 | 14.3, 14.4 | 11.8, 11.9 |
+
+Even a tenth of the rate leaves `documents` above 25 ms, so parts are not its only cause. It also sends requests and
+receives replies of many megabytes, and its commits below 1 MiB have no parts and are not paced.
+
+## What the tests missed
+
+A front sends `Cancel` with the call id of the request that it cancels. The scheduler looked for resends first, so a
+cancelled statement ran on for 10 s. The tests had sent `Cancel` with a new id, and now send it as a front does.
