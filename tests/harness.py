@@ -28,8 +28,10 @@ BINARY_PATH = Path(os.environ.get("HEARTHDB_BINARY", REPOSITORY_DIRECTORY / "tar
 REGIONS = ("us-east", "eu-west", "ap-south")
 # A cluster of at most 50 nodes uses three blocks above its base port, so four clusters fit into 1,000 ports.
 PORT_OFFSETS = [block_offset + index for block_offset in (0, 100, 600) for index in range(50)]
+FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+FIRST_PORT = 20000 if FIRST_EPHEMERAL_PORT >= 32000 else max(FIRST_EPHEMERAL_PORT - 12000, 2000)
 # These lie below Linux's ephemeral ports, so an outgoing connection cannot take the port of a stopped node.
-BASE_PORTS = [port + offset for offset in (0, 50, 200, 250) for port in range(20000, 32000, 1000)]
+BASE_PORTS = [port + offset for offset in (0, 50, 200, 250) for port in range(FIRST_PORT, FIRST_PORT + 12000, 1000)]
 
 
 def wait_until(
