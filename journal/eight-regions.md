@@ -1,6 +1,6 @@
 # Eight regions on separate machines
 
-The set-up and the final figures are in `docs/performance.md`. Every figure here is one run.
+The set-up and the final figures are in [measurements-0.1.0.md](measurements-0.1.0.md). Every figure here is one run.
 
 ## The latency goal was out of reach
 

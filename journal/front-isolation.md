@@ -49,7 +49,10 @@ in a later term.
 next 750 ms, an idle route still names a leader that died long ago, and a probe can show a planned transfer before the
 old leader's redirect arrives. Six of the failures coincide with planned transfers; we did not trace the others. Now a loss counts only if the
 leader reported a long run, or its connection was reset after the request was sent. So a statement that hangs a worker
-thread without a report is resent; the measured time limit on that thread is what prevents it.
+thread without a report is resent; the measured time limit on that thread is what prevents it. A review then
+found that one reset link disabled the rule for a whole term, and that the race with a planned transfer remained for
+long-running statements; both are fixed. A refused connection to a leader that the route never knew still counts as one
+crash.
 
 A withheld write keeps code 6, without its label, because programs already read 6 as "unknown". `killOp` of a write had
 a related bug: after one resend the refusal became a retryable "unknown", and the driver ran the write again.

@@ -1,7 +1,7 @@
 # The speed of the main job
 
 The goal was 65,000 transactions/s at a p99 of 25 ms on 9 cores, and 120 us of CPU each. It was missed:
-[performance.md](../docs/performance.md) has the result. Unless stated, the figures here are saturated runs of 3 s on
+[measurements-0.1.0.md](measurements-0.1.0.md) has the result. Unless stated, the figures here are saturated runs of 3 s on
 idle 32-core AMD EPYC virtual machines, with 1,000 databases of 4 MB. Identical runs differ by 10% and more, so only rows
 of one table are comparable, and small differences prove nothing.
 

@@ -14,6 +14,8 @@ use std::time::Duration;
 /// the caller still waits.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a replaced leader that has not crashed gets to answer `NotLeader`, before it counts as lost.
+const REDIRECT_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct CallOptions {
@@ -67,6 +69,8 @@ pub(crate) struct Call<T> {
     pub is_suspect: bool,
     pub max_lost_leader_count: Option<u8>,
     pub is_withheld: bool,
+    /// When the call first found its suspect recipient replaced.
+    replacement_time: Option<Instant>,
     lost_leader_count: u8,
     send_count: u32,
     last_send_time: Instant,
@@ -87,6 +91,7 @@ impl<T> Call<T> {
             is_suspect: false,
             max_lost_leader_count: None,
             is_withheld: false,
+            replacement_time: None,
             lost_leader_count: 0,
             send_count: 0,
             last_send_time: now,
@@ -96,7 +101,7 @@ impl<T> Call<T> {
     pub fn send_request(&mut self, context: &mut dyn Context, route: &Route, node: NodeId, now: Instant) {
         context.send_message(route.get_address(node), &self.message);
         self.recipient = Some(node);
-        self.unconfirmed = None;
+        (self.unconfirmed, self.replacement_time) = (None, None);
         self.send_count += 1;
         self.last_send_time = now;
         self.update_holder_term(route);
@@ -115,6 +120,15 @@ impl<T> Call<T> {
         {
             self.holder_term.get_or_insert(term);
         }
+    }
+
+    /// Returns whether a resend must wait, because a probe can show a planned transfer before the old leader's
+    /// `NotLeader` arrives and clears the suspicion.
+    pub fn should_await_redirect(&mut self, route: &Route, now: Instant) -> bool {
+        let known_term = route.last_known_leadership.map_or(0, |(term, _)| term);
+        self.is_suspect
+            && self.holder_term.is_some_and(|term| route.crashed_term < term && term < known_term)
+            && now - *self.replacement_time.get_or_insert(now) < REDIRECT_TIMEOUT
     }
 
     /// Called before a resend. Sets `is_withheld` if the request must not reach another leader.

@@ -44,7 +44,8 @@ pub(crate) struct Route {
     max_observed_term: u64,
     /// The highest term whose leader any replica has named, and that leader.
     pub last_known_leadership: Option<(u64, NodeId)>,
-    /// The highest term whose leader's connection was reset. A request that is sent later did not cause that.
+    /// The highest term whose leader's connection was reset, unless that leader has answered since. A request that is
+    /// sent later did not cause the reset.
     pub crashed_term: u64,
     observations: SmallVec<[Observation; 5]>,
 }
@@ -103,6 +104,7 @@ impl Route {
         }
         self.max_observed_term = self.max_observed_term.max(claim.term);
         self.record_leadership(claim.term, responder);
+        self.crashed_term = self.crashed_term.min(claim.term.saturating_sub(1));
     }
 
     fn record_leadership(&mut self, term: u64, leader: NodeId) {
@@ -128,6 +130,7 @@ impl Route {
         }
         // Within a known term only the leader's own answer counts, because followers keep naming a failed leader.
         if answer.leader == Some(node) {
+            self.crashed_term = self.crashed_term.min(answer.term.saturating_sub(1));
             if self.leader.is_none() || answer.term > self.leader_term {
                 (self.leader, self.leader_term) = (Some(node), answer.term);
             }

@@ -518,6 +518,9 @@ impl<T> Router<T> {
         for (id, node) in resends {
             let call = self.calls.get_mut(&id).expect("a call is removed only at its completion");
             let route = &self.routes[call.route_index];
+            if call.should_await_redirect(route, now) {
+                continue;
+            }
             call.count_lost_leader(route);
             if call.is_withheld {
                 self.complete_call(id, Err(CallError::OutcomeUnknown));

@@ -359,8 +359,44 @@ fn count_a_silent_leader_only_for_a_request_that_it_ran_for_long() {
             fixture.deliver_answer(leader, probe_id, term, leader, true);
         }
         fixture.assert_recipients(call, expected_recipients);
+        fixture.advance_time(300);
         assert_eq!(fixture.router.poll_completion().is_some(), is_long_running);
     }
+}
+
+#[test]
+fn resend_a_long_running_request_after_a_planned_transfer() {
+    let mut fixture = Fixture::new();
+    let call = fixture.start_call(false);
+    fixture.router.record_long_run(call);
+    for (term, leader) in [(1, "a"), (2, "b")] {
+        fixture.advance_time(300);
+        let probe_id = fixture.flush_probes();
+        fixture.deliver_answer(leader, probe_id, term, leader, true);
+    }
+    fixture.deliver_message("a", Message::NotLeader { call, leader: None });
+    fixture.advance_time(300);
+    fixture.assert_recipients(call, &["a", "b"]);
+    assert!(fixture.router.poll_completion().is_none());
+}
+
+#[test]
+fn count_a_leader_that_crashes_after_it_has_survived_a_reset() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(false);
+    let mut call = None;
+    for (round, (term, leader)) in [(1, "a"), (1, "a"), (2, "b")].into_iter().enumerate() {
+        fixture.advance_time(300);
+        let probe_id = fixture.flush_probes();
+        fixture.deliver_answer(leader, probe_id, term, leader, true);
+        if round == 1 {
+            let id = *call.insert(fixture.start_call(false));
+            fixture.router.limit_leader_losses(id, 1);
+        }
+        fixture.router.handle_peer_disconnected(&mut fixture.context, NodeId::from_name("a"));
+    }
+    let completion = fixture.router.poll_completion().unwrap();
+    assert_eq!((Some(completion.call), completion.was_withheld), (call, true));
 }
 
 #[test]
