@@ -76,3 +76,11 @@ documented fault model. Two more changes were made with them: the erasure deadli
 because the engine ticks once a second, and error 13 counts as "not sent" after the catalog has lost commits. One
 correction removes a schedule instead of fixing it: a seed loses commits in only one group, because two homes remain
 possible when the catalog and a region both lose the same move.
+
+## Seed 86931: "not found" without a revocation
+
+One of 104,000 seeds at `0c27f72` left a dropped user served. An unacknowledged `dropUser` met a catalog override and a
+region's addition. The recovered catalog lacked the user, so the repeated command reported `UserNotFound`, which counts
+as its acknowledgement, but no front dropped its cached copy. From the logs, the change had survived in a directory's
+names feed and not in its control feed; only the opposite case was handled. We inferred that, and did not trace the
+feeds. `dropUser` of a missing user now publishes the revocation again, whatever lost it. The same schedule passes.

@@ -94,7 +94,14 @@ impl Catalog {
                 let sequence = self.insert_user(name, (**verifier).clone(), roles.clone(), auto_create_region.clone());
                 Ok(Outcome::new(Reply::Done, [Condition::InAnyDirectory(sequence)]))
             }
-            (None, _) => refuse_command(ErrorCode::UserNotFound, format!("user {name:?} not found")),
+            (None, _) => {
+                // "Not found" acknowledges a repeated `dropUser`. A loss of commits can keep the first one's change in
+                // the names feed and lose it in the control feed, and then the fronts still have the user cached.
+                if matches!(change, UserChange::Drop) {
+                    self.state.publish_user_change(name, None);
+                }
+                refuse_command(ErrorCode::UserNotFound, format!("user {name:?} not found"))
+            }
             (Some(old_user), _) => {
                 let user = build_updated_user(&old_user, change, &self.state.metadata.history);
                 let region = user.as_ref().and_then(|user| user.auto_create_region.as_ref());

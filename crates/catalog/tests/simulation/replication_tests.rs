@@ -219,3 +219,15 @@ fn a_new_region_loads_a_snapshot_while_users_change_and_leaders_fail() {
         assert!(cluster.resolve_user(4, &build_name(index + 1)).is_err());
     }
 }
+
+/// After a loss of commits, the fronts may still have a user whom the catalog no longer has.
+#[test]
+fn dropping_a_missing_user_publishes_a_revocation() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.run_for_ms(3000);
+    cluster.stop_leader(ShardId::for_directory(RegionId(3)));
+    let initial_lag = cluster.get_status().regions[2].lag.control;
+    let error = cluster.run_command(1, build_drop_user("missing")).unwrap_err();
+    assert_eq!(error.code, hearthdb_document::ErrorCode::UserNotFound);
+    assert_eq!(cluster.get_status().regions[2].lag.control, initial_lag + 1);
+}
