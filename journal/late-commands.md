@@ -25,3 +25,17 @@ reserves a position, and reservations of one name run in order. One that is aban
 
 Not solvable here: a request that the network between a client and its front delivers late, together with no sign that the
 client has gone.
+
+## A request and its connection's end that arrive together
+
+Seed 38 of the promise check, at `447b641` under load, lost a recreated database. Its `dropDatabase` went to a paused
+front, and the client timed out and closed the connection. The front resumed 14 s later, and its audit log has that drop
+as successful 0.4 s afterwards.
+
+From the code: the request waits for a new revocation proof, which brings a new position. The end of the connection is a
+separate event, which the event loop reads one iteration later and delivers after the peers' messages. So the client
+still counted as waiting. A front now asks the kernel (`POLLRDHUP`) before each submission of a control command.
+
+That order is inferred. Seven tries with a real front, a pause of 8 s and up to 8,000 other connections did not
+reproduce it, so the regression tests set the order in a mock context and check the kernel's answer separately. The
+simulator reports a disconnect in order, and could not have found it.

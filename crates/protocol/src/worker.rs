@@ -112,6 +112,11 @@ pub trait Context: Environment {
         self.close_client(connection);
     }
 
+    /// Returns whether the client has closed its connection, and `Event::ClientDisconnected` is still to come.
+    fn has_pending_disconnect(&self, _connection: ConnectionId) -> bool {
+        false
+    }
+
     /// Returns the number of client connections above which the driver itself rejects new ones.
     fn get_max_client_count(&self) -> usize {
         usize::MAX

@@ -189,6 +189,10 @@ impl Clients {
         }
     }
 
+    pub fn has_client_closed(&self, id: ConnectionId) -> bool {
+        self.find_open_client(id).is_none_or(|index| self.clients[index].stream.has_peer_closed())
+    }
+
     pub fn has_disconnected_clients(&self) -> bool {
         !self.disconnected_ids.is_empty()
     }

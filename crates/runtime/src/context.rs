@@ -101,6 +101,10 @@ impl Context for LoopContext {
         self.clients.abort_client(connection);
     }
 
+    fn has_pending_disconnect(&self, connection: ConnectionId) -> bool {
+        self.clients.has_client_closed(connection)
+    }
+
     fn get_max_client_count(&self) -> usize {
         self.max_client_count
     }

@@ -2,7 +2,8 @@
 
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::io::Errno;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use std::io::{self, BufRead, ErrorKind, Write};
 use std::mem::MaybeUninit;
@@ -118,6 +119,12 @@ impl Stream {
         }
     }
 
+    /// Asks the kernel, which knows of the end of the stream while unread input still precedes it.
+    pub fn has_peer_closed(&self) -> bool {
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
+        retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))) != Ok(0)
+    }
+
     /// Sends as much output as the socket accepts. An emptied buffer keeps at most `retained_capacity` bytes.
     pub fn write_output(&mut self, retained_capacity: usize) -> io::Result<()> {
         self.output_offset += send_data(&self.socket, self.tls.as_deref_mut(), &self.output[self.output_offset..])?;
@@ -194,5 +201,29 @@ fn read_tls_input(socket: &TcpStream, tls: &mut rustls::Connection, input: &mut 
         if tls.read_tls(&mut ciphertext)? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    #[test]
+    fn detect_a_closed_peer_behind_unread_input() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = listener.accept().unwrap().0;
+        peer.write_all(b"request").unwrap();
+        socket.peek(&mut [0]).unwrap();
+        let stream = Stream { socket, tls: None, output: Vec::new(), output_offset: 0, interest: None };
+        assert!(!stream.has_peer_closed());
+        drop(peer);
+        let is_detected = (0..1000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            stream.has_peer_closed()
+        });
+        assert!(is_detected);
     }
 }

@@ -54,6 +54,19 @@ fn serve_valid_user_without_error_after_a_pause() {
 }
 
 #[test]
+fn withhold_drop_whose_client_disconnected_during_a_pause() {
+    for has_disconnected in [false, true] {
+        let (mut front, _) = start_front();
+        let root = front.connect_user("root");
+        front.pause_process(15_000);
+        front.context.pending_disconnects.extend(has_disconnected.then_some(root));
+        front.send_command(root, doc! { "dropDatabase": 1, "$db": "alice_1" });
+        front.advance_time(500);
+        assert_eq!(front.catalog.catalog_request_count == 0, has_disconnected);
+    }
+}
+
+#[test]
 fn never_report_applied_write_of_revoked_user_as_refused() {
     for (delay_ms, expected_code) in [(500, None), (3000, Some(6))] {
         let (mut front, alice) = start_front();

@@ -32,6 +32,8 @@ pub struct MockContext {
     pub unread_parts: BTreeMap<ConnectionId, Vec<Bytes>>,
     pub paused_connections: BTreeSet<ConnectionId>,
     pub closed_connections: BTreeSet<ConnectionId>,
+    /// Closed by their clients, without an event so far.
+    pub pending_disconnects: BTreeSet<ConnectionId>,
 }
 
 impl Environment for MockContext {
@@ -78,6 +80,10 @@ impl Context for MockContext {
     fn abort_client(&mut self, connection: ConnectionId) {
         self.unread_parts.remove(&connection);
         self.close_client(connection);
+    }
+
+    fn has_pending_disconnect(&self, connection: ConnectionId) -> bool {
+        self.pending_disconnects.contains(&connection)
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
@@ -155,6 +161,7 @@ impl Fixture {
             unread_parts: BTreeMap::new(),
             paused_connections: BTreeSet::new(),
             closed_connections: BTreeSet::new(),
+            pending_disconnects: BTreeSet::new(),
         };
         let mut fixture = Self {
             worker: FrontWorker::new(shared.clone(), &mut context),

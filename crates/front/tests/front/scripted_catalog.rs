@@ -19,11 +19,13 @@ static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASS
 #[derive(Default)]
 pub struct FakeCatalog {
     pub dropped_users: Vec<&'static str>,
+    pub catalog_request_count: usize,
 }
 
 impl FakeCatalog {
     /// Returns `None` to leave `request` without a response.
     pub fn answer_request(&mut self, request: Request) -> Option<Response> {
+        self.catalog_request_count += usize::from(matches!(request, Request::Catalog(_)));
         let Request::Directory(request) = request else { return None };
         Some(Response::Directory(self.read_directory(request)))
     }

@@ -148,7 +148,7 @@ impl FrontWorker {
         order: Option<CommandOrder>,
         receive: Continuation<Result<Reply>>,
     ) {
-        if !self.is_client_waiting(&client) {
+        if self.is_command_abandoned(context, &client) {
             return receive(self, context, Err(build_abandoned_error()));
         }
         let ticket = match order {
@@ -159,6 +159,11 @@ impl FrontWorker {
             Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), receive),
             result => receive(worker, context, result),
         });
+    }
+
+    /// After a stall, a request and the end of its connection arrive together, but are delivered as separate events.
+    fn is_command_abandoned(&mut self, context: &dyn Context, client: &ClientRequest) -> bool {
+        !self.is_client_waiting(client) || context.has_pending_disconnect(client.connection)
     }
 
     fn run_catalog_query(&mut self, query: catalog::Query, respond: Responder) {

@@ -214,7 +214,9 @@ fn change_placement(
 ) {
     call_placement(worker, context, region, PlacementRequest::ReserveChange, move |worker, context, result| {
         let request = match result {
-            _ if !worker.is_client_waiting(&client) => return respond(worker, context, Err(build_abandoned_error())),
+            _ if worker.is_command_abandoned(context, &client) => {
+                return respond(worker, context, Err(build_abandoned_error()));
+            }
             Ok(Response::Placement(PlacementResponse::Reserved(reservation))) => {
                 PlacementRequest::ChangeInOrder { reservation, change: Box::new(change.clone()) }
             }
