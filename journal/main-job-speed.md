@@ -63,3 +63,17 @@ and 32 and 35 ms with all three. Against `baseline`, which also has the LSM engi
   20,621 failures were not recorded; the generator counts a wait of 1 s for a connection as one.
 - Every transaction looks up its session's outcome record, a random key that is rarely in the CPU cache. Overlapping the
   misses of the requests in one batch was not tried.
+
+## The cost of the correctness and isolation changes
+
+`wide`, three alternating runs each on an idle machine, `f3f6b10` against `0c27f72`.
+
+| | `f3f6b10` | `0c27f72` |
+| --- | --- | --- |
+| Saturated, transactions/s | 26,099, 30,693, 28,748 | 26,709, 23,508, 27,322 |
+| Saturated, us of CPU time | 286, 236, 248 | 267, 302, 260 |
+| 15,000/s, us of CPU time | 398, 360, 397 | 386, 406, 403 |
+| 15,000/s, p99 in ms | 28.2, 15.0, 17.7 | 16.9, 17.3, 21.2 |
+
+The median CPU time at saturation rose by 7.7%, and the ranges overlap. One hot database is about 10% slower, for a reason
+that we did not find.

@@ -142,3 +142,34 @@ The machine was shared, with a load average of up to 180. Rates are per region.
 | `bb823c1` | 3 | Lossy, seed 26, 421/s | 424 | 12 | 5,258 steps | Kept |
 | `bb823c1` | 5 | Seed 27, isolated and paused minorities | 95 (5) | 12 | 36,910 | None violated |
 | `bb823c1` | 5 | Seed 25, `resume_replaced_store` only | 126 (6) | 8 | 43,445 | 11601, 13 times |
+
+## At 70% of saturation
+
+Each row is ten runs of about 7 minutes, seeds 31 to 40, on one 8-core machine each: eight with 3 or 5 replicas, some with
+small buffers, at 1,000 to 2,800 transactions/s per region, and two lossy ones. A machine stalled for up to 206 s of a run.
+
+| Commit | Operations | Faults | Result |
+| --- | --- | --- | --- |
+| `0c27f72` | 1.30 million | 266 | Kept |
+| `447b641` | 1.33 million | 276 | Seed 38: [a late drop](late-commands.md) deleted a new database |
+| `3918dd7`, with a lower purge threshold that was not kept | 1.28 million | 262 | Seed 38 kept. Seed 34: the commit below |
+
+Power loss at `0c27f72`, on 12 machines with one store or one front and catalog node each: three single stores, one front
+with its catalog node, and twice all nine stores, in 180 s at about 2,250 transactions/s per region. All 23 promises that
+apply were kept in 84,921 operations. Those machines keep `O_DIRECT` writes across a power loss, so only the simulator
+tests the log's `fsync`.
+
+### Open: a commit after a role removal
+
+Seed 34, 3 replicas, small buffers. A user had a transaction with one insert open on `us-east-front-1`. Times are from the
+reply to the `updateUser` that removed the role. The fault `stale_leader` involved that front and its stores until 4.5 s.
+
+| Time | Request | Reply |
+| --- | --- | --- |
+| 4.60 s | `commitTransaction` | 13, "the credential of this connection has been revoked" |
+| 4.97 s, 10.01 s | `getMore`, after a new login | 13, "not authorized" |
+| 10.02 s | `commitTransaction` again | Success, in 4 ms |
+| 10.03 s | `find` | 13, "not authorized" |
+
+So the front knew of the removal. Either the first commit was applied and reported as refused, or the second one ran
+without the role. Both violate the manual, and the record does not say which. The cause is not found, and nothing is fixed.

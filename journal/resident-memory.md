@@ -40,3 +40,21 @@ of 15 s on a machine with host steal, and the versions differ in much else, so t
 
 The block cache counts requested bytes, not size classes, which are up to a quarter larger. That was left, because the
 engine's shares are never full together.
+
+## Open: expensive tenants exceed the cap
+
+`scripts/benchmark_isolation.py` at `0c27f72`, with a budget of 2 GiB and a cap of 3,072 MiB. Single runs, all but the first
+on a disturbed machine. The gauges summed to 1.0 to 1.5 GiB in most samples, while 1.8 to 2.5 GiB were resident.
+
+| Variant | Seconds | Peaks of the stores, MiB | Result |
+| --- | --- | --- | --- |
+| Default | 600 | 3,081, 2,301, 3,076 | Two stores killed |
+| Default | 300 | 3,073, 3,103, 2,749 | Two stores killed, the first after about 180 s |
+| The purge threshold at most 128 MiB above the budget | 600 | 3,099, 2,160, 3,075 | Two stores killed within 300 s |
+| `MIMALLOC_PURGE_DELAY=100` | 600 | 3,081, 3,088, 2,685 | Two stores killed within 450 s |
+| `MIMALLOC_PURGE_DELAY=0` | 300 | 2,207, 2,315, 2,438 | Passed: p99 20.1 ms, no error, no election |
+
+So the excess appears to be freed memory that neither a short delay nor the purge thread's `mi_collect` releases.
+We suspected that thread's rising
+threshold, which the third row refutes; that change was dropped. The next suspect is pages that belong to other threads'
+heaps. Changing the delay at run time is not an option, because `mi_option_set` is not thread safe.

@@ -84,3 +84,5 @@ region's addition. The recovered catalog lacked the user, so the repeated comman
 as its acknowledgement, but no front dropped its cached copy. From the logs, the change had survived in a directory's
 names feed and not in its control feed; only the opposite case was handled. We inferred that, and did not trace the
 feeds. `dropUser` of a missing user now publishes the revocation again, whatever lost it. The same schedule passes.
+
+With that fix, at `447b641`, all 102,000 seeds of the next run passed.
