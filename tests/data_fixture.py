@@ -3,6 +3,7 @@
 import datetime
 import itertools
 import tarfile
+import sys
 import tempfile
 from pathlib import Path
 
@@ -89,19 +90,19 @@ def clear_file_metadata(member: tarfile.TarInfo) -> tarfile.TarInfo:
     return member
 
 
-def write_fixture() -> Path:
+def write_fixture(release_name: str) -> Path:
     """Archives the data directories without the secrets, logs and node configurations, which a start generates."""
-    path = FIXTURE_DIRECTORY / f"{run_hearthdb('--version').stdout.split()[1]}.tar.xz"
+    path = FIXTURE_DIRECTORY / f"{release_name}.tar.xz"
     with tempfile.TemporaryDirectory() as temporary_directory:
         with open_cluster(Path(temporary_directory, "cluster"), FIXTURE_REGIONS, build_topology_arguments()) as cluster:
             fill_cluster(cluster)
             names = [node.name for node in cluster.list_nodes() if node.role != "front"]
             cluster.kill_nodes(*names)
-        with tarfile.open(path, "w:xz") as archive:
+        with tarfile.open(path, "x:xz") as archive:
             for name in ("layout.json", BACKUP_FILE_NAME, *names):
                 archive.add(cluster.directory / name, name, filter=clear_file_metadata)
     return path
 
 
 if __name__ == "__main__":
-    print(write_fixture())
+    print(write_fixture(sys.argv[1]))
