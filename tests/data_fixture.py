@@ -2,8 +2,8 @@
 
 import datetime
 import itertools
-import tarfile
 import sys
+import tarfile
 import tempfile
 from pathlib import Path
 
