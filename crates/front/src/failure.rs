@@ -104,6 +104,12 @@ impl Failure {
         })
     }
 
+    /// A first statement was shed and has aborted its transaction, which the driver must run again as a whole.
+    pub fn for_shed_transaction(cause: &str) -> Self {
+        Self::for_overload(RequestKind::Read, cause)
+            .with_labels(&[SYSTEM_OVERLOADED_ERROR, TRANSIENT_TRANSACTION_ERROR])
+    }
+
     /// The request may have stalled or killed a leader, so no driver may retry it. If `was_sent` is false, the front
     /// did not run it.
     pub fn for_quarantine(kind: RequestKind, was_sent: bool, cause: &str) -> Self {

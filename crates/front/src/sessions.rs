@@ -76,6 +76,10 @@ impl Transaction {
     fn close(&mut self, phase: Phase, releases: &mut Vec<StoreTransaction>) {
         if self.is_open() {
             self.phase = phase;
+            if phase == Phase::Aborted {
+                // The name of a refused first statement can have any length.
+                self.database_name = Arc::default();
+            }
             releases.extend(self.store.clone());
         }
     }
@@ -97,14 +101,6 @@ impl Session {
             return None;
         };
         self.queue.poll_request(ticket, (transaction.phase == Phase::Executing).then(|| now - self.last_use_time))
-    }
-
-    /// A driver may mark every statement as the first until one has returned.
-    fn is_starting_transaction(&self) -> bool {
-        self.transaction.as_ref().is_some_and(|transaction| {
-            transaction.is_open()
-                && (!self.queue.is_empty() || (transaction.phase == Phase::Executing && transaction.store.is_none()))
-        })
     }
 
     fn abort_transaction(&mut self, releases: &mut Vec<StoreTransaction>) {
@@ -148,7 +144,7 @@ impl SessionTable {
     }
 
     /// Starts a transaction on `database_name`, or a retryable write if that is `None`. Returns `None` if another
-    /// first statement has just started the transaction, so that this one must run as a later statement.
+    /// first statement has started the transaction, so that this one must run as a later statement.
     pub fn advance_session(
         &mut self,
         now: Instant,
@@ -179,7 +175,8 @@ impl SessionTable {
             });
             check_number(session, request)?;
             if request.number == session.id.number && session.transaction.is_some() {
-                if database_name.is_some() && session.is_starting_transaction() {
+                // A driver may mark every statement as the first until it has received a reply.
+                if database_name.is_some() {
                     return Ok(None);
                 }
                 let message = format!("txnNumber {} already belongs to a transaction of this session", request.number);
@@ -311,7 +308,7 @@ impl SessionTable {
         });
     }
 
-    /// Forgets a transaction whose first statement was shed, so that the driver can send it again.
+    /// Forgets a transaction whose first statement was shed, so that a sequential driver can send it again.
     pub fn forget_transaction(&mut self, user: UserId, request: SessionNumber) {
         let _ = self.update_session(user, request, |session, _| session.transaction.take());
     }

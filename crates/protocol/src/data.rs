@@ -41,6 +41,7 @@ pub struct Statement {
     /// A validated BSON command, without the generic fields and with document sequences inlined.
     pub command: Bytes,
     /// The random, non-zero id of the cursor if the command opens one. For `getMore`, the cursor to continue.
+    /// It also identifies the first statement of a transaction.
     pub cursor_id: i64,
     pub user: UserId,
     /// Describes the client for `OperationReport`. Only fronts decode it.

@@ -36,10 +36,6 @@ pub struct StatementQueue {
 }
 
 impl StatementQueue {
-    pub fn is_empty(&self) -> bool {
-        self.tickets.is_empty()
-    }
-
     /// Returns `None` if the request may start now. `busy_duration` is set while another statement runs.
     pub fn poll_request(&mut self, ticket: Option<Ticket>, busy_duration: Option<Duration>) -> Option<Wait> {
         let known_index = ticket.and_then(|ticket| self.tickets.binary_search(&ticket).ok());

@@ -11,6 +11,7 @@ use super::FrontWorker;
 use super::continuation::TimerId;
 use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
+use crate::driver::DriverProperties;
 use crate::fair_pool::{Charge, FairPool};
 use crate::input_buffer::InputBuffer;
 use crate::quota::Reservation;
@@ -50,6 +51,7 @@ pub struct Connection {
     pub recent_reply_bytes: usize,
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
+    pub driver: DriverProperties,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
     pub input: InputBuffer,
@@ -113,6 +115,7 @@ impl FrontWorker {
             recent_reply_bytes: 0,
             conversation: None,
             application_name: None,
+            driver: DriverProperties::default(),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
             is_waiting_for_memory: false,

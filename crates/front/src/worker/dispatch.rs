@@ -204,6 +204,7 @@ impl FrontWorker {
             serial: connection.request_count,
             arrival_time: self.now,
             kind: RequestKind::Read,
+            driver: connection.driver,
             transaction: None,
         })
     }

@@ -6,6 +6,7 @@ use super::reply::{ClientRequest, build_binary};
 use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::Arguments;
 use crate::command::{Command, MAX_WRITE_BATCH_SIZE};
+use crate::driver::DriverProperties;
 use crate::failure::Failure;
 use crate::fair_pool::Account;
 use crate::scram::{Challenge, ClientFirstMessage, MECHANISM};
@@ -91,6 +92,11 @@ impl FrontWorker {
             && let Some(connection) = self.find_connection(request).filter(|_| name.len() <= MAX_APPLICATION_NAME_BYTES)
         {
             connection.application_name = Some(name.into());
+        }
+        if let Some(driver) = DriverProperties::from_handshake(&command.body)
+            && let Some(connection) = self.find_connection(request)
+        {
+            connection.driver = driver;
         }
         // `hello` never waits. If the user is not cached the field is omitted, and the driver sends `saslStart`.
         if let Ok(Ok(start)) = command.body.get_document("speculativeAuthenticate").map(SaslStart::parse)

@@ -2,6 +2,7 @@
 
 use super::FrontWorker;
 use super::forwarding::Operation;
+use super::reply::ClientRequest;
 use crate::admission::{Arrival, Decision};
 use crate::failure::Failure;
 use hearthdb_protocol::catalog::Route;
@@ -81,10 +82,16 @@ impl FrontWorker {
         if operation.was_sent && operation.request.kind.has_durable_effect() {
             return self.retry_operation(context, operation, CAUSE);
         }
-        if let (DataOperation::Begin { .. }, Some((user, number))) = (&operation.action, operation.request.transaction)
-        {
-            self.sessions.forget_transaction(user, number);
-        }
-        self.fail_operation(context, &operation, Failure::for_overload(operation.request.kind, CAUSE));
+        let ClientRequest { kind, driver, transaction, .. } = operation.request;
+        let failure = match transaction {
+            // The driver would resend the statement to any front, and into whichever transaction the session has then.
+            Some(_) if !driver.is_sequential => Failure::for_shed_transaction(CAUSE),
+            Some((user, number)) => {
+                self.sessions.forget_transaction(user, number);
+                Failure::for_overload(kind, CAUSE)
+            }
+            None => Failure::for_overload(kind, CAUSE),
+        };
+        self.fail_operation(context, &operation, failure);
     }
 }

@@ -4,6 +4,7 @@ use super::connection::{Connection, Login};
 use super::reply_memory::UnsentReply;
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
 use crate::command::SessionNumber;
+use crate::driver::DriverProperties;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::wire::{ReplyFormat, ReplyHeader, get_elements};
@@ -31,6 +32,7 @@ pub struct ClientRequest {
     pub serial: u64,
     pub arrival_time: Instant,
     pub kind: RequestKind,
+    pub driver: DriverProperties,
     /// The transaction that a failure of this request aborts.
     pub transaction: Option<(UserId, SessionNumber)>,
 }

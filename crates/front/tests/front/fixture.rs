@@ -344,6 +344,10 @@ pub fn encode_command(command: &Document) -> Vec<u8> {
     encode_message(2013, &[vec![0; 5], command.to_vec().unwrap()].concat())
 }
 
+pub fn build_handshake(driver_name: &str) -> Document {
+    doc! { "hello": 1, "client": { "driver": { "name": driver_name } }, "$db": "admin" }
+}
+
 pub fn build_find() -> Document {
     doc! { "find": "entries", "$db": "alice_1" }
 }

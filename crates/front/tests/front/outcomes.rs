@@ -49,7 +49,7 @@ fn continue_transaction_on_another_worker() {
 fn enforce_increasing_transaction_numbers() {
     let (mut front, connection) = start_front();
     front.forward_command(connection, begin_transaction(build_insert(), 5), build_open(true));
-    assert_failure(&front.run_command(connection, begin_transaction(build_insert(), 5)), 117, &[]);
+    assert_failure(&front.run_command(connection, add_transaction_number(build_insert(), 5)), 117, &[]);
     assert_failure(&front.run_command(connection, add_transaction_number(build_insert(), 4)), 225, &[]);
     front.send_command(connection, continue_transaction(build_insert(), 6));
     front.advance_time(300);
@@ -118,6 +118,7 @@ fn report_refusal_as_final_only_for_a_write_that_was_sent_once() {
 #[test]
 fn accept_a_shed_first_statement_again() {
     let (mut front, connection) = start_front();
+    front.run_command(connection, build_handshake("hearthdb-client"));
     let reply = front.forward_command(connection, begin_transaction(build_find(), 1), DataResponse::Overloaded);
     assert_failure(&reply, 462, &["SystemOverloadedError", "RetryableError", "TransientTransactionError"]);
     assert_success(&front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false)));

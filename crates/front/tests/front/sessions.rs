@@ -73,3 +73,25 @@ fn skip_waiting_commit_whose_time_limit_has_expired() {
     assert!(front.store_calls.is_empty());
     assert_success(&front.forward_command(second, build_commit(1), DataResponse::Committed));
 }
+
+#[test]
+fn continue_transaction_with_first_statement_that_arrives_after_a_reply() {
+    let (mut front, connection) = start_front();
+    for (index, name) in (0..).zip(["a", "b"]) {
+        front.send_command(connection, begin_transaction(build_insert_into(name), 1));
+        assert_eq!(answer_only_statement(&mut front), (index, name.into()));
+        assert_success(&front.poll_reply(connection).unwrap());
+    }
+    front.forward_command(connection, begin_transaction(build_insert(), 1), build_closed());
+    let reply = front.run_command(connection, begin_transaction(build_insert(), 1));
+    assert_failure(&reply, 251, &["TransientTransactionError"]);
+}
+
+#[test]
+fn abort_transaction_whose_first_statement_was_shed() {
+    let (mut front, connection) = start_front();
+    let reply = front.forward_command(connection, begin_transaction(build_insert(), 1), DataResponse::Overloaded);
+    assert_failure(&reply, 462, &["SystemOverloadedError", "TransientTransactionError"]);
+    let reply = front.run_command(connection, begin_transaction(build_insert_into("sibling"), 1));
+    assert_failure(&reply, 251, &["TransientTransactionError"]);
+}

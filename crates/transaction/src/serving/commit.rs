@@ -29,7 +29,8 @@ impl ServingCopy {
         if let Some(finished) = take_finished_statement(progress)? {
             self.finish_commit_job(shard, id.session, progress.id, finished);
         }
-        let Some(open) = self.find_transaction(id, handle).filter(|open| open.statement_count == statement_count)
+        let Some(open) =
+            self.find_transaction(id, handle).filter(|open| open.statement_count == statement_count && !open.is_split)
         else {
             return self.recover_outcome(shard, id, handle);
         };

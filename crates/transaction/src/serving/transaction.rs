@@ -29,6 +29,11 @@ const MAX_STATEMENT_LOG_BYTES: usize = 256 << 10;
 
 pub(crate) struct Transaction {
     number: u64,
+    /// The `cursor_id` of the first statement, which tells a resent `Begin` from that of another statement.
+    first_statement_id: i64,
+    /// Another first statement has arrived, so the transaction cannot commit. It stays open until its front ends it,
+    /// because a resent `Begin` would otherwise open it again.
+    pub is_split: bool,
     pub handle: TransactionHandle,
     pub view: View,
     pub pin: Pin,
@@ -117,6 +122,11 @@ pub(super) fn build_lost_transaction_response(limits: &Limits) -> DataResponse {
     ))
 }
 
+fn reject_split_transaction() -> HandlerResult {
+    let response = build_no_such_transaction("its statements did not all pass through one front");
+    HandlerResult::Respond(response, Validity::Permanent)
+}
+
 pub(super) fn load_outcome(view: &View, session: SessionKey) -> Result<SessionOutcome, Blocked> {
     read_or_prefetch(view, move |view, mode| SessionOutcome::load(view, session, mode))
 }
@@ -129,8 +139,10 @@ impl ServingCopy {
         statement: &Statement,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
-        if let Some(open) = self.transactions.get(&id.session).filter(|open| open.number == id.number) {
-            return self.run_statement(shard, id, open.handle, 0, statement, progress);
+        if let Some(open) = self.transactions.get_mut(&id.session).filter(|open| open.number == id.number) {
+            open.is_split |= open.first_statement_id != statement.cursor_id;
+            let handle = open.handle;
+            return self.run_statement(shard, id, handle, 0, statement, progress);
         }
         if progress.finished.is_some() {
             return Ok(HandlerResult::Respond(
@@ -154,6 +166,8 @@ impl ServingCopy {
         };
         let transaction = Box::new(Transaction {
             number: id.number,
+            first_statement_id: statement.cursor_id,
+            is_split: false,
             handle,
             view,
             pin: self.versions.pin_applied_state(),
@@ -201,6 +215,11 @@ impl ServingCopy {
                 Validity::CurrentTerm,
             ));
         };
+        if open.is_split {
+            // Another delivery of a statement may be waiting.
+            self.should_resume = true;
+            return Ok(reject_split_transaction());
+        }
         let (program, output) = match finished {
             Some(finished) => {
                 (open.read_write_set, open.running_task) = (finished.read_write_set, None);
@@ -218,8 +237,7 @@ impl ServingCopy {
                 return Err(Blocked::Wait);
             }
             None if statement_index != open.statement_count || open.is_committing => {
-                let response = build_no_such_transaction("its statements did not all pass through one front");
-                return Ok(HandlerResult::Respond(response, Validity::Permanent));
+                return Ok(reject_split_transaction());
             }
             None => {
                 if open.read_write_set.writes.is_empty() {

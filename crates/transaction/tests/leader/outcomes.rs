@@ -46,6 +46,21 @@ fn run_a_resent_statement_once() {
 }
 
 #[test]
+fn abort_a_transaction_with_two_first_statements() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    let first_begin = session.build_begin(&build_increment(0));
+    let mut second_begin = first_begin.clone();
+    let DataOperation::Begin { statement, .. } = &mut second_begin else { unreachable!() };
+    statement.cursor_id += 1;
+    session.accept_response(shard.run_operation(first_begin.clone()));
+    for operation in [second_begin.clone(), second_begin, first_begin] {
+        assert_eq!(get_error_code(&shard.run_operation(operation)), Some(251));
+    }
+    assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 0));
+}
+
+#[test]
 fn refuse_a_commit_that_missed_a_statement() {
     let shard = &mut create_habits(Limits::default(), 1);
     let mut session = Session::new(1);
