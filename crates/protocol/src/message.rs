@@ -10,6 +10,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
 use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
+use crate::session_registry::SessionRecord;
 use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{NodeId, RegionId, ShardId};
@@ -59,6 +60,16 @@ pub enum Message {
     MapReply {
         region: RegionId,
         delta: Box<RegionMapDelta>,
+    },
+    /// Adds `record` to the session registry of a store.
+    RegisterSession {
+        call: CallId,
+        record: SessionRecord,
+    },
+    /// `record` is all that the store now knows about the session.
+    SessionRegistered {
+        call: CallId,
+        record: SessionRecord,
     },
 }
 

@@ -232,6 +232,12 @@ impl<T> Router<T> {
         self.route_indexes.get(&shard).map_or(0, |index| self.routes[*index].leader_term)
     }
 
+    /// Returns the voters of `shard`, as of its latest response with a claim, or else as the region's map lists them.
+    pub fn list_voters(&mut self, context: &mut dyn Context, shard: ShardId) -> NodeList {
+        let route_index = self.resolve_route(context, shard);
+        self.routes[route_index].voters.clone()
+    }
+
     pub fn get_topology(&self) -> &Topology {
         &self.topology
     }

@@ -1,0 +1,41 @@
+//! The messages through which the fronts of a region learn what each of them has done with a session.
+//!
+//! A front registers facts at a majority of the voters of a directory shard, and receives the facts that they hold. Two
+//! majorities intersect, so it learns every fact whose registration had finished. No leader or log is involved.
+
+use crate::data::TransactionId;
+use hearthdb_base::DatabaseId;
+use serde::{Deserialize, Serialize};
+
+/// A statement about one `txnNumber` of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SessionFact {
+    /// A front has started the transaction. `owner` is random.
+    Started { owner: u64 },
+    /// A front may have sent the retryable write to `database`. `attempt` is random for each request of the client.
+    Sent { attempt: u64, database: DatabaseId },
+    /// The transaction of the previous `txnNumber` was aborted. `split_count` counts the consecutive transactions, up to
+    /// that one, which two fronts had started.
+    FollowsAbort { split_count: u8 },
+    /// The transaction must make the write with this `hash` at least `count` times.
+    RequiresWrite { hash: u64, count: u32 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionRecord {
+    pub id: TransactionId,
+    pub facts: Vec<SessionFact>,
+}
+
+impl SessionRecord {
+    /// Keeps the facts of the higher `txnNumber`, or all facts if the numbers are equal.
+    pub fn merge_record(&mut self, other: Self) {
+        if other.id.number > self.id.number {
+            *self = other;
+        } else if other.id.number == self.id.number {
+            self.facts.extend(other.facts);
+        }
+        self.facts.sort_unstable();
+        self.facts.dedup();
+    }
+}
