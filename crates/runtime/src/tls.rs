@@ -8,8 +8,10 @@ use rcgen::{
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -56,22 +58,21 @@ impl TlsContext {
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let server_builder =
-            ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
         let (mut chain, mut key) = load_identity("tls", &files.certificate_file, &files.key_file)?;
-        let peer_server = server_builder
-            .clone()
+        let peer_server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())
             .context("tls.key_file does not match tls.certificate_file")?;
-        let peer_client = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
+        let peer_client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         if let Some(clients) = &files.clients {
             (chain, key) = load_identity("tls.clients", &clients.certificate_file, &clients.key_file)?;
         }
-        let client_server = server_builder
+        let client_server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key)
             .context("tls.clients.key_file does not match tls.clients.certificate_file")?;
@@ -111,6 +112,8 @@ pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyh
         key_file: directory.join(format!("{name}.key")),
         clients: None,
     };
+    // Concurrent first calls would replace each other's authority.
+    let _lock = lock_directory(directory).with_context(|| format!("cannot lock {}", directory.display()))?;
     let issuer = load_or_create_authority(&files.ca_file, &directory.join("ca-key.pem"))?;
     let mut parameters = build_parameters(name, hosts, NODE_VALIDITY_DAYS)?;
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -122,11 +125,24 @@ pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyh
     Ok(files)
 }
 
+fn lock_directory(directory: &Path) -> std::io::Result<File> {
+    fs::create_dir_all(directory)?;
+    let file = File::open(directory)?;
+    file.lock().map(|()| file)
+}
+
 fn load_or_create_authority(certificate_file: &Path, key_file: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
     let mut parameters = build_parameters("HearthDB cluster authority", &[], AUTHORITY_VALIDITY_DAYS)?;
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     if !certificate_file.exists() {
+        ensure!(
+            key_file.symlink_metadata().is_err(),
+            "the authority's key {} exists, but its certificate {} is missing; put the certificate back, or use an empty \
+             directory for a new authority",
+            key_file.display(),
+            certificate_file.display()
+        );
         let key = KeyPair::generate()?;
         write_private_file(key_file, key.serialize_pem())?;
         write_private_file(certificate_file, parameters.self_signed(&key)?.pem())?;

@@ -41,8 +41,19 @@ pub fn cancel_move(worker: &mut FrontWorker, context: &mut dyn Context, request:
 }
 
 pub fn drop_database(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
-    Arguments::from_command(&request.command.body, &[])?;
+    let value = Arguments::from_command(&request.command.body, &[])?.get_required("dropDatabase")?;
     require_owner(&request.user, request.command.database, request.command.name)?;
+    if !matches!(
+        value,
+        RawBsonRef::Int32(1) | RawBsonRef::Int64(1) | RawBsonRef::Double(1.0) | RawBsonRef::Boolean(true)
+    ) && value.as_str() != Some(request.command.database)
+    {
+        let message = format!(
+            "the value of dropDatabase must be 1: the command drops the database to which it is sent, here '{}'",
+            request.command.database
+        );
+        return Err(CommandError::new(ErrorCode::BadValue, message));
+    }
     let ControlRequest { user, client, command, respond } = request;
     worker.run_catalog_command(
         context,

@@ -1,0 +1,34 @@
+"""Input that does not clearly ask for a deletion deletes nothing."""
+
+from pathlib import Path
+
+import pytest
+
+from control import expect_error
+from harness import Database, run_hearthdb
+
+BAD_VALUE = 2
+
+
+@pytest.mark.parametrize("value", ["other_database", 0, False, None, 2, ["other_database"], {"name": "other_database"}])
+def test_drop_database_refuses_another_value(database: Database, value: object) -> None:
+    database.entries.insert_one({"_id": 1})
+    with expect_error(BAD_VALUE, "dropDatabase"):
+        database.command({"dropDatabase": value})
+    assert database.entries.distinct("_id") == [1]
+
+
+def generate_certificate(directory: Path, name: str) -> int:
+    """Returns the exit code."""
+    return run_hearthdb(
+        "generate-certificate", name, "--dir", directory, "--hosts", "localhost", check=False
+    ).returncode
+
+
+@pytest.mark.parametrize("missing_file", ["ca.pem", "ca-key.pem"])
+def test_incomplete_authority_is_not_replaced(tmp_path: Path, missing_file: str) -> None:
+    assert generate_certificate(tmp_path, "store") == 0
+    (tmp_path / missing_file).unlink()
+    contents = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    assert generate_certificate(tmp_path, "store") != 0
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents
