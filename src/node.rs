@@ -174,6 +174,7 @@ fn build_options(config: &NodeConfig, Membership { node, .. }: &Membership) -> R
         max_client_connections: config.front.max_connections,
         metrics_address,
         peer_address_overrides: config.peer_addresses.clone(),
+        cluster_id: config.cluster_id.clone(),
         cluster_secret: load_cluster_secret(config)?,
         tls: config.tls.as_ref().map(TlsContext::load).transpose().map_err(|error| KeyError::new("tls", error))?,
         network_conditions_file: config.network_conditions_file.clone(),

@@ -44,6 +44,7 @@ pub struct Hello {
     worker: u8,
     destination: Address,
     challenge: [u8; 32],
+    cluster_id: Option<String>,
 }
 
 impl Hello {
@@ -66,10 +67,19 @@ impl Hello {
         );
         Ok(())
     }
+
+    fn check_cluster_id(&self, remote: &Self) -> anyhow::Result<()> {
+        if let (Some(own_id), Some(remote_id)) = (&self.cluster_id, &remote.cluster_id) {
+            let name = &remote.node.name;
+            ensure!(own_id == remote_id, "node {name:?} has cluster_id={remote_id:?}, expected {own_id:?}");
+        }
+        Ok(())
+    }
 }
 
 pub struct Authenticator {
     pub identity: NodeIdentity,
+    pub cluster_id: Option<String>,
     pub secret: Secret,
 }
 
@@ -86,6 +96,7 @@ impl Authenticator {
         write_hello(transport, &local).await?;
         let remote = read_hello(transport).await?;
         remote.check_source(destination)?;
+        local.check_cluster_id(&remote)?;
         write_proof(transport, self.build_mac(INITIATOR_LABEL, &local, &remote)?).await?;
         verify_proof(transport, self.build_mac(ACCEPTOR_LABEL, &local, &remote)?).await?;
         Ok(remote)
@@ -97,13 +108,15 @@ impl Authenticator {
         let local = self.build_hello(remote.destination.worker, remote.get_source(), remote.channel);
         write_hello(transport, &local).await?;
         local.check_source(remote.destination)?;
+        local.check_cluster_id(&remote)?;
         verify_proof(transport, self.build_mac(INITIATOR_LABEL, &remote, &local)?).await?;
         write_proof(transport, self.build_mac(ACCEPTOR_LABEL, &remote, &local)?).await?;
         Ok(remote)
     }
 
     fn build_hello(&self, worker: u8, destination: Address, channel: Channel) -> Hello {
-        Hello { node: self.identity.clone(), channel, worker, destination, challenge: rand::random() }
+        let (node, cluster_id) = (self.identity.clone(), self.cluster_id.clone());
+        Hello { node, channel, worker, destination, challenge: rand::random(), cluster_id }
     }
 
     fn build_mac(&self, label: &str, initiator: &Hello, acceptor: &Hello) -> anyhow::Result<Hmac<Sha256>> {
@@ -147,7 +160,7 @@ mod tests {
 
     fn create_authenticator(name: &str, secret: &Secret) -> Authenticator {
         let identity = NodeIdentity { name: name.into(), region: "us-east".into(), start_id: 1, worker_count: 2 };
-        Authenticator { identity, secret: secret.clone() }
+        Authenticator { identity, cluster_id: None, secret: secret.clone() }
     }
 
     /// Connects node `a` to node `b`, and returns both results, the initiator's first.
@@ -179,6 +192,26 @@ mod tests {
             for result in run_handshake([&secret, acceptor_secret], name, worker).await {
                 let message = result.unwrap_err().to_string();
                 assert!(message.contains(expected), "{message}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn reject_another_cluster_id_on_both_sides() {
+        let secret = Secret::generate();
+        for (initiator_id, is_accepted) in [(Some("old"), false), (Some("new"), true), (None, true)] {
+            let (mut initiator_end, mut acceptor_end) = tokio::io::duplex(1024);
+            let destination = Address { node: NodeId::from_name("b"), worker: 0 };
+            let [initiator, acceptor] = [("a", initiator_id), ("b", Some("new"))].map(|(name, cluster_id)| {
+                Authenticator { cluster_id: cluster_id.map(str::to_owned), ..create_authenticator(name, &secret) }
+            });
+            let results = tokio::join!(
+                async move { initiator.initiate_handshake(&mut initiator_end, 0, destination, Channel::Bulk).await },
+                async move { acceptor.accept_handshake(&mut acceptor_end).await }
+            );
+            for result in <[_; 2]>::from(results) {
+                assert_eq!(result.is_ok(), is_accepted, "initiator_id={initiator_id:?}");
+                assert!(result.err().is_none_or(|error| error.to_string().contains("cluster_id")));
             }
         }
     }

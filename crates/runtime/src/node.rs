@@ -54,6 +54,8 @@ pub struct NodeOptions {
     pub metrics_address: SocketAddr,
     /// Maps node names to the `host:port` to use instead of the one that the cluster has recorded.
     pub peer_address_overrides: BTreeMap<String, String>,
+    /// Nodes with different values refuse each other. Only a front may have none.
+    pub cluster_id: Option<String>,
     pub cluster_secret: Secret,
     pub tls: Option<TlsContext>,
     pub network_conditions_file: Option<PathBuf>,
@@ -152,7 +154,11 @@ fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
     };
     Ok(Connector {
         inboxes: (0..identity.worker_count).map(|_| Inbox::new().map(Arc::new)).collect::<io::Result<_>>()?,
-        authenticator: Authenticator { identity, secret: options.cluster_secret.clone() },
+        authenticator: Authenticator {
+            identity,
+            cluster_id: options.cluster_id.clone(),
+            secret: options.cluster_secret.clone(),
+        },
         tls: options.tls.clone(),
         address_overrides: options.peer_address_overrides.clone(),
         control_runtime: tokio::runtime::Handle::current(),
