@@ -61,9 +61,13 @@ define_struct_layout!(FeedState { log, snapshot_load, exact_sequence, copy });
 define_struct_layout!(Replica { feeds, early_user_changes, min_user_sequence, last_user_change_sequence, promise, verified_override_term; history, topology });
 
 impl Row for Replica {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
+    /// Version 2 differs only in the version of its entries.
     fn read_old_version(version: u8, input: &mut &[u8]) -> Option<Self> {
+        if version == 2 {
+            return Self::read(input);
+        }
         let mut read_feed = || {
             let log = FeedLog::read_version_1(input)?;
             let (snapshot_load, (exact_sequence, copy)) = Layout::read(input)?;

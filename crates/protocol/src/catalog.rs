@@ -6,7 +6,7 @@ mod users;
 
 pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
-pub use users::{Actor, Role, RoleGrant, ScramVerifier, User, UserId};
+pub use users::{Actor, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId};
 
 use crate::data::Home;
 use crate::lifecycle::{DatabaseStatus, MoveId};
@@ -434,14 +434,15 @@ pub enum DirectoryRequest {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryTag {
     pub number: u64,
+    pub nonce: u64,
     /// Omitted if the receiver is known to be in the same history.
     pub history: Option<Arc<History>>,
 }
 
 impl HistoryTag {
     pub fn new(history: &Arc<History>, receiver_number: u64) -> Self {
-        let number = history.get_number();
-        Self { number, history: (number != receiver_number).then(|| history.clone()) }
+        let HistoryStart { number, nonce, .. } = history.start;
+        Self { number, nonce, history: (number != receiver_number).then(|| history.clone()) }
     }
 
     pub fn get_history_after(&self, number: u64) -> Option<&Arc<History>> {

@@ -7,6 +7,7 @@ use super::Catalog;
 use super::ordering::{Admission, get_ordered_name};
 use super::state::Blocked;
 use super::waiters::{Condition, Outcome};
+use crate::quorum::find_majority_value;
 use crate::rows::Table;
 use bytes::Bytes;
 use hearthdb_base::RegionId;
@@ -164,7 +165,7 @@ impl Catalog {
                 self.apply_schema(context, name, collections, *expected_version)
             }
             Command::ChangeUser { name, change, .. } => self.change_user(context, name, change),
-            Command::AddRegion { name, stores } => self.add_region(name, stores),
+            Command::AddRegion { name, stores } => self.add_region(context, name, stores),
         }
     }
 
@@ -220,7 +221,7 @@ impl Catalog {
         Ok(self.await_control_feed(Reply::SchemaVersion(version)))
     }
 
-    fn add_region(&mut self, name: &str, stores: &[NodeDescriptor]) -> CommandResult {
+    fn add_region(&mut self, context: &dyn LeaderContext, name: &str, stores: &[NodeDescriptor]) -> CommandResult {
         let mut topology = Topology::clone(&self.state.metadata.topology);
         if let Some(region) = topology.find_region(name) {
             if !stores.iter().any(|store| region.stores.contains(store)) {
@@ -247,6 +248,12 @@ impl Catalog {
         }
         let id = RegionId(topology.regions.len() as u16 + 1);
         topology.regions.push(RegionDescriptor { id, name: name.to_owned(), stores: stores.to_vec() });
+        // The new region counts in every majority from now on, but its stores may start much later.
+        let is_responsive = |region| self.regions.is_responsive(region, context.get_time());
+        if find_majority_value(&topology.regions, is_responsive) != Some(true) {
+            let silent_region = topology.regions.iter().find(|region| !is_responsive(region.id));
+            return Err(Failure::Unreachable(silent_region.map_or(id, |region| region.id)));
+        }
         self.state.metadata.region_addition_sequence = self.state.publish_topology(topology);
         Ok(self.await_control_feed(Reply::Done))
     }

@@ -64,8 +64,10 @@ impl Catalog {
             let message = format!("database {name:?} does not exist, and only the catalog creates names with '*'");
             return refuse_command(ErrorCode::InvalidNamespace, message);
         }
-        if let Some(route) = self.read_route(context, name)? {
-            return self.repeat_create(context, name, route, region, schema);
+        if self.read_route(context, name)?.is_some() {
+            let database = self.read_existing_database(context, name)?;
+            self.confirm_home(context, &database)?;
+            return self.repeat_create(context, name, database.route, region, schema);
         }
         let route = self.allocate_route(context, region, schema)?;
         self.state.metadata.database_count += 1;

@@ -53,9 +53,19 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         add_row(
             decode_row::<Entry>,
             &format!("01 01 05 0161 06 02aabb 8020 11*32 22*32 01 {tag:02x} 012a 010172"),
-            &format!(r#"User User UserId 5 "a" 6 ScramVerifier .. RoleGrant {role} "*" Some "r""#),
+            &format!(
+                r#"User User UserId 5 "a" 6 ScramVerifier .. RoleGrant {role} "*" Some "r" UserFieldVersions 6 6 6"#
+            ),
         );
     }
+    let user = "04 05 0161 06 02aabb 8020 11*32 22*32 00 00 070809";
+    let user_values = r#"User User UserId 5 "a" 6 ScramVerifier .. None UserFieldVersions 7 8 9"#;
+    add_row(decode_row::<Entry>, &format!("02 {user}"), user_values);
+    add_row(decode_row::<Entry>, &format!("02 00 {route}"), &format!("Route {ROUTE}"));
+    add_row(decode_row::<Entry>, "02 02 05 026162", r#"Schema Schema 5 b"ab""#);
+    add_row(decode_row::<Entry>, &format!("02 03 {topology}"), &format!("Topology {topology_values}"));
+    let change_values = format!(r#"Change User "a" Some {user_values} 7"#);
+    add_row(decode_row::<Vec<Change>>, &format!("02 01 010161 01 {user} 07"), &change_values);
     add_row(decode_row::<Entry>, "01 02 05 026162", r#"Schema Schema 5 b"ab""#);
     add_row(decode_row::<Entry>, &format!("01 03 {topology}"), &format!("Topology {topology_values}"));
     add_row(decode_row::<Option<Arc<Topology>>>, &format!("01 01 {topology}"), &format!("Some {topology_values}"));
@@ -70,7 +80,12 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     add_row(
         decode_row::<History>,
         "01 050607 01 020304",
-        "History HistoryStart 5 PerFeed 6 7 HistoryStart 2 PerFeed 3 4",
+        "History HistoryStart 5 PerFeed 6 7 0 HistoryStart 2 PerFeed 3 4 0",
+    );
+    add_row(
+        decode_row::<History>,
+        "02 05060708 01 02030409",
+        "History HistoryStart 5 PerFeed 6 7 8 HistoryStart 2 PerFeed 3 4 9",
     );
     add_row(decode_row::<SchemaFailure>, "01 0173 02 03 0161", r#"SchemaFailure "s" 2 3 "a""#);
     add_row(decode_row::<u64>, "01 ac02", "300");
@@ -111,7 +126,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
 
     let (counters, counter_values) =
         ("05060708090a0b0c0d0e0f 01 0102 0304", "5 6 7 8 9 10 11 12 13 14 15 RegionId 1 RegionId 2 3..4");
-    let unstored = "History HistoryStart 0 PerFeed 0 0";
+    let unstored = "History HistoryStart 0 PerFeed 0 0 0";
     add_row(
         decode_row::<Metadata>,
         &format!("01 0102 0304 {counters}"),
@@ -137,11 +152,13 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
              HistoryClaim 0 0 0 {unstored} None"
         ),
     );
-    add_row(
-        decode_row::<Replica>,
-        &format!("02 {feeds} {users} 0e0f 10"),
-        &format!("Replica {feed_values} {user_values} HistoryClaim 14 15 16 {unstored} None"),
-    );
+    for version in ["02", "03"] {
+        add_row(
+            decode_row::<Replica>,
+            &format!("{version} {feeds} {users} 0e0f 10"),
+            &format!("Replica {feed_values} {user_values} HistoryClaim 14 15 16 {unstored} None"),
+        );
+    }
     rows
 }
 
@@ -154,7 +171,11 @@ fn rows_of_every_version_keep_their_meaning() {
             assert_eq!(current_encoding, encoded, "{values}");
         }
         assert_eq!(decode(&[&encoded[..], &[0]].concat()), None, "{values} with a trailing byte");
-        assert_eq!(decode(&[&[3], &encoded[1..]].concat()), None, "{values} with an unknown version");
+        assert_eq!(
+            decode(&[&[current_encoding[0] + 1], &encoded[1..]].concat()),
+            None,
+            "{values} with an unknown version"
+        );
     }
 }
 

@@ -3,7 +3,10 @@
 //! No directory knows of a move until the catalog has recorded its end. The data shards do: the source keeps its copy
 //! until `Release`, and the target until `Discard`. So after a loss the catalog lists the unused copies of every data
 //! shard. It finishes the moves that their sources have decided, and cancels the others.
+//!
+//! Until the scan has ended, a command whose reply rests on a database's home first confirms that home with its shard.
 
+use super::commands::{Failure, defer_command};
 use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::Step;
@@ -12,7 +15,7 @@ use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{Entry, EntryKey, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{
-    LifecycleOperation, LifecycleRequest, LifecycleResponse, UnusedCopy, UnusedCopyKind,
+    LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
@@ -26,6 +29,12 @@ use std::time::Duration;
 const PASS_DELAYS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(240)];
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+#[derive(PartialEq, Eq)]
+enum HomeCheck {
+    Running,
+    Confirmed,
+}
+
 #[derive(Default)]
 pub struct LostMoveScan {
     /// The passes that have not started.
@@ -35,6 +44,9 @@ pub struct LostMoveScan {
     calls: FxHashMap<CallId, (ShardId, DatabaseId)>,
     /// Counts the `Work::ResumeMove` that are blocked.
     unresumed_count: usize,
+    home_checks: FxHashMap<DatabaseId, HomeCheck>,
+    /// The name and the route of the database whose home each call confirms.
+    home_calls: FxHashMap<CallId, (String, Route)>,
 }
 
 impl LostMoveScan {
@@ -43,7 +55,7 @@ impl LostMoveScan {
     }
 
     pub fn owns_call(&self, call: CallId) -> bool {
-        self.calls.contains_key(&call)
+        self.calls.contains_key(&call) || self.home_calls.contains_key(&call)
     }
 
     fn request_page(&mut self, context: &mut dyn LeaderContext, shard: ShardId, database: DatabaseId) {
@@ -69,6 +81,57 @@ impl Catalog {
             let is_being_read = |region: &RegionId| scan.calls.values().any(|(shard, _)| shard.region == *region);
             self.state.metadata.unscanned_regions.retain(is_being_read);
         }
+        if self.state.metadata.unscanned_regions.is_empty() {
+            scan.home_checks = FxHashMap::default();
+        }
+    }
+
+    /// Succeeds once no lost move can have taken the database from the home of its route, or can still do so.
+    pub(super) fn confirm_home(&mut self, context: &mut dyn LeaderContext, database: &Database) -> Result<(), Failure> {
+        let Database { name, route, .. } = database;
+        let (region, task) = (route.home.shard.region, self.tasks.find_task(route.database));
+        if !self.state.metadata.unscanned_regions.contains(&region)
+            || self.lost_move_scan.home_checks.get(&route.database) == Some(&HomeCheck::Confirmed)
+            // The source's answer to a running move names any later home.
+            || task.is_some_and(|task| task.get_move().is_some())
+        {
+            return Ok(());
+        }
+        self.check_reachable(context, region)?;
+        let scan = &mut self.lost_move_scan;
+        if task.is_none() && scan.home_checks.insert(route.database, HomeCheck::Running).is_none() {
+            // This cancels the moves of all earlier histories, except one that is still queued.
+            let last_id = self.state.metadata.history.build_id(0);
+            let move_id = MoveId(database.get_first_move().map_or(last_id, |first_id| last_id.min(first_id.0 - 1)));
+            let operation = LifecycleOperation::CancelMove { move_id, source_epoch: route.home.epoch };
+            let request = Request::Lifecycle(LifecycleRequest { database: route.database, operation });
+            let call = context.start_call(route.home.shard, request, CALL_TIMEOUT);
+            scan.home_calls.insert(call, (name.clone(), route.clone()));
+        }
+        defer_command(format!("the catalog has lost commits, and is confirming the home of database {name:?}"))
+    }
+
+    fn finish_home_check(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: String,
+        route: &Route,
+        response: Option<Response>,
+    ) {
+        let scan = &mut self.lost_move_scan;
+        scan.home_checks.remove(&route.database);
+        match response {
+            Some(Response::Lifecycle(LifecycleResponse::Done | LifecycleResponse::NotHere)) => {
+                scan.home_checks.insert(route.database, HomeCheck::Confirmed);
+            }
+            Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => {
+                scan.unresumed_count += 1;
+                let kind = UnusedCopyKind::Retired { epoch: route.home.epoch, home };
+                let copy = UnusedCopy { database: route.database, name, kind };
+                self.run_work(context, Work::ResumeMove(route.home.shard, copy));
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn handle_scan_response(
@@ -78,6 +141,9 @@ impl Catalog {
         response: Option<Response>,
     ) {
         let scan = &mut self.lost_move_scan;
+        if let Some((name, route)) = scan.home_calls.remove(&call) {
+            return self.finish_home_check(context, name, &route, response);
+        }
         let Some((shard, database)) = scan.calls.remove(&call) else { return };
         match response {
             Some(Response::Placement(PlacementResponse::Described(status))) => {

@@ -14,6 +14,7 @@ mod location;
 mod lost_moves;
 mod moves;
 mod ordering;
+mod presence;
 mod queries;
 mod recovery;
 mod regions;
@@ -354,6 +355,7 @@ impl ShardService for Catalog {
     }
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
+        self.regions.iterate_salvages().for_each(|(_, salvage)| salvage.handle_response(call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),

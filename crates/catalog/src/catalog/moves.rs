@@ -34,7 +34,7 @@ pub struct Move {
 
 /// A database's route and unfinished moves, read before any of them is written.
 pub struct Database {
-    name: String,
+    pub name: String,
     pub route: Route,
     moves: Vec<Move>,
 }
@@ -130,6 +130,10 @@ impl Catalog {
     ) -> CommandResult {
         let mut database = self.read_existing_database(context, name)?;
         let home_region = database.route.home.shard.region;
+        // Such a move can end without a request to any shard.
+        if to_region == home_region {
+            self.confirm_home(context, &database)?;
+        }
         let step = self.tasks.find_task(database.route.database).map(|task| &task.step);
         let is_repetition = match database.moves.last() {
             Some(last_move) if matches!(step, Some(Step::CancelMove { move_id, .. }) if *move_id == last_move.id) => {
@@ -161,6 +165,7 @@ impl Catalog {
 
     pub(super) fn cancel_database_moves(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
         let mut database = self.read_existing_database(context, name)?;
+        self.confirm_home(context, &database)?;
         let cause = build_refusal(ErrorCode::Interrupted, format!("the move of database {name:?} was cancelled"));
         self.cancel_moves(context, &mut database, None, &cause);
         Ok(self.reply_with_last_move(&database))

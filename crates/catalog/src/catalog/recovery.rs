@@ -19,7 +19,7 @@ use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, ClaimReport, DirectoryRequest, DirectoryResponse, Entry, EntryKey, Feed, FeedBatch, HistoryClaim,
-    HistoryStart,
+    HistoryStart, HistoryTag,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{LeaderContext, ProposalId};
@@ -134,6 +134,9 @@ impl Recovery {
                 let (Some(region), Some(DirectoryResponse::Claim(report))) = (calls.remove(&call), response) else {
                     return;
                 };
+                if self.metadata.history.conflicts_with(&HistoryTag::new(&report.history, 0)) {
+                    return;
+                }
                 if report.promise != *claim {
                     return self.start_claim(context, report.promise.number);
                 }
@@ -262,9 +265,10 @@ impl Recovery {
         self.metadata.has_lost_commits |=
             std::mem::replace(&mut self.metadata.override_term, override_term) < override_term;
         let (number, sequences) = (self.metadata.claimed_number, self.metadata.get_sequences());
+        let start = HistoryStart { number, sequences, nonce: context.generate_random() };
         self.propose_update(context, |replica, writes| {
             let missing_batch = build_missing_user_batch(replica, reports);
-            replica.history = Arc::new(replica.history.build_successor(HistoryStart { number, sequences }));
+            replica.history = Arc::new(replica.history.build_successor(start));
             if let Some(batch) = missing_batch {
                 replica.apply_batch(writes, Feed::Names, &batch).expect("the batch was just encoded");
             }

@@ -37,6 +37,7 @@ struct RegionLink {
     /// Zero unless the directory is in the current history. They go down if it loses commits.
     sequences: FeedSequences,
     is_in_current_history: bool,
+    is_in_other_cluster: bool,
     /// Set while the directory holds changes that the catalog has lost.
     salvage: Option<Salvage>,
     /// Counts the pushes, so that the answer to an earlier one does not replace that to a later one.
@@ -88,7 +89,15 @@ pub struct Regions {
 
 impl Regions {
     pub fn is_reachable(&self, region: RegionId, now: Instant) -> bool {
-        self.links.get(&region).is_none_or(|link| link.get_silence(now) < UNREACHABLE_TIMEOUT)
+        self.links
+            .get(&region)
+            .is_none_or(|link| !link.is_in_other_cluster && link.get_silence(now) < UNREACHABLE_TIMEOUT)
+    }
+
+    /// Unlike `is_reachable`, requires that the directory has answered recently, and in the current history.
+    pub fn is_responsive(&self, region: RegionId, now: Instant) -> bool {
+        let link = self.links.get(&region);
+        link.is_some_and(|link| link.is_in_current_history && link.get_silence(now) < SLOW_DIRECTORY_TIMEOUT)
     }
 
     pub fn is_in_current_history(&self, region: RegionId) -> bool {
@@ -151,9 +160,9 @@ impl Regions {
             link.push_count += 1;
             let salvage =
                 link.salvage.as_ref().filter(|salvage| salvage.is_finished(state.get_applied_commit_number()));
-            let history = (!link.is_in_current_history).then(|| applied.history.clone());
+            let receiver_number = if link.is_in_current_history { applied.history.get_number() } else { 0 };
             let push = FeedPush {
-                history: HistoryTag { number: applied.history.get_number(), history },
+                history: HistoryTag::new(&applied.history, receiver_number),
                 batches: batches.clone(),
                 sequences: applied.get_sequences(),
                 trim_sequences,
@@ -186,17 +195,27 @@ impl Regions {
         call: CallId,
         response: Option<Response>,
     ) -> Option<(RegionId, Vec<NodeDescriptor>)> {
-        self.iterate_salvages().for_each(|(_, salvage)| salvage.handle_response(call, response.as_ref()));
         let (region, push_number) = self.calls.remove(&call)?;
         let link = self.links.get_mut(&region)?;
         link.shard_call.take_if(|shard_call| *shard_call == call);
         match response? {
+            Response::Directory(DirectoryResponse::Position(position))
+                if applied.history.conflicts_with(&position.history) =>
+            {
+                if !std::mem::replace(&mut link.is_in_other_cluster, true) {
+                    tracing::error!(
+                        region = region.0,
+                        "the region's stores hold the data of another cluster, and are not used"
+                    );
+                }
+                None
+            }
             Response::Directory(DirectoryResponse::Position(position)) => {
                 if push_number > link.answered_push_number {
                     link.answered_push_number = push_number;
                     link.record_position(applied, region, position);
                 }
-                link.silence_start_time = None;
+                (link.silence_start_time, link.is_in_other_cluster) = (None, false);
                 let sequence = find_majority_value(&applied.topology.regions, |id| self.get_sequences(id).names);
                 self.majority_names_sequence = self.majority_names_sequence.max(sequence.unwrap_or(0));
                 Some((region, Vec::new()))

@@ -5,21 +5,24 @@
 //!
 //! | Lost change | Effect |
 //! | --- | --- |
-//! | A revocation | Repeated, unless the user was created or revoked after the loss |
+//! | A `dropUser` | Repeated, unless the user was created or updated after the loss |
+//! | Another revocation | Repeated for each field that no update has set after the loss |
 //! | A new user or role | None: a `dropUser` since the loss has reported that the user does not exist |
-//! | A new database | Gets its name back, or `build_recovered_name` if another database has the name |
-//! | A move, drop or switch | Repeated, because the data shards have carried it out |
+//! | A new database | If it exists, gets its name back, or `build_recovered_name` if another database has the name |
+//! | A move, drop or switch | Repeated. A name is removed only if its database is gone from its home |
 //! | A schema version | Superseded by a higher version, because databases may have adopted it |
 
-use super::commands::Failure;
+use super::commands::{Failure, defer_command};
+use super::presence::{Presence, PresenceQueries};
 use super::state::Blocked;
 use super::tasks::Step;
+use super::users::merge_lost_user;
 use super::{Catalog, Work};
 use crate::rows::decode_value;
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, DirectoryRequest, DirectoryResponse, Entry, EntryKey, Feed, FeedSequences, History, Route,
-    STAGED_NAME_PREFIX, STAGING_LEASE, Schema, StagedName, User, build_recovered_name, split_id,
+    STAGED_NAME_PREFIX, STAGING_LEASE, Schema, StagedName, build_recovered_name, split_id,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::LeaderContext;
@@ -34,11 +37,14 @@ const MAX_CHANGES_PER_CALL: usize = 1024;
 pub struct Salvage {
     /// The directory's history.
     pub history: Arc<History>,
+    /// The catalog has the directory's names feed up to this.
+    fork_names_sequence: u64,
     /// The changes up to these have been read, or are not lost.
     read_sequences: FeedSequences,
     pub end_sequences: FeedSequences,
     call: Option<(CallId, Feed)>,
     changes: VecDeque<Change>,
+    presence_queries: PresenceQueries,
     /// `Work::MergeLostChanges` is blocked.
     is_merging: bool,
     /// The commit that holds the effects of the merged changes.
@@ -49,10 +55,12 @@ impl Salvage {
     pub fn new(history: Arc<History>, fork_sequences: FeedSequences, end_sequences: FeedSequences) -> Self {
         Self {
             history,
+            fork_names_sequence: fork_sequences.names,
             read_sequences: fork_sequences,
             end_sequences,
             call: None,
             changes: VecDeque::new(),
+            presence_queries: PresenceQueries::default(),
             is_merging: false,
             commit_number: 0,
         }
@@ -68,6 +76,7 @@ impl Salvage {
 
     /// Ignores a `call` that is not this salvage's.
     pub fn handle_response(&mut self, call: CallId, response: Option<&Response>) {
+        self.presence_queries.handle_response(call, response);
         let Some((_, feed)) = self.call.take_if(|(own_call, _)| *own_call == call) else { return };
         let batches = match response {
             Some(Response::Directory(DirectoryResponse::Batches(batches))) => &batches[..],
@@ -81,6 +90,7 @@ impl Salvage {
             return;
         };
         self.read_sequences[feed] = last_batch.last_sequence;
+        self.presence_queries = PresenceQueries::default();
         // The control feed repeats every change of an existing user.
         let is_needed = |change: &Change| feed == Feed::Control || !matches!(change.key, EntryKey::User(_));
         self.changes.extend(changes.into_iter().flatten().filter(is_needed));
@@ -91,6 +101,7 @@ impl Catalog {
     pub(super) fn advance_salvages(&mut self, context: &mut dyn LeaderContext) {
         let mut merging_regions = Vec::new();
         for (region, salvage) in self.regions.iterate_salvages() {
+            salvage.presence_queries.send_queries(context);
             if !salvage.changes.is_empty() {
                 merging_regions.extend((!std::mem::replace(&mut salvage.is_merging, true)).then_some(region));
             } else if let Some(feed) = salvage.find_unread_feed().filter(|_| salvage.call.is_none()) {
@@ -110,47 +121,93 @@ impl Catalog {
         for _ in 0..MAX_CHANGES_PER_CALL {
             let Some(salvage) = self.regions.get_salvage(region) else { return Ok(()) };
             let Some(change) = salvage.changes.front().cloned() else { break };
-            let lost_history = salvage.history.clone();
-            match self.merge_lost_change(context, &lost_history, &change) {
+            match self.merge_lost_change(context, region, &change) {
+                Err(Failure::Blocked(blocked @ Blocked::Temporarily(_))) => {
+                    return self.start_presence_queries(context, region).and(Err(blocked));
+                }
                 Err(Failure::Blocked(blocked)) => return Err(blocked),
                 Err(Failure::Refused(refusal)) => {
                     tracing::error!(key = ?change.key, reason = refusal.message, "cannot repeat a lost change");
                 }
                 Ok(()) | Err(Failure::Unreachable(_)) => {}
             }
-            let salvage = self.regions.get_salvage(region).expect("merging a change keeps the salvage");
+            let commit_number = self.state.get_last_commit_number();
+            let salvage = self.get_merging_salvage(region);
             salvage.changes.pop_front();
-            salvage.commit_number = self.state.get_last_commit_number();
+            salvage.commit_number = commit_number;
         }
         self.regions.get_salvage(region).into_iter().for_each(|salvage| salvage.is_merging = false);
         Ok(())
     }
 
+    fn get_merging_salvage(&mut self, region: RegionId) -> &mut Salvage {
+        self.regions.get_salvage(region).expect("merging a change keeps the salvage")
+    }
+
+    /// Starts the queries that the next changes need, so that they do not take one round trip each.
+    fn start_presence_queries(&mut self, context: &mut dyn LeaderContext, region: RegionId) -> Result<(), Blocked> {
+        let changes = self.get_merging_salvage(region).changes.iter().take(MAX_CHANGES_PER_CALL);
+        for change in Vec::from_iter(changes.cloned()) {
+            if let EntryKey::Route(name) = &change.key {
+                let (route, lost) = (self.read_stored_route(context, name)?, change.entry.and_then(Entry::into_route));
+                self.query_presences(context, region, name, route.as_ref(), lost.as_ref());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the databases of the catalog's `route` and of the `lost` one exist, or `None` until their homes
+    /// have answered. A database on which the lost change cannot have had an effect counts as present.
+    fn query_presences(
+        &mut self,
+        context: &dyn LeaderContext,
+        region: RegionId,
+        name: &str,
+        route: Option<&Route>,
+        lost: Option<&Route>,
+    ) -> Option<(Presence, Presence)> {
+        if route.map(|route| route.database) == lost.map(|lost| lost.database) {
+            return Some((Presence::Present, Presence::Present));
+        }
+        let route = route.filter(|route| self.tasks.find_task(route.database).is_none());
+        // A staged name contains the id of its database, and is deleted also when that takes its final name.
+        if route.is_some() && name.starts_with(STAGED_NAME_PREFIX) {
+            return Some((Presence::Absent, Presence::Present));
+        }
+        let Salvage { history, presence_queries, .. } = self.get_merging_salvage(region);
+        let [presence, lost_presence] =
+            [route.filter(|route| history.has_created_database(route.database)), lost].map(|route| {
+                route
+                    .map_or(Some(Presence::Present), |route| presence_queries.query_presence(route, context.get_time()))
+            });
+        presence.zip(lost_presence)
+    }
+
     fn merge_lost_change(
         &mut self,
         context: &mut dyn LeaderContext,
-        lost_history: &History,
+        region: RegionId,
         change: &Change,
     ) -> Result<(), Failure> {
-        let can_have_been_dropped = |route: &Route| {
-            lost_history.has_created_database(route.database) && self.tasks.find_task(route.database).is_none()
-        };
+        let salvage = self.get_merging_salvage(region);
+        let (lost_number, fork_names_sequence) = (salvage.history.get_number(), salvage.fork_names_sequence);
         match (&change.key, &change.entry, self.state.read_entry(context, &change.key)?) {
-            (_, None, Some(Entry::User(user))) if split_id(user.id.0).0 <= lost_history.get_number() => {
+            // The names feed has kept the change, and possibly later ones. The fronts may still have the user cached.
+            (EntryKey::User(name), _, entry) if change.names_sequence <= fork_names_sequence => {
+                self.state.publish_user_change(name, entry);
+            }
+            (_, None, Some(Entry::User(user)))
+                if split_id(user.id.0.max(user.field_versions.get_highest())).0 <= lost_number =>
+            {
                 self.replace_user(&user, None)?;
                 tracing::warn!(user = ?user.name, "repeated a dropUser that the catalog had lost");
             }
-            (_, Some(Entry::User(lost)), Some(Entry::User(user)))
-                if lost.id == user.id && lost.revocation_count > user.revocation_count =>
-            {
-                let roles = user.roles.iter().filter(|grant| lost.roles.contains(grant)).cloned().collect();
-                let (revocation_count, verifier) = (lost.revocation_count, lost.verifier.clone());
-                let auto_create_region = user.auto_create_region.clone().filter(|_| lost.auto_create_region.is_some());
-                self.replace_user(
-                    &user,
-                    Some(User { revocation_count, verifier, roles, auto_create_region, ..User::clone(&user) }),
-                )?;
-                tracing::warn!(user = ?user.name, "repeated a revocation that the catalog had lost");
+            (_, Some(Entry::User(lost)), Some(Entry::User(user))) if lost.id == user.id => {
+                let merged = merge_lost_user(&user, lost, &self.state.metadata.history);
+                if merged != *user {
+                    self.replace_user(&user, Some(merged))?;
+                    tracing::warn!(user = ?user.name, "repeated a revocation that the catalog had lost");
+                }
             }
             (key, Some(Entry::Schema(lost)), entry) => {
                 let schema = match entry.and_then(Entry::into_schema) {
@@ -161,50 +218,56 @@ impl Catalog {
                 tracing::warn!(?key, version = schema.version, "published a schema again because of a lost version");
                 self.state.publish_entry(key.clone(), Some(Entry::Schema(schema)));
             }
-            (EntryKey::Route(name), None, Some(Entry::Route(route))) if can_have_been_dropped(&route) => {
-                self.forget_database(context, name)?;
-            }
-            // A switch drops the live database and replaces its route in one change.
-            (EntryKey::Route(name), Some(Entry::Route(lost)), Some(Entry::Route(route)))
-                if route.database < lost.database && can_have_been_dropped(&route) =>
-            {
-                self.forget_database(context, name)?;
-                self.merge_lost_route(context, name, lost, None)?;
-            }
-            (EntryKey::Route(name), Some(Entry::Route(lost)), entry) => {
-                self.merge_lost_route(context, name, lost, entry.and_then(Entry::into_route))?;
+            (EntryKey::Route(name), lost, entry) => {
+                let (route, lost) = (entry.and_then(Entry::into_route), lost.clone().and_then(Entry::into_route));
+                let Some((presence, lost_presence)) =
+                    self.query_presences(context, region, name, route.as_ref(), lost.as_ref())
+                else {
+                    return defer_command(format!("the home of database {name:?} has not answered"));
+                };
+                if presence == Presence::Unknown {
+                    tracing::warn!(database = ?name, "kept a name that a lost change may have dropped: its home does not answer");
+                } else if presence == Presence::Absent {
+                    // If a read below blocks, the repeated merge finds the name free.
+                    self.forget_database(context, name)?;
+                }
+                if let Some(lost) = lost.filter(|_| lost_presence != Presence::Absent) {
+                    self.merge_lost_route(context, name, &lost)?;
+                }
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn merge_lost_route(
-        &mut self,
-        context: &mut dyn LeaderContext,
-        name: &str,
-        lost: &Route,
-        mut route: Option<Route>,
-    ) -> Result<(), Blocked> {
-        let mut name = name.to_owned();
-        if route.as_ref().is_some_and(|route| route.database != lost.database) {
-            name = build_recovered_name(&name, lost.database);
-            route = self.state.read_entry(context, &EntryKey::Route(name.clone()))?.and_then(Entry::into_route);
-        }
-        match route {
-            Some(route) if route.home.epoch < lost.home.epoch && self.tasks.find_task(lost.database).is_none() => {
+    fn read_stored_route(&self, context: &mut dyn LeaderContext, name: &str) -> Result<Option<Route>, Blocked> {
+        Ok(self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route))
+    }
+
+    fn merge_lost_route(&mut self, context: &mut dyn LeaderContext, name: &str, lost: &Route) -> Result<(), Blocked> {
+        let staged_name = StagedName::parse(name);
+        let final_name = staged_name.map_or(name, |staged_name| staged_name.final_name);
+        for known_name in [final_name.to_owned(), build_recovered_name(final_name, lost.database)] {
+            let route = self.read_stored_route(context, &known_name)?;
+            let Some(route) = route.filter(|route| route.database == lost.database) else { continue };
+            if route.home.epoch < lost.home.epoch && self.tasks.find_task(lost.database).is_none() {
                 let step = Step::Activate { source: route.home };
-                self.tasks.start_task(&mut self.state, &name, lost.database, lost.home, step);
+                self.tasks.start_task(&mut self.state, &known_name, lost.database, lost.home, step);
+                self.state.publish_entry(EntryKey::Route(known_name), Some(Entry::Route(lost.clone())));
             }
+            return Ok(());
+        }
+        let name = match self.read_stored_route(context, name)? {
             // A lost move of an absent database means that the database has been dropped since.
-            None if lost.home.epoch == 1 => {
-                tracing::warn!(database = ?name, "found a database that the catalog had lost");
-                self.state.metadata.database_count += u64::from(!name.starts_with(STAGED_NAME_PREFIX));
-                if StagedName::parse(&name).is_some_and(|staged_name| !staged_name.omits_schema) {
-                    self.staging_leases.insert(name.clone(), context.get_time() + STAGING_LEASE);
-                }
-            }
-            _ => return Ok(()),
+            _ if lost.home.epoch > 1 => return Ok(()),
+            Some(route) if route.database == lost.database => return Ok(()),
+            Some(_) => build_recovered_name(name, lost.database),
+            None => name.to_owned(),
+        };
+        tracing::warn!(database = ?name, "found a database that the catalog had lost");
+        self.state.metadata.database_count += u64::from(!name.starts_with(STAGED_NAME_PREFIX));
+        if staged_name.is_some_and(|staged_name| !staged_name.omits_schema) {
+            self.staging_leases.insert(name.clone(), context.get_time() + STAGING_LEASE);
         }
         self.state.publish_entry(EntryKey::Route(name), Some(Entry::Route(lost.clone())));
         Ok(())

@@ -5,7 +5,7 @@ use super::commands::{CommandResult, Failure, refuse_command};
 use super::waiters::{Condition, Outcome};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
-    Actor, Entry, EntryKey, History, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserId,
+    Actor, Entry, EntryKey, History, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserFieldVersions, UserId,
 };
 use hearthdb_protocol::service::LeaderContext;
 use std::sync::Arc;
@@ -22,11 +22,12 @@ fn can_manage_user(actor: &User, user: &User) -> bool {
 
 /// Returns `old_user` as `change` leaves it, or `None` if `change` is not an update.
 fn build_updated_user(old_user: &User, change: &UserChange, history: &History) -> Option<User> {
-    let UserChange::Update { verifier, roles, auto_create_region } = change else { return None };
-    let roles = roles.as_ref().unwrap_or(&old_user.roles).clone();
+    let UserChange::Update { verifier, roles: new_roles, auto_create_region } = change else { return None };
+    let roles = new_roles.as_ref().unwrap_or(&old_user.roles).clone();
     let is_revocation = verifier.is_some() || old_user.roles.iter().any(|grant| !roles.contains(grant));
-    // The count starts with the history's number, so that it exceeds those of all revocations that the catalog has lost.
-    let next_revocation_count = old_user.revocation_count.max(history.build_id(0)) + 1;
+    let next_revocation_count = increment_in_history(old_user.revocation_count, history);
+    let old_versions = old_user.field_versions;
+    let version = increment_in_history(old_versions.get_highest(), history);
     Some(User {
         id: old_user.id,
         name: old_user.name.clone(),
@@ -34,7 +35,39 @@ fn build_updated_user(old_user: &User, change: &UserChange, history: &History) -
         verifier: verifier.as_deref().unwrap_or(&old_user.verifier).clone(),
         roles,
         auto_create_region: auto_create_region.as_ref().unwrap_or(&old_user.auto_create_region).clone(),
+        field_versions: UserFieldVersions {
+            verifier: if verifier.is_some() { version } else { old_versions.verifier },
+            roles: if new_roles.is_some() { version } else { old_versions.roles },
+            auto_create_region: if auto_create_region.is_some() { version } else { old_versions.auto_create_region },
+        },
     })
+}
+
+/// The result starts with the history's number, so it exceeds every value that the catalog has lost.
+fn increment_in_history(value: u64, history: &History) -> u64 {
+    value.max(history.build_id(0)) + 1
+}
+
+/// Returns `user` without the access that `lost`, a state that the catalog has lost, had revoked. A field that a later
+/// update has set keeps its value.
+pub fn merge_lost_user(user: &User, lost: &User, history: &History) -> User {
+    let mut merged = user.clone();
+    let (versions, lost_versions) = (&mut merged.field_versions, lost.field_versions);
+    if lost_versions.verifier > versions.verifier {
+        (merged.verifier, versions.verifier) = (lost.verifier.clone(), lost_versions.verifier);
+    }
+    if lost_versions.roles > versions.roles {
+        merged.roles.retain(|grant| lost.roles.contains(grant));
+        versions.roles = lost_versions.roles;
+    }
+    if lost_versions.auto_create_region > versions.auto_create_region {
+        merged.auto_create_region.take_if(|_| lost.auto_create_region.is_none());
+        versions.auto_create_region = lost_versions.auto_create_region;
+    }
+    if (&merged.verifier, &merged.roles) != (&user.verifier, &user.roles) {
+        merged.revocation_count = increment_in_history(user.revocation_count, history);
+    }
+    merged
 }
 
 impl Catalog {
@@ -121,8 +154,16 @@ impl Catalog {
     ) -> u64 {
         self.state.metadata.user_count += 1;
         self.state.metadata.last_user_id += 1;
-        let id = UserId(self.state.metadata.last_user_id);
-        let user = User { id, name: name.to_owned(), revocation_count: 0, verifier, roles, auto_create_region };
+        let (id, field_versions) = (UserId(self.state.metadata.last_user_id), UserFieldVersions::default());
+        let user = User {
+            id,
+            name: name.to_owned(),
+            revocation_count: 0,
+            verifier,
+            roles,
+            auto_create_region,
+            field_versions,
+        };
         self.state.metadata.root_user_count += u64::from(is_root(&user));
         self.state.publish_entry(EntryKey::User(name.to_owned()), Some(Entry::User(Arc::new(user))))
     }

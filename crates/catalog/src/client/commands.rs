@@ -9,7 +9,7 @@ use super::{DirectoryEvent, StartCall, Ticket};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
-    CatalogRequest, CatalogResponse, Command, CommandId, CommandOrder, DatabaseDescription, Query, Reply, Schema,
+    CatalogRequest, CatalogResponse, Command, CommandId, CommandOrder, DatabaseDescription, Query, Reply,
 };
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -181,6 +181,7 @@ fn find_next_step(request: &CatalogRequest, reply: &Reply) -> Option<Step> {
     }
 }
 
+/// A schema is never cached from a reply, which can be older than changes of the control feed that the client skipped.
 fn update_caches(caches: &mut Caches, request: &CatalogRequest, reply: &Reply) {
     let command = if let CatalogRequest::Command { command, .. } = request { Some(command) } else { None };
     match (command, reply) {
@@ -190,9 +191,6 @@ fn update_caches(caches: &mut Caches, request: &CatalogRequest, reply: &Reply) {
         }
         (Some(Command::DropDatabase { name } | Command::AbortStagedDatabase { staged_name: name }), Reply::Done) => {
             caches.routes.pop(name.as_str());
-        }
-        (Some(Command::ApplySchema { name, collections, .. }), Reply::SchemaVersion(version)) => {
-            caches.merge_schema(name, Schema { version: *version, collections: collections.clone() });
         }
         _ => {}
     }

@@ -82,6 +82,7 @@ pub struct DirectoryClient {
     commands: Commands,
     proof: ProofTracker,
     ticket_count: u64,
+    has_found_other_cluster: bool,
 }
 
 impl DirectoryClient {
@@ -93,6 +94,7 @@ impl DirectoryClient {
             commands: Commands::new(client_id),
             proof: ProofTracker::new(region),
             ticket_count: 0,
+            has_found_other_cluster: false,
         }
     }
 
@@ -103,7 +105,14 @@ impl DirectoryClient {
     /// Returns whether the front may serve. Check it when a request arrives, and again before the reply.
     #[inline]
     pub fn has_revocation_proof(&self, now: Instant) -> bool {
-        now < self.proof.expiry_time
+        now < self.proof.expiry_time && !self.has_found_other_cluster
+    }
+
+    /// Returns the reason if the front's caches and sessions belong to another cluster, so that its process must exit.
+    pub fn get_failure(&self) -> Option<&'static str> {
+        self.has_found_other_cluster.then_some(
+            "the stores hold the data of another cluster than the one that this front has served; start the front again",
+        )
     }
 
     pub fn get_cached_route(&mut self, name: &str) -> Option<&Route> {
@@ -170,13 +179,17 @@ impl DirectoryClient {
     }
 
     /// Ignores a call that the client does not own.
-    pub fn handle_response(&mut self, now: Instant, call: CallId, result: Result<Response, CallError>) {
+    pub fn handle_response(&mut self, now: Instant, call: CallId, mut result: Result<Response, CallError>) {
         if let Ok(Response::Directory(response)) = &result
             && let DirectoryResponse::Entries { history, .. }
             | DirectoryResponse::Proof(RevocationProof { history, .. }) = response
-            && self.caches.follow_history(history).is_err()
         {
-            self.proof.expiry_time = Instant::default();
+            if self.caches.history.conflicts_with(history) {
+                self.has_found_other_cluster = true;
+                result = Err(CallError::OutcomeUnknown);
+            } else if self.caches.follow_history(history).is_err() {
+                self.proof.expiry_time = Instant::default();
+            }
         }
         if self.proof.owns_call(call) {
             self.proof.handle_response(call, result.ok(), &mut self.caches, &mut self.lookups);

@@ -219,6 +219,9 @@ impl Directory {
     }
 
     fn handle_push(&mut self, context: &mut dyn LeaderContext, caller: Caller, mut push: FeedPush) {
+        if self.proposed_state.history.conflicts_with(&push.history) {
+            return self.report_when_applied(context, caller, Report::Position { receiver_number: 0 });
+        }
         self.follow_history(context, &push.history);
         let (own_number, own_sequences) =
             (self.proposed_state.history.get_number(), self.proposed_state.get_sequences());
@@ -258,6 +261,7 @@ impl Directory {
         call: CallId,
         position: Option<DirectoryPosition>,
     ) {
+        let position = position.filter(|position| !self.proposed_state.history.conflicts_with(&position.history));
         let start = self.applied_state.history.start;
         let control_sequence =
             position.as_ref().and_then(|position| match position.history.number.cmp(&start.number) {

@@ -5,21 +5,46 @@ use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, CommandOrder, DatabaseDescription, Entry, EntryKey, FeedBatch, History, HistoryClaim, HistoryStart,
     PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema, SchemaFailure, ScramVerifier, SnapshotPosition, User,
-    UserId,
+    UserFieldVersions, UserId,
 };
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use std::sync::Arc;
 
-impl Row for Entry {}
-impl Row for Vec<Change> {}
 impl Row for FeedBatch {}
-impl Row for History {}
 impl Row for SchemaFailure {}
 /// The version that resolved a `SchemaFailure`.
 impl Row for u64 {}
 impl Row for Option<Arc<Topology>> {}
+
+impl Row for Entry {
+    const VERSION: u8 = 2;
+
+    fn read_old_version(version: u8, input: &mut &[u8]) -> Option<Self> {
+        Self::read(input).filter(|_| version == 1)
+    }
+}
+
+impl Row for Vec<Change> {
+    const VERSION: u8 = 2;
+
+    fn read_old_version(version: u8, input: &mut &[u8]) -> Option<Self> {
+        Self::read(input).filter(|_| version == 1)
+    }
+}
+
+impl Row for History {
+    const VERSION: u8 = 2;
+
+    /// Version 1 has no nonces.
+    fn read_old_version(version: u8, input: &mut &[u8]) -> Option<Self> {
+        let build_start = |(number, sequences)| HistoryStart { number, sequences, nonce: 0 };
+        let start = build_start(Layout::read(input)?);
+        let earlier_starts = Vec::read(input)?.into_iter().map(build_start).collect();
+        (version == 1).then_some(Self { start, earlier_starts })
+    }
+}
 
 define_struct_layout!(DatabaseId { 0 });
 define_struct_layout!(MoveId { 0 });
@@ -34,7 +59,8 @@ define_enum_layout!(Role {
     0 => Read, 1 => ReadWrite, 2 => DbOwner, 3 => Root, 4 => UserAdmin, 5 => ClusterMonitor, 6 => Backup, 7 => Restore
 });
 define_struct_layout!(RoleGrant { role, database_pattern });
-define_struct_layout!(User { id, name, revocation_count, verifier, roles, auto_create_region });
+define_struct_layout!(User { id, name, revocation_count, verifier, roles, auto_create_region, field_versions });
+define_struct_layout!(UserFieldVersions { verifier, roles, auto_create_region });
 
 define_struct_layout!(Schema { version, collections });
 define_struct_layout!(SchemaFailure { schema, adopted_version, failed_version, reason });
@@ -45,12 +71,11 @@ define_struct_layout!(RegionDescriptor { id, name, stores });
 define_struct_layout!(Topology { version, catalog_nodes, regions });
 
 define_enum_layout!(EntryKey { 0 => Route(name), 1 => User(name), 2 => Schema(name), 3 => Topology });
-define_enum_layout!(Entry { 0 => Route(route), 1 => User(user), 2 => Schema(schema), 3 => Topology(topology) });
 define_struct_layout!(Change { key, entry, names_sequence });
 define_struct_layout!(FeedBatch { previous_sequence, last_sequence, changes });
 define_struct_layout!(SnapshotPosition { min_sequence, max_sequence, last_user_change_sequence });
 
-define_struct_layout!(HistoryStart { number, sequences });
+define_struct_layout!(HistoryStart { number, sequences, nonce });
 define_struct_layout!(History { start, earlier_starts });
 define_struct_layout!(HistoryClaim { number, nonce });
 
@@ -64,6 +89,41 @@ define_enum_layout!(Reply {
     4 => Resubmit(order),
     else _
 });
+
+/// Tag 1 is a user without field versions, and occurs only in format version 1.
+impl Layout for Entry {
+    fn write(&self, output: &mut Vec<u8>) {
+        fn write_variant(output: &mut Vec<u8>, tag: u8, value: &impl Layout) {
+            output.push(tag);
+            value.write(output);
+        }
+        match self {
+            Self::Route(route) => write_variant(output, 0, route),
+            Self::Schema(schema) => write_variant(output, 2, schema),
+            Self::Topology(topology) => write_variant(output, 3, topology),
+            Self::User(user) => write_variant(output, 4, user),
+        }
+    }
+
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        match u8::read(input)? {
+            0 => Layout::read(input).map(Self::Route),
+            1 => read_user_of_version_1(input).map(Arc::new).map(Self::User),
+            2 => Layout::read(input).map(Self::Schema),
+            3 => Layout::read(input).map(Self::Topology),
+            4 => Layout::read(input).map(Self::User),
+            _ => None,
+        }
+    }
+}
+
+/// The last revocation counts as having set every field.
+fn read_user_of_version_1(input: &mut &[u8]) -> Option<User> {
+    let (((id, name), revocation_count), ((verifier, roles), auto_create_region)) = Layout::read(input)?;
+    let field_versions =
+        UserFieldVersions { verifier: revocation_count, roles: revocation_count, auto_create_region: revocation_count };
+    Some(User { id, name, revocation_count, verifier, roles, auto_create_region, field_versions })
+}
 
 /// The status comes from the database's home and is never stored. A zero byte stands in its position.
 impl Layout for DatabaseDescription {

@@ -3,7 +3,7 @@
 use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{
-    LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
+    DatabaseStatus, LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
 };
 use std::collections::BTreeMap;
 
@@ -62,6 +62,13 @@ impl DataShards {
         use LifecycleOperation::{CancelMove, CompleteMove, Create, Discard, Drop, Move, Release};
         if matches!(request.operation, LifecycleOperation::ListUnusedCopies) {
             return self.list_unused_copies(shard, request.database);
+        }
+        if let LifecycleOperation::Describe { .. } = request.operation {
+            return match self.databases.get(&request.database).and_then(DatabaseModel::get_home) {
+                Some(home) if home.shard != shard => LifecycleResponse::Moved(home),
+                Some(_) => LifecycleResponse::Described(DatabaseStatus { schema_version: 0, schema_error: None }),
+                None => LifecycleResponse::NotHere,
+            };
         }
         let database = self.databases.entry(request.database).or_default();
         if self.accepts_stale_homes && matches!(request.operation, Drop | Move { .. } | CancelMove { .. }) {

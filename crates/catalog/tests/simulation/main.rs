@@ -3,9 +3,12 @@
 mod cluster;
 mod data_shards;
 mod database_tests;
+mod identity_tests;
+mod lost_change_tests;
 mod ordering_tests;
 mod random_tests;
 mod recovery_tests;
+mod region_addition_tests;
 mod replication_tests;
 mod requests;
 mod schema_tests;

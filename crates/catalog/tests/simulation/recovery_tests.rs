@@ -12,7 +12,7 @@ use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::Request;
 use rand::Rng;
 
-fn list_names(cluster: &mut Cluster) -> Vec<String> {
+pub fn list_names(cluster: &mut Cluster) -> Vec<String> {
     cluster.check_converged().into_iter().map(|database| database.name).collect()
 }
 

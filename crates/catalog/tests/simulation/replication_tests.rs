@@ -12,7 +12,7 @@ use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use std::cell::Cell;
 use std::rc::Rc;
 
-fn build_add_region(region: u16) -> Command {
+pub fn build_add_region(region: u16) -> Command {
     let name = region.to_string();
     let (zone, peer_address) = Default::default();
     let store = NodeDescriptor { name: name.clone(), role: NodeRole::Store, region: name.clone(), zone, peer_address };

@@ -2,9 +2,9 @@
 
 use crate::cluster::Cluster;
 use crate::requests::{build_drop, build_schema};
-use hearthdb_base::{DatabaseId, ShardId};
+use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{CatalogRequest, Command, PageRequest, Query, Reply, SchemaReport};
+use hearthdb_protocol::catalog::{CatalogRequest, Command, DirectoryRequest, PageRequest, Query, Reply, SchemaReport};
 use hearthdb_protocol::message::{CallId, Request};
 
 #[test]
@@ -26,6 +26,38 @@ fn only_the_expected_version_is_replaced() {
         let result = result.map(|reply| if let Reply::SchemaVersion(version) = reply { version } else { panic!() });
         assert_eq!(result.map_err(|error| error.code), expected_result, "{definition} {expected_version:?}");
     }
+}
+
+#[test]
+fn a_late_reply_does_not_cache_a_version_that_skipped_changes_have_replaced() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.start_command(2, build_schema("first"));
+    // The command is sent, but its reply is lost, and the front repeats it after a second.
+    cluster.run_for_ms(1);
+    cluster.isolated_regions.insert(2);
+    cluster.run_for_ms(500);
+    let is_repetition = |request: &Request| {
+        matches!(request, Request::Catalog(CatalogRequest::Command { command: Command::ApplySchema { collections, .. }, .. })
+            if collections == "first")
+    };
+    cluster.filter_request = Box::new(move |shard, request| {
+        let is_poll = matches!(request, Request::Directory(DirectoryRequest::GetProof { .. }));
+        !(is_repetition(request) || is_poll && shard.region == RegionId(2))
+    });
+    cluster.isolated_regions.clear();
+    cluster.run_command(1, build_schema("second")).unwrap();
+    cluster.run_for_ms(500);
+    // A new leader has no recent changes in memory, so the front skips them.
+    cluster.elect_leader(ShardId::for_directory(RegionId(2)));
+    cluster.filter_request = Box::new(move |_, request| !is_repetition(request));
+    cluster.run_for_ms(2500);
+    assert_eq!(cluster.get_front(2).client.get_cached_schema("journal"), None);
+
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.run_for_ms(1500);
+    assert!(cluster.get_front(2).commands.is_empty());
+    let schema = cluster.get_front(2).client.get_cached_schema("journal");
+    assert!(schema.is_none_or(|schema| schema.version == 2), "{schema:?}");
 }
 
 fn create_database(cluster: &mut Cluster) -> DatabaseId {

@@ -66,6 +66,7 @@ impl FakeCatalog {
             verifier: VERIFIER.clone(),
             roles: vec![RoleGrant { role, database_pattern: USERS[index].1.into() }],
             auto_create_region: None,
+            field_versions: Default::default(),
         })))
     }
 }

@@ -3,8 +3,10 @@
 //! Each leader of the catalog starts a history, whose number a majority of the directories has promised to no other.
 //! A position in a feed has a meaning only together with its history, and every identifier that the leader allocates
 //! starts with the number. So nothing repeats, even if the catalog's own disks go back in time.
+//!
+//! Another cluster uses the same numbers and identifiers, so each history also has a random nonce.
 
-use super::{Feed, FeedSequences, PerFeed};
+use super::{Feed, FeedSequences, HistoryTag, PerFeed};
 use hearthdb_base::DatabaseId;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,8 @@ pub struct HistoryStart {
     pub number: u64,
     /// The changes up to these are those of the earlier histories.
     pub sequences: FeedSequences,
+    /// Random, or 0 if the history was stored in format version 1.
+    pub nonce: u64,
 }
 
 /// The default is history 0, which holds the data of releases without histories.
@@ -63,6 +67,16 @@ impl History {
         Some(PerFeed::from_fn(|feed| own_end[feed].min(other_end[feed])))
     }
 
+    /// Returns whether `tag` belongs to another cluster: the oldest number that both have used has different nonces.
+    pub fn conflicts_with(&self, tag: &HistoryTag) -> bool {
+        let find_nonce = |number| match &tag.history {
+            Some(other) => other.find_start(number).map(|start| start.nonce),
+            None => (number == tag.number).then_some(tag.nonce),
+        };
+        let mut starts = self.iterate_starts().filter(|start| start.number > 0);
+        starts.find_map(|start| Some(find_nonce(start.number)? != start.nonce)).unwrap_or(false)
+    }
+
     /// Returns whether this history has every change that a copy at `sequences` of `other` has.
     pub fn continues(&self, other: &Self, sequences: FeedSequences) -> bool {
         let prefix = self.find_common_prefix(other).unwrap_or_default();
@@ -73,7 +87,7 @@ impl History {
     /// its own history added to the names feed. Histories that are older than the retained ones count as complete.
     pub fn has_created_database(&self, database: DatabaseId) -> bool {
         let (number, offset) = split_id(database.0);
-        match self.iterate_starts().find(|start| start.number == number) {
+        match self.find_start(number) {
             Some(start) => start.sequences.names + offset <= self.find_end(number).names,
             None => self.iterate_starts().all(|start| start.number > number),
         }
@@ -83,6 +97,10 @@ impl History {
     fn find_end(&self, number: u64) -> FeedSequences {
         let later_starts = || self.iterate_starts().filter(|start| start.number > number);
         PerFeed::from_fn(|feed| later_starts().map(|start| start.sequences[feed]).min().unwrap_or(u64::MAX))
+    }
+
+    fn find_start(&self, number: u64) -> Option<HistoryStart> {
+        self.iterate_starts().find(|start| start.number == number)
     }
 
     fn iterate_starts(&self) -> impl DoubleEndedIterator<Item = HistoryStart> {
@@ -100,7 +118,7 @@ mod tests {
 
     fn build_history(starts: impl IntoIterator<Item = (u64, u64)>) -> History {
         starts.into_iter().fold(History::default(), |history, (number, sequence)| {
-            history.build_successor(HistoryStart { number, sequences: build_sequences(sequence) })
+            history.build_successor(HistoryStart { number, sequences: build_sequences(sequence), nonce: 0 })
         })
     }
 

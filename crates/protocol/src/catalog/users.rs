@@ -71,6 +71,22 @@ pub struct User {
     pub verifier: ScramVerifier,
     pub roles: Vec<RoleGrant>,
     pub auto_create_region: Option<String>,
+    pub field_versions: UserFieldVersions,
+}
+
+/// The version of the last update that set each field of a user, or 0. A version starts with the number of its history,
+/// so it also orders an update that the catalog has lost before the later ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserFieldVersions {
+    pub verifier: u64,
+    pub roles: u64,
+    pub auto_create_region: u64,
+}
+
+impl UserFieldVersions {
+    pub fn get_highest(&self) -> u64 {
+        self.verifier.max(self.roles).max(self.auto_create_region)
+    }
 }
 
 /// The credential with which a command on users was authorized. The catalog checks it again when it executes the command.
@@ -139,7 +155,15 @@ mod tests {
     fn build_user(grants: &[(Role, &str)]) -> User {
         let verifier = ScramVerifier { salt: Vec::new(), iteration_count: 0, stored_key: [0; 32], server_key: [0; 32] };
         let roles = build_grants(grants);
-        User { id: UserId(1), name: String::new(), revocation_count: 0, verifier, roles, auto_create_region: None }
+        User {
+            id: UserId(1),
+            name: String::new(),
+            revocation_count: 0,
+            verifier,
+            roles,
+            auto_create_region: None,
+            field_versions: UserFieldVersions::default(),
+        }
     }
 
     #[test]

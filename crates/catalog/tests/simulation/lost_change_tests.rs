@@ -1,0 +1,181 @@
+//! Changes that the catalog has lost never override later commands, and never make their replies wrong.
+
+use crate::cluster::{Cluster, build_verifier};
+use crate::recovery_tests::{list_names, stop_catalog};
+use crate::requests::{
+    build_create, build_create_user, build_drop, build_drop_user, build_move, build_password_change, build_user_change,
+    get_password,
+};
+use hearthdb_base::{RegionId, ShardId};
+use hearthdb_protocol::catalog::{
+    Command, DatabaseDescription, DirectoryRequest, Feed, Reply, Role, RoleGrant, StagedName, StagingRequest,
+    UserChange,
+};
+use hearthdb_protocol::message::Request;
+
+/// Keeps the directories of `regions` from receiving `feed`.
+fn withhold_feed(cluster: &mut Cluster, feed: Feed, regions: &'static [u16]) {
+    cluster.filter_request = Box::new(move |shard, request| {
+        if let Request::Directory(DirectoryRequest::Push(push)) = request
+            && regions.contains(&shard.region.0)
+        {
+            push.batches[feed].clear();
+        }
+        !matches!(request, Request::Directory(DirectoryRequest::ReadFeed { feed: other, .. }) if *other == feed)
+    });
+}
+
+/// The catalog executes each command, whether or not it can acknowledge it.
+fn execute_commands(cluster: &mut Cluster, region: u16, commands: impl IntoIterator<Item = Command>) {
+    for command in commands {
+        cluster.start_command(region, command);
+        cluster.run_for_ms(1500);
+    }
+}
+
+/// Wipes the catalog, which recovers from the regions that are not isolated. The front of `region` forgets its commands.
+fn wipe_catalog(cluster: &mut Cluster, region: u16) {
+    cluster.restart_front(region, cluster.fronts.len() as u16);
+    stop_catalog(cluster);
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.isolated_regions.remove(&0);
+    cluster.roll_back(ShardId::CATALOG, 0);
+    cluster.run_for_ms(5000);
+}
+
+fn get_description(cluster: &mut Cluster, region: u16, command: Command) -> DatabaseDescription {
+    let Ok(Reply::Database(description)) = cluster.run_command(region, command) else { panic!() };
+    *description
+}
+
+/// Regions 4 and 5 get the changes of `lose_first`, and only region 4 gets the commands that it returns. Region 4 returns first.
+fn return_first_region(lose_first: impl FnOnce(&mut Cluster) -> Vec<Command>) -> Cluster {
+    let mut cluster = Cluster::new(5, 1);
+    cluster.run_command(1, build_create("journal", 4)).unwrap();
+    cluster.run_for_ms(1000);
+    cluster.isolated_regions.extend([0, 4, 5]);
+    let second_commands = lose_first(&mut cluster);
+    cluster.stop_leader(ShardId::for_directory(RegionId(5)));
+    execute_commands(&mut cluster, 4, second_commands);
+    wipe_catalog(&mut cluster, 4);
+    cluster.isolated_regions.remove(&4);
+    cluster.run_for_ms(6000);
+    cluster
+}
+
+fn return_second_region(cluster: &mut Cluster) {
+    cluster.elect_leader(ShardId::for_directory(RegionId(5)));
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(6000);
+    assert_eq!(cluster.list_serving_regions(), [1, 2, 3, 4, 5]);
+}
+
+fn build_stage(region: u16) -> Command {
+    let (name, region) = ("journal".to_owned(), Some(region.to_string()));
+    let request = StagingRequest { name, region, default_region: None, schema: None, should_replace: true };
+    Command::StageDatabase(Box::new(request))
+}
+
+#[test]
+fn a_lost_drop_does_not_remove_the_next_database_of_its_name() {
+    let mut cluster = return_first_region(|cluster| {
+        execute_commands(cluster, 4, [build_drop("journal")]);
+        vec![build_create("journal", 4)]
+    });
+    return_second_region(&mut cluster);
+    assert_eq!(list_names(&mut cluster), ["journal"]);
+}
+
+#[test]
+fn a_lost_creation_does_not_undo_a_later_drop() {
+    let mut cluster = return_first_region(|cluster| {
+        execute_commands(cluster, 4, [build_create("dropped", 4)]);
+        Vec::new()
+    });
+    cluster.run_command(1, build_drop("dropped")).unwrap();
+    return_second_region(&mut cluster);
+    assert_eq!(list_names(&mut cluster), ["journal"]);
+}
+
+#[test]
+fn a_lost_staged_name_does_not_expire_the_database_that_it_has_become() {
+    let mut cluster = return_first_region(|cluster| {
+        let replaced =
+            cluster.resolve_route(4, "journal").unwrap().map(|route| (route.database, route.home.shard.region));
+        execute_commands(cluster, 4, [build_stage(4)]);
+        let database = *cluster.data_shards.databases.keys().last().unwrap();
+        let staged_name = StagedName { database, replaced, final_name: "journal", omits_schema: false };
+        vec![Command::CommitStagedDatabase { staged_name: staged_name.to_string() }]
+    });
+    return_second_region(&mut cluster);
+    cluster.run_for_ms(70_000);
+    assert_eq!(list_names(&mut cluster), ["journal"]);
+}
+
+fn build_role_change(patterns: &[&str]) -> Command {
+    let roles = patterns.iter().map(|pattern| RoleGrant { role: Role::Read, database_pattern: (*pattern).to_owned() });
+    build_user_change(
+        "app",
+        UserChange::Update { verifier: None, roles: Some(roles.collect()), auto_create_region: None },
+    )
+}
+
+#[test]
+fn a_lost_user_command_does_not_override_a_later_one() {
+    let build_update = |password| build_password_change("app", password);
+    for (lost_command, later_command, expected_password, expected_patterns) in [
+        (build_role_change(&["b"]), build_role_change(&["a", "b", "c"]), 1, "abc"),
+        (build_role_change(&["b"]), build_role_change(&["a", "b"]), 1, "ab"),
+        (build_role_change(&["b"]), build_update(3), 3, "b"),
+        (build_update(2), build_role_change(&["a"]), 2, "a"),
+        (build_update(2), build_role_change(&["a", "b", "c"]), 2, "abc"),
+        (build_drop_user("app"), build_update(3), 3, "ab"),
+        (build_drop_user("app"), build_role_change(&["a", "b", "c"]), 1, "abc"),
+    ] {
+        let mut cluster = Cluster::new(3, 2);
+        execute_commands(&mut cluster, 1, [build_create_user("app", 1), build_role_change(&["a", "b"])]);
+        cluster.isolated_regions.extend([0, 3]);
+        execute_commands(&mut cluster, 3, [lost_command]);
+        wipe_catalog(&mut cluster, 3);
+        cluster.run_command(1, later_command).unwrap();
+        cluster.isolated_regions.clear();
+        cluster.run_for_ms(5000);
+        for region in 1..=3 {
+            let user = cluster.resolve_user(region, "app").unwrap().unwrap();
+            let patterns = String::from_iter(user.roles.iter().map(|grant| &*grant.database_pattern));
+            assert_eq!((get_password(&user), &*patterns), (expected_password, expected_patterns));
+        }
+    }
+}
+
+#[test]
+fn a_drop_that_only_the_control_feed_lost_does_not_remove_the_next_user_of_its_name() {
+    let mut cluster = Cluster::new(3, 3);
+    execute_commands(&mut cluster, 1, [build_create_user("app", 1)]);
+    withhold_feed(&mut cluster, Feed::Control, &[1, 2]);
+    execute_commands(&mut cluster, 3, [build_drop_user("app"), build_create_user("app", 2)]);
+    cluster.isolated_regions.insert(3);
+    wipe_catalog(&mut cluster, 3);
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.resolve_user(1, "app").unwrap().unwrap().verifier, *build_verifier(2));
+}
+
+#[test]
+fn replies_after_a_lost_move_name_the_actual_home() {
+    let cancellation = Command::CancelMove { name: "journal".to_owned() };
+    for (command, expected_region) in
+        [(build_move("journal", 1, true), "1"), (cancellation, "3"), (build_create("journal", 3), "3")]
+    {
+        let mut cluster = Cluster::new(3, 4);
+        cluster.copy_completion_probability = 1.0;
+        execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+        withhold_feed(&mut cluster, Feed::Names, &[1, 2, 3]);
+        execute_commands(&mut cluster, 1, [build_move("journal", 3, false)]);
+        wipe_catalog(&mut cluster, 1);
+
+        assert_eq!(get_description(&mut cluster, 1, command).region, expected_region);
+        cluster.run_for_ms(15_000);
+        assert_eq!(cluster.check_converged()[0].region, expected_region);
+    }
+}
