@@ -8,13 +8,13 @@ use hearthdb_document::{CommandError, ErrorCode};
 pub struct Arguments<'a>(pub &'a RawDocument);
 
 impl<'a> Arguments<'a> {
-    /// Refuses any field, after the command's name, that is not in `known_fields`.
+    /// Refuses any field, after the command's name, that is repeated or not in `known_fields`.
     pub fn from_command(command: &'a RawDocument, known_fields: &[&str]) -> Result<Self, CommandError> {
         let mut names = list_field_names(command);
         check_field_names(names.next().unwrap_or_default(), names, known_fields).map(|()| Self(command))
     }
 
-    /// Refuses any field that is not in `known_fields`. `path` names `document` in the error.
+    /// Refuses any field that is repeated or not in `known_fields`. `path` names `document` in the error.
     pub fn from_document(path: &str, document: &'a RawDocument, known_fields: &[&str]) -> Result<Self, CommandError> {
         check_field_names(path, list_field_names(document), known_fields).map(|()| Self(document))
     }
@@ -38,13 +38,20 @@ fn list_field_names(document: &RawDocument) -> impl Iterator<Item = &str> {
 
 fn check_field_names<'a>(
     path: &str,
-    mut names: impl Iterator<Item = &'a str>,
+    names: impl Iterator<Item = &'a str>,
     known_fields: &[&str],
 ) -> Result<(), CommandError> {
-    match names.find(|name| !known_fields.contains(name)) {
-        Some(name) => Err(build_unsupported_error(&format!("{path}.{name}"))),
-        None => Ok(()),
+    let mut earlier_names = Vec::new();
+    for name in names {
+        if !known_fields.contains(&name) {
+            return Err(build_unsupported_error(&format!("{path}.{name}")));
+        }
+        if earlier_names.contains(&name) {
+            return Err(CommandError::new(ErrorCode::BadValue, format!("the field '{path}.{name}' occurs twice")));
+        }
+        earlier_names.push(name);
     }
+    Ok(())
 }
 
 pub trait FromField<'a>: Sized {

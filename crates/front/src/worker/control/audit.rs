@@ -2,12 +2,19 @@
 //!
 //! Only the values of `LOGGED_FIELDS` are logged, so that neither a password nor one under a misspelled field name
 //! reaches the log. Error messages can quote other fields, so the outcome is only an error's code.
+//!
+//! The arguments of a command that may have taken effect are never truncated. A large bulk command takes several records.
 
-use super::ReplyFields;
+use super::{ClientRequest, FrontWorker, ReplyFields, find_control_handler};
 use crate::command::Command;
+use crate::wire::HEADER_BYTES;
+use crate::worker::connection::Login;
 use bson::raw::{RawBsonRef, RawDocument};
+use hearthdb_document::CommandError;
 use hearthdb_protocol::catalog::User;
+use std::ffi::CStr;
 use std::fmt::{self, Write};
+use std::ops::Range;
 
 const LOGGED_FIELDS: [&str; 21] = [
     "address",
@@ -32,70 +39,159 @@ const LOGGED_FIELDS: [&str; 21] = [
     "wait",
     "zone",
 ];
-/// Fits the names of the largest bulk command on databases.
-const MAX_ARGUMENTS_BYTES: usize = 1 << 20;
+/// A record ends with the item of a bulk command that reaches this size. With the escapes of JSON, that is below the
+/// line limit of journald, 48 KiB.
+const RECORD_TARGET_BYTES: usize = 16 << 10;
+/// Bounds the arguments of a command that is refused as a whole, which have not been validated.
+const MAX_REFUSED_ARGUMENTS_BYTES: usize = 1 << 20;
 const MAX_STRING_CHARACTERS: usize = 256;
+/// The flags, the kind of the first section, the length of its document, and the type of the first field.
+const COMMAND_NAME_OFFSET: usize = HEADER_BYTES + 10;
 
 pub struct AuditRecord {
     user_name: String,
     command_name: String,
     database_name: String,
     arguments: String,
+    /// The offset in `arguments` after each item of a bulk command.
+    item_ends: Vec<usize>,
 }
 
 impl AuditRecord {
     pub fn new(user: &User, command: &Command<'_>) -> Self {
-        let mut arguments = String::new();
-        if write_document(&mut arguments, &command.body, command.name).is_err() {
-            arguments.push_str("...");
+        Self::with_limit(user, command, usize::MAX)
+    }
+
+    fn with_limit(user: &User, command: &Command<'_>, max_bytes: usize) -> Self {
+        let mut writer = ArgumentWriter { command_name: command.name, max_bytes, ..ArgumentWriter::default() };
+        if writer.write_document(&command.body).is_err() {
+            writer.output.push_str("...");
         }
-        let database_name = format!("{:.MAX_STRING_CHARACTERS$}", command.database);
-        Self { user_name: user.name.clone(), command_name: command.name.into(), database_name, arguments }
+        Self {
+            user_name: user.name.clone(),
+            command_name: command.name.into(),
+            database_name: format!("{:.MAX_STRING_CHARACTERS$}", command.database),
+            arguments: writer.output,
+            item_ends: writer.item_ends,
+        }
     }
 
     pub fn log_outcome(&self, result: &ReplyFields) {
+        let outcome = result.as_ref().map_or_else(|error| error.code.get_name(), |_| "ok".into());
         let item_errors = result.as_ref().ok().and_then(|fields| fields.get_array("errors").ok());
-        tracing::info!(
-            user = self.user_name,
-            command = self.command_name,
-            database = self.database_name,
-            outcome = %result.as_ref().map_or_else(|error| error.code.get_name(), |_| "ok".into()),
-            failed_item_count = item_errors.map(|errors| errors.into_iter().count()),
-            arguments = %self.arguments,
-            "control command"
-        );
-    }
-}
-
-/// Fails once `output` has `MAX_ARGUMENTS_BYTES`.
-fn write_document(output: &mut String, document: &RawDocument, command_name: &str) -> fmt::Result {
-    output.push('{');
-    let is_logged = |name: &str| name == command_name || LOGGED_FIELDS.contains(&name);
-    for (index, (name, value)) in document.iter().flatten().filter(|(name, _)| is_logged(name.as_str())).enumerate() {
-        write!(output, "{}{}: ", if index == 0 { "" } else { ", " }, name.as_str())?;
-        write_value(output, value, command_name)?;
-    }
-    output.write_char('}')
-}
-
-fn write_value(output: &mut String, value: RawBsonRef<'_>, command_name: &str) -> fmt::Result {
-    match value {
-        _ if output.len() >= MAX_ARGUMENTS_BYTES => Err(fmt::Error),
-        RawBsonRef::String(text) => write!(output, "{:?}", format!("{text:.MAX_STRING_CHARACTERS$}")),
-        RawBsonRef::Boolean(flag) => write!(output, "{flag}"),
-        RawBsonRef::Int32(number) => write!(output, "{number}"),
-        RawBsonRef::Int64(number) => write!(output, "{number}"),
-        RawBsonRef::Double(number) => write!(output, "{number}"),
-        RawBsonRef::Document(document) => write_document(output, document, command_name),
-        RawBsonRef::Array(items) => {
-            output.push('[');
-            for (index, item) in items.into_iter().flatten().enumerate() {
-                output.push_str(if index == 0 { "" } else { ", " });
-                write_value(output, item, command_name)?;
-            }
-            output.write_char(']')
+        let get_index = |error: RawBsonRef<'_>| Some(error.as_document()?.get_i32("index").ok()? as usize);
+        let failed_indexes =
+            item_errors.map(|errors| Vec::from_iter(errors.into_iter().flatten().filter_map(get_index)));
+        let parts = self.split_arguments();
+        for (part_index, (arguments, item_indexes)) in parts.iter().enumerate() {
+            let failed_items: Vec<_> =
+                failed_indexes.iter().flatten().filter(|index| item_indexes.contains(*index)).collect();
+            tracing::info!(
+                user = self.user_name,
+                command = self.command_name,
+                database = self.database_name,
+                %outcome,
+                part = (parts.len() > 1).then(|| format!("{}/{}", part_index + 1, parts.len())),
+                failed_item_count = failed_indexes.as_ref().map(|_| failed_items.len()),
+                failed_items = (!failed_items.is_empty()).then(|| format!("{failed_items:?}")),
+                %arguments,
+                "control command"
+            );
         }
-        _ => write!(output, "{:?}", value.element_type()),
+    }
+
+    /// Returns the text of each record, and the indexes of its items.
+    fn split_arguments(&self) -> Vec<(&str, Range<usize>)> {
+        let (mut parts, mut start, mut first_index) = (Vec::new(), 0, 0);
+        for (item_count, &end) in (1..self.item_ends.len()).zip(&self.item_ends) {
+            if end - start >= RECORD_TARGET_BYTES {
+                parts.push((&self.arguments[start..end], first_index..item_count));
+                (start, first_index) = (end, item_count);
+            }
+        }
+        parts.push((&self.arguments[start..], first_index..usize::MAX));
+        parts
+    }
+}
+
+/// Returns the name of the control command whose message starts with `prefix`, which need not be valid.
+pub fn find_control_command_name(prefix: &[u8]) -> Option<String> {
+    let name = CStr::from_bytes_until_nul(prefix.get(COMMAND_NAME_OFFSET..)?).ok()?.to_str().ok()?;
+    find_control_handler(name).map(|_| name.into())
+}
+
+impl FrontWorker {
+    /// Returns the record to log if the dispatch of `command` fails, provided that it is a logged-in user's control command.
+    pub(in crate::worker) fn prepare_refusal_record(
+        &self,
+        request: &ClientRequest,
+        command: &Command<'_>,
+    ) -> Option<AuditRecord> {
+        find_control_handler(command.name)?;
+        Some(AuditRecord::with_limit(self.find_logged_in_user(request)?, command, MAX_REFUSED_ARGUMENTS_BYTES))
+    }
+
+    /// Logs a control command that cannot be parsed, without its database and arguments.
+    pub(in crate::worker) fn log_parse_failure(
+        &self,
+        request: &ClientRequest,
+        command_name: String,
+        error: &CommandError,
+    ) {
+        if let Some(user) = self.find_logged_in_user(request) {
+            let (database_name, arguments, item_ends) = Default::default();
+            AuditRecord { user_name: user.name.clone(), command_name, database_name, arguments, item_ends }
+                .log_outcome(&Err(error.clone()));
+        }
+    }
+
+    fn find_logged_in_user(&self, request: &ClientRequest) -> Option<&User> {
+        if let Login::Active(user) = &self.connections.get(&request.connection)?.login { Some(user) } else { None }
+    }
+}
+
+#[derive(Default)]
+struct ArgumentWriter<'a> {
+    command_name: &'a str,
+    /// Writing fails once `output` has this length.
+    max_bytes: usize,
+    output: String,
+    item_ends: Vec<usize>,
+}
+
+impl ArgumentWriter<'_> {
+    fn write_document(&mut self, document: &RawDocument) -> fmt::Result {
+        let (is_command, command_name) = (self.output.is_empty(), self.command_name);
+        self.output.push('{');
+        let is_logged = |name: &str| name == command_name || LOGGED_FIELDS.contains(&name);
+        for (index, (name, value)) in document.iter().flatten().filter(|(name, _)| is_logged(name.as_str())).enumerate()
+        {
+            write!(self.output, "{}{}: ", if index == 0 { "" } else { ", " }, name.as_str())?;
+            self.write_value(value, is_command && index == 0)?;
+        }
+        self.output.write_char('}')
+    }
+
+    fn write_value(&mut self, value: RawBsonRef<'_>, is_command_value: bool) -> fmt::Result {
+        match value {
+            _ if self.output.len() >= self.max_bytes => Err(fmt::Error),
+            RawBsonRef::String(text) => write!(self.output, "{:?}", format!("{text:.MAX_STRING_CHARACTERS$}")),
+            RawBsonRef::Boolean(flag) => write!(self.output, "{flag}"),
+            RawBsonRef::Int32(number) => write!(self.output, "{number}"),
+            RawBsonRef::Int64(number) => write!(self.output, "{number}"),
+            RawBsonRef::Double(number) => write!(self.output, "{number}"),
+            RawBsonRef::Document(document) => self.write_document(document),
+            RawBsonRef::Array(items) => {
+                self.output.push('[');
+                for (index, item) in items.into_iter().flatten().enumerate() {
+                    self.output.push_str(if index == 0 { "" } else { ", " });
+                    self.write_value(item, false)?;
+                    self.item_ends.extend(is_command_value.then_some(self.output.len()));
+                }
+                self.output.write_char(']')
+            }
+            _ => write!(self.output, "{:?}", value.element_type()),
+        }
     }
 }
 
@@ -110,8 +206,8 @@ mod tests {
             "user": "a\nb", "pwd": "secret", "password": "secret", "credentials": { "name": "secret" },
             "roles": [{ "role": "read", "db": "user_1" }],
         };
-        let mut output = String::new();
-        write_document(&mut output, &rawdoc! { "createUsers": [user], "pwd": "secret" }, "createUsers").unwrap();
-        assert_eq!(output, r#"{createUsers: [{user: "a\nb", roles: [{role: "read", db: "user_1"}]}]}"#);
+        let mut writer = ArgumentWriter { command_name: "createUsers", max_bytes: 1000, ..ArgumentWriter::default() };
+        writer.write_document(&rawdoc! { "createUsers": [user], "pwd": "secret" }).unwrap();
+        assert_eq!(writer.output, r#"{createUsers: [{user: "a\nb", roles: [{role: "read", db: "user_1"}]}]}"#);
     }
 }

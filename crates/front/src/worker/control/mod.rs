@@ -7,6 +7,7 @@ mod regions;
 mod staging;
 mod users;
 
+pub use audit::find_control_command_name;
 pub use users::build_role_array;
 
 use super::FrontWorker;
@@ -22,7 +23,6 @@ use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
 use hearthdb_protocol::worker::Context;
-use std::rc::Rc;
 use std::sync::Arc;
 
 const MAX_BULK_ITEMS: usize = 10_000;
@@ -87,6 +87,7 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
 }
 
 impl FrontWorker {
+    /// The caller logs an error, with `prepare_refusal_record`.
     pub(super) fn run_control_command(
         &mut self,
         context: &mut dyn Context,
@@ -95,24 +96,18 @@ impl FrontWorker {
         command: &Command<'_>,
         start_command: ControlHandler,
     ) -> Result {
-        let audit_record = Rc::new(AuditRecord::new(&user, command));
-        let respond: Responder = Box::new({
-            let audit_record = audit_record.clone();
-            move |worker, context, result| {
-                audit_record.log_outcome(&result);
-                match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
-                    Ok(fields) => worker.send_success(context, &request, fields),
-                    Err(failure) => worker.send_failure(context, &request, failure),
-                }
+        let audit_record = AuditRecord::new(&user, command);
+        let respond: Responder = Box::new(move |worker, context, result| {
+            audit_record.log_outcome(&result);
+            match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
+                Ok(fields) => worker.send_success(context, &request, fields),
+                Err(failure) => worker.send_failure(context, &request, failure),
             }
         });
-        let result = match command.name {
-            "dropDatabase" => Ok(()),
-            name => require_admin_database(command.database, name),
-        };
-        result
-            .and_then(|()| start_command(self, context, ControlRequest { user, client: request, command, respond }))
-            .inspect_err(|error| audit_record.log_outcome(&Err(error.clone())))
+        if command.name != "dropDatabase" {
+            require_admin_database(command.database, command.name)?;
+        }
+        start_command(self, context, ControlRequest { user, client: request, command, respond })
     }
 
     fn run_catalog_command(
