@@ -2,7 +2,7 @@
 
 use super::activity::{self, ActivityHandler};
 use super::connection::{ActiveRequest, Login};
-use super::control::{ControlHandler, find_control_handler};
+use super::control::{ControlHandler, find_control_command_name, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
 use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
@@ -115,6 +115,16 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
     }
 }
 
+struct ParseFailure {
+    error: CommandError,
+    control_command_name: Option<String>,
+}
+
+fn parse_command(message: &[u8]) -> Result<Command<'_>, ParseFailure> {
+    let build_failure = |error| ParseFailure { error, control_command_name: find_control_command_name(message) };
+    Command::parse(message).map_err(build_failure)
+}
+
 fn check_command_size(command: &Command<'_>, max_length: usize) -> Result<(), Failure> {
     match command.body.as_bytes().len() {
         length if length <= max_length => Ok(()),
@@ -147,7 +157,7 @@ fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) 
 impl FrontWorker {
     pub(super) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
         if let Some(request) = self.register_request(context, id, message, None) {
-            self.dispatch_parsed_command(context, request, Command::parse(message));
+            self.dispatch_parsed_command(context, request, parse_command(message));
         }
     }
 
@@ -162,14 +172,14 @@ impl FrontWorker {
         if let [message] = &blocks[..]
             && message.len() <= MAX_INLINE_MESSAGE_BYTES
         {
-            return self.dispatch_parsed_command(context, request, Command::parse(message));
+            return self.dispatch_parsed_command(context, request, parse_command(message));
         }
         let length = blocks.iter().map(|block| block.len()).sum();
         let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
         let parse_message = move || {
             let mut message = Vec::with_capacity(length);
             blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
-            Command::parse(&message).map(Command::detach)
+            parse_command(&message).map(Command::detach)
         };
         self.continuations.await_job_of_class(
             context,
@@ -213,13 +223,16 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
-        result: Result<Command<'_>, CommandError>,
+        result: Result<Command<'_>, ParseFailure>,
     ) {
         match result {
             Ok(command) => {
                 self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
             }
-            Err(error) => self.send_failure(context, &request, error.into()),
+            Err(ParseFailure { error, control_command_name }) => {
+                control_command_name.into_iter().for_each(|name| self.log_parse_failure(&request, name, &error));
+                self.send_failure(context, &request, error.into());
+            }
         }
     }
 
@@ -230,7 +243,9 @@ impl FrontWorker {
         command: Command<'_>,
         should_check_fail_point: bool,
     ) {
+        let refusal_record = self.prepare_refusal_record(&request, &command);
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
+            refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
             self.send_failure(context, &request, failure);
         }
     }
@@ -283,6 +298,8 @@ impl FrontWorker {
     ) -> Result<(), Failure> {
         let user = self.get_authenticated_user(request, command.name)?;
         if self.defer_until_shutdown(request, &command) {
+            let refusal_record = self.prepare_refusal_record(request, &command);
+            refusal_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
             return Ok(());
         }
         // The session is advanced before any check, so that a refused first statement leaves an aborted transaction.

@@ -298,7 +298,7 @@ impl Worker for FrontWorker {
     }
 
     fn get_status(&self) -> WorkerStatus {
-        if let Some(reason) = self.router.get_failure() {
+        if let Some(reason) = self.router.get_failure().or(self.directory.get_failure()) {
             return WorkerStatus::Failed { reason: reason.into() };
         }
         match &self.shutdown {
