@@ -29,6 +29,7 @@ use hearthdb_protocol::worker::{Context, Event, Worker, WorkerStatus};
 use hearthdb_replication::{ReplicationEvent, WaitReason};
 use hearthdb_routing::Completion;
 use hearthdb_storage::EngineEvent;
+use hearthdb_transaction::SessionRegistry;
 use maintenance::Shutdown;
 use std::io;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 pub struct StoreWorker {
     host: Host,
     leaders: Leaders,
+    session_registry: SessionRegistry,
     applier: Applier,
     founding: Option<Founding>,
     placement_client: PlacementClient,
@@ -69,6 +71,7 @@ impl StoreWorker {
         let now = context.get_time();
         Ok(Self {
             leaders: Leaders::new(&host.settings),
+            session_registry: SessionRegistry::default(),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
             placement_client: PlacementClient::new(disk, now),
@@ -119,6 +122,10 @@ impl StoreWorker {
             Message::MapQuery { region, known_version } if region == host.region => {
                 let delta = Box::new(host.get_map().compute_delta(known_version));
                 context.send_message(from, &Message::MapReply { region, delta });
+            }
+            Message::RegisterSession { call, record } => {
+                let record = self.session_registry.add_record(record);
+                context.send_message(from, &Message::SessionRegistered { call, record });
             }
             Message::Store(message) => self.handle_store_message(context, from, message),
             answer => drop(host.router.handle_message(context, from, answer)),
