@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hearthdb_document::{CommandError, OwnedValue, Writer};
 
-use crate::{Cursor, ExpiryForecast};
+use crate::{Cursor, ExpiryForecast, SchemaContext};
 
 /// The caller stopped the statement, and remembers why. It must discard the statement's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +92,7 @@ pub struct StatementContext<'a> {
     /// The id that the reply carries if the statement leaves a cursor open. It must not be 0.
     pub cursor_id: i64,
     pub limits: QueryLimits,
+    pub schema: SchemaContext,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -17,15 +17,25 @@ use crate::writer::CollectionWriter;
 pub struct ExpiryForecast {
     /// Milliseconds since the Unix epoch. `None` if no document will expire.
     pub time_ms: Option<i64>,
+    /// The same for only the indexes of the schema, and for only the others.
+    pub schema_time_ms: Option<i64>,
+    own_time_ms: Option<i64>,
     /// The part of each TTL index up to its oldest date.
     index_ranges: Vec<KeyRange>,
 }
 
 impl ExpiryForecast {
-    pub(crate) const NEVER: Self = Self { time_ms: None, index_ranges: Vec::new() };
+    pub(crate) const NEVER: Self =
+        Self { time_ms: None, schema_time_ms: None, own_time_ms: None, index_ranges: Vec::new() };
 
     pub fn is_due(&self, now_ms: i64) -> bool {
         self.time_ms.is_some_and(|time_ms| time_ms <= now_ms)
+    }
+
+    /// Returns whether a step at `now_ms` deletes a document, given `SchemaContext::confirmed_time_ms`.
+    pub fn has_deletable_document(&self, now_ms: i64, confirmed_time_ms: Option<i64>) -> bool {
+        self.own_time_ms.is_some_and(|time_ms| time_ms <= now_ms)
+            || self.schema_time_ms.is_some_and(|time_ms| time_ms <= now_ms && Some(time_ms) <= confirmed_time_ms)
     }
 
     /// Returns whether a commit may change the forecast. `has_write` tells whether it writes a key in `start..end`.
@@ -55,8 +65,10 @@ impl Statement<'_> {
     pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
         let metadata = self.get_metadata();
         for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
+            let limit_ms = if index.is_from_schema { self.context.schema.confirmed_time_ms } else { Some(i64::MAX) };
+            let Some(time_ms) = limit_ms.min(Some(self.context.now_ms)) else { continue };
             let writer = CollectionWriter { deletion_budget: Some(budget), ..CollectionWriter::new(self, collection) };
-            let mut range = build_date_range(index, self.context.now_ms.saturating_sub(lifetime_ms));
+            let mut range = build_date_range(index, time_ms.saturating_sub(lifetime_ms));
             let is_reverse = index.pattern.fields[0].is_descending;
             self.keyspace.visit_rows(&mut range, is_reverse, usize::MAX, |_, document_key| {
                 if budget.is_exhausted() {
@@ -86,7 +98,11 @@ impl Statement<'_> {
                 Ok(false)
             })?;
             let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms));
-            forecast.time_ms = forecast.time_ms.into_iter().chain(expiry_ms).min();
+            let owner_time_ms =
+                if index.is_from_schema { &mut forecast.schema_time_ms } else { &mut forecast.own_time_ms };
+            for time_ms in [&mut forecast.time_ms, owner_time_ms] {
+                *time_ms = time_ms.iter().copied().chain(expiry_ms).min();
+            }
             forecast.index_ranges.push(build_date_range(index, oldest_date_ms.unwrap_or(i64::MAX)));
         }
         Ok(forecast)

@@ -40,7 +40,7 @@ impl Statement<'_> {
         }
         self.advance_statistics()?;
         let (time_ms, expiry_forecast) = (self.context.now_ms, self.delete_obsolete_rows()?);
-        if expiry_forecast.is_due(time_ms) {
+        if self.has_expiry_backlog(&expiry_forecast) {
             self.maintenance.set(Some(Maintenance::Continue));
         }
         // Reading the size conflicts with every concurrent write, so other steps do without it.
@@ -51,7 +51,7 @@ impl Statement<'_> {
 
     /// Runs one step of `compact`, which deletes all obsolete rows and then requests their erasure.
     pub fn run_compaction_step(&self) -> Result<StatementOutput> {
-        let is_unfinished = self.delete_obsolete_rows()?.is_due(self.context.now_ms)
+        let is_unfinished = self.has_expiry_backlog(&self.delete_obsolete_rows()?)
             || !self.borrow_metadata().get_progress().dropped_ids.is_empty();
         let output = StatementOutput::from_reply(Writer::default());
         Ok(StatementOutput { is_unfinished, requests_erasure: !is_unfinished, ..output })
@@ -66,6 +66,10 @@ impl Statement<'_> {
             self.delete_dropped_rows(*id, position, step_bytes)?;
         }
         self.forecast_expiry()
+    }
+
+    fn has_expiry_backlog(&self, forecast: &ExpiryForecast) -> bool {
+        forecast.has_deletable_document(self.context.now_ms, self.context.schema.confirmed_time_ms)
     }
 
     fn is_abandoned(&self, build: &IndexBuild) -> bool {

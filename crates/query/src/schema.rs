@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearthdb_document::{CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, Value, Writer, validate_bson};
+use hearthdb_document::{
+    CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, StoredSchema, Value, Writer, validate_bson,
+};
 
 use crate::StatementOutput;
 use crate::definition::{check_index_count, check_new_collection_name};
@@ -20,7 +22,17 @@ const MAX_PARSE_MEMORY_BYTES: usize = 16 << 20;
 /// Wraps a schema of which only the validators apply. No collection can have this name.
 const VALIDATORS_ONLY_FIELD: &str = "$validatorsOnly";
 
-/// Returns input for `apply_schema` that sets the validators of `collections`, and leaves every index as it is.
+/// What the caller knows about the database's schema.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SchemaContext {
+    /// The version that `apply_schema` replaces, or 0.
+    pub adopted_version: u64,
+    /// A time at which the schema had no version that keeps documents longer than the stored definitions do. The
+    /// schema's TTL indexes delete only the documents that were due by then, and none without it.
+    pub confirmed_time_ms: Option<i64>,
+}
+
+/// Returns input for `apply_schema` that sets the validators of `collections`, and neither adds nor drops an index.
 pub fn build_validators_only_schema(collections: &[u8]) -> Vec<u8> {
     let mut schema = Writer::with_capacity(collections.len() + 32);
     schema.append(VALIDATORS_ONLY_FIELD, Document::new(collections));
@@ -29,6 +41,15 @@ pub fn build_validators_only_schema(collections: &[u8]) -> Vec<u8> {
 
 /// Checks the `collections` document of `applySchema`.
 pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
+    check_schema(collections, false)
+}
+
+/// Like `validate_schema`, for a definition from a backup, which may have been accepted under older rules.
+pub fn validate_restored_schema(collections: &[u8]) -> Result<(), CommandError> {
+    check_schema(collections, true)
+}
+
+fn check_schema(collections: &[u8], is_restored: bool) -> Result<()> {
     validate_bson(collections, MAX_COMMAND_DEPTH)?;
     let (regex_cache, work_us) = (RefCell::default(), std::cell::Cell::new(0));
     let work_meter = |units| {
@@ -47,11 +68,15 @@ pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
         }
         environment.charge_work(20_000 + 20 * declaration.get_payload_bytes())?;
         let declaration = declaration.require_document(name)?;
-        let mut indexes = declaration.get("indexes").iter_flattened().filter_map(Value::as_document);
+        let indexes = declaration.get("indexes").iter_flattened().filter_map(Value::as_document);
         let record = indexes
+            .filter(|_| !is_restored)
             .try_for_each(check_index_options)
-            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration)))
-            .and_then(|record| Collection::parse(&record, &[], &environment).map(drop).map(|()| record));
+            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), |_| true))
+            .and_then(|record| {
+                let parse = || Collection::parse(&record, &[], &environment).map(drop);
+                if is_restored { environment.parse_stored_definitions(parse) } else { parse() }.map(|()| record)
+            });
         records.push(
             record.map_err(|error| CommandError::new(error.code, format!("collection {name:?}: {}", error.message)))?,
         );
@@ -59,14 +84,22 @@ pub fn validate_schema(collections: &[u8]) -> Result<(), CommandError> {
     Definitions { collections: records, ..Definitions::default() }.encode().map(drop)
 }
 
-pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>) -> Result<StatementOutput> {
-    let (collections, apply): (_, fn(_, _) -> _) = match collections.get(VALIDATORS_ONLY_FIELD) {
-        Value::Document(collections) => (collections, apply_validator),
-        _ => (collections, apply_declaration),
-    };
-    statement.environment.charge_work(10 * collections.as_bytes().len())?;
-    let metadata = statement.get_metadata();
+pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Result<StatementOutput> {
+    statement.environment.charge_work(10 * input.as_bytes().len())?;
+    let wrapped_schema = input.get(VALIDATORS_ONLY_FIELD).as_document();
+    let schema = StoredSchema::decode_bytes(wrapped_schema.unwrap_or(input).as_bytes());
+    let (metadata, collections) = (statement.get_metadata(), Document::new(schema.collections));
     let declarations: BTreeMap<_, _> = collections.iter_named().collect();
+    let ttl_versions: BTreeMap<_, _> = schema.ttl_versions.iter_named().collect();
+    let apply = |record: CollectionRecord, declaration| {
+        if wrapped_schema.is_some() {
+            return apply_validator(extend_ttls(record, declaration)?, declaration);
+        }
+        let versions = ttl_versions.get(record.name.as_str()).and_then(|versions| versions.as_array());
+        let get_ttl_version = |position| versions?.iter_values().nth(position)?.as_integer();
+        let adopted_version = statement.context.schema.adopted_version as i64;
+        apply_declaration(record, declaration, |position| get_ttl_version(position) > Some(adopted_version))
+    };
     let mut records = Vec::new();
     for record in metadata.get_records().iter().filter(|record| !declarations.contains_key(record.name.as_str())) {
         statement.environment.charge_work(500)?;
@@ -77,10 +110,51 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, collections: Document<'_>)
         records.push(apply(metadata.copy_record(name), Some(declaration.require_document(name)?))?);
     }
     if let Some(output) = statement.advance_index_builds(&mut records)? {
+        for record in statement.get_metadata().get_records().iter().filter(|_| output.is_unfinished) {
+            statement.environment.charge_work(500)?;
+            let declaration = declarations.get(record.name.as_str()).and_then(|declaration| declaration.as_document());
+            statement.define_collection(extend_ttls(record.clone(), declaration)?)?;
+        }
         return Ok(output);
     }
     records.into_iter().try_for_each(|record| statement.define_collection(record))?;
     Ok(StatementOutput::from_reply(Writer::default()))
+}
+
+/// Lengthens or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.
+fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
+    let is_schema_ttl = |index: &IndexRecord| index.is_from_schema && index.get_ttl_seconds().is_some();
+    if !record.indexes.iter().any(is_schema_ttl) {
+        return Ok(record);
+    }
+    let declared = parse_declared_indexes(&record, declaration.unwrap_or_default())?;
+    for index in record.indexes.iter_mut().filter(|index| is_schema_ttl(index)) {
+        let declared = declared.iter().map(|(_, other)| other);
+        if index.is_from_command && declared.clone().all(|other| other.get_name() != index.get_name()) {
+            continue;
+        }
+        let successors = declared.filter(|other| other.has_same_expiry_scope(index));
+        let seconds = successors.filter_map(IndexRecord::get_ttl_seconds).min();
+        if seconds.is_none() || seconds > index.get_ttl_seconds() {
+            index.set_ttl_seconds(seconds)?;
+        }
+    }
+    Ok(record)
+}
+
+/// Returns the secondary indexes of `declaration`, each with its position in the `indexes` array.
+fn parse_declared_indexes(record: &CollectionRecord, declaration: Document<'_>) -> Result<Vec<(usize, IndexRecord)>> {
+    let specifications = declaration.get("indexes").replace_missing(Value::Array(Document::EMPTY));
+    let (mut declared, mut positions) = (CollectionRecord::new(&record.name), Vec::new());
+    for (position, specification) in specifications.require_array("indexes")?.iter_values().enumerate() {
+        let specification = specification.require_document("indexes")?;
+        if let Some(normalized) = normalize_index_specification(specification, Document::new(&record.options), false)? {
+            declared.indexes.push(IndexRecord::new(normalized, true));
+            positions.push(position);
+            check_index_count(&declared)?;
+        }
+    }
+    Ok(positions.into_iter().zip(declared.indexes).collect())
 }
 
 /// Like `apply_declaration`, but leaves the indexes as they are.
@@ -92,8 +166,13 @@ fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) 
     Ok(CollectionRecord { schema_options, ..record })
 }
 
-/// Replaces what the previous schema version declared for a collection.
-fn apply_declaration(mut record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
+/// Replaces what the previous schema version declared for a collection. `has_ttl_changed` tells whether a version
+/// since the adopted one is known to have set the TTL of the index at a position of `declaration`.
+fn apply_declaration(
+    mut record: CollectionRecord,
+    declaration: Option<Document<'_>>,
+    has_ttl_changed: impl Fn(usize) -> bool,
+) -> Result<CollectionRecord> {
     let fields = declaration.unwrap_or_default();
     if let Some((name, _)) =
         fields.iter_named().find(|(name, _)| *name != "indexes" && !VALIDATION_OPTIONS.contains(name))
@@ -101,19 +180,23 @@ fn apply_declaration(mut record: CollectionRecord, declaration: Option<Document<
         fail!(InvalidOptions, "schema field '{name}' is unknown; expected 'indexes' or one of {VALIDATION_OPTIONS:?}");
     }
     record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
-    record.indexes.iter_mut().for_each(|index| index.is_from_schema = false);
-    let specifications = fields.get("indexes").replace_missing(Value::Array(Document::EMPTY));
-    let mut declared = CollectionRecord::new(&record.name);
-    for specification in specifications.require_array("indexes")?.iter_values() {
-        let specification = normalize_index_specification(
-            specification.require_document("indexes")?,
-            Document::new(&record.options),
-            false,
-        )?;
-        declared.indexes.extend(specification.map(|specification| IndexRecord::new(specification, true)));
-        check_index_count(&declared)?;
+    let mut declared = parse_declared_indexes(&record, fields)?;
+    // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.
+    for (_, index) in declared.iter_mut().filter(|(position, _)| !has_ttl_changed(*position)) {
+        let previous = record.indexes.iter().filter(|other| other.is_from_schema && other.has_same_expiry_scope(index));
+        let previous_seconds = previous.filter_map(IndexRecord::get_ttl_seconds).min();
+        if index.get_ttl_seconds().is_some() && previous_seconds > index.get_ttl_seconds() {
+            index.set_ttl_seconds(previous_seconds)?;
+        }
     }
-    for index in declared.indexes {
+    for index in record.indexes.iter_mut().filter(|index| index.is_from_schema) {
+        // The schema changes an index that it declares, also if `createIndexes` has made the same one.
+        let is_changed =
+            |other: &IndexRecord| other.get_name() == index.get_name() && !other.has_same_specification(index);
+        index.is_from_command &= !declared.iter().any(|(_, other)| is_changed(other));
+        index.is_from_schema = false;
+    }
+    for (_, index) in declared {
         let is_kept = |other: &IndexRecord| other.is_from_schema || other.is_from_command;
         let has_name = |other: &IndexRecord| is_kept(other) && other.get_name() == index.get_name();
         if record.indexes.iter().any(|other| has_name(other) && !other.has_same_specification(&index)) {

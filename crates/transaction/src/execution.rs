@@ -17,7 +17,7 @@ use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, QueryCache, StatementOutput};
+use hearthdb_query::{Cursor, QueryCache, SchemaContext, StatementOutput};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -58,6 +58,7 @@ pub(crate) struct Program {
     pub is_retryable_write: bool,
     /// The session whose outcome record will store the reply.
     pub reply_session: Option<SessionKey>,
+    pub schema: SchemaContext,
 }
 
 /// A statement and the reply that its client has seen.

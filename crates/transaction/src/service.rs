@@ -234,7 +234,10 @@ impl ShardService for DataService {
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
         if let Some(id) = self.state.calls.remove(&call) {
-            self.dispatch_event(context, id, |database, shard| database.handle_transfer_response(shard, call, result));
+            self.dispatch_event(context, id, |database, shard| match &mut database.copy {
+                Some(copy) if copy.owns_schema_call(call) => copy.handle_schema_response(shard, result.ok()),
+                _ => database.handle_transfer_response(shard, call, result),
+            });
         } else if self.schema_reporter.owns_call(call) {
             self.schema_reporter.handle_response(context, call, result.ok());
         }

@@ -3,6 +3,7 @@
 use crate::activity::{CpuUsage, RequestTimer};
 use crate::resources::Resources;
 use crate::scheduler::MAX_INLINE_DURATION;
+use crate::serving::SchemaCache;
 use crate::task::TaskId;
 use crate::work_meter::WorkMeter;
 use hearthdb_base::{DatabaseId, Instant, Job, JobId, WorkClock};
@@ -49,6 +50,7 @@ pub(crate) struct ShardState {
     /// The proposals with parts of large commits, of which a prefix may be applied.
     pub unapplied_parts: VecDeque<ProposalId>,
     pub cpu_usage: CpuUsage,
+    pub schema_cache: SchemaCache,
     last_serial: u64,
     last_keyspace_serial: u64,
     index_samples: VecDeque<(Instant, u64)>,

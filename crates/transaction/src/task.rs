@@ -75,6 +75,14 @@ pub(crate) enum Cancellation {
     Superseded,
 }
 
+/// The state at a task's first check for expired documents.
+pub(crate) struct ExpiryWait {
+    /// The wall clock then, or its lowest reading since.
+    pub arrival_time_ms: i64,
+    pub applied_step_count: u64,
+    pub deadline: Instant,
+}
+
 /// What a task remembers from its earlier runs.
 #[derive(Default)]
 pub(crate) struct Progress {
@@ -90,8 +98,7 @@ pub(crate) struct Progress {
     pub validation: ValidationPosition,
     pub prefetch_output: Option<JobOutput>,
     pub prefetch_count: u8,
-    /// The wall clock at the task's first check for expired documents, and the time of the latest step before it.
-    pub expiry_times_ms: Option<(i64, Option<i64>)>,
+    pub expiry_wait: Option<ExpiryWait>,
     /// An estimate of the database's size could not decide whether the task's writes fit.
     pub needs_exact_size: bool,
 }

@@ -136,7 +136,12 @@ impl Catalog {
                 Ok(build_response(Reply::Users(page)))
             }),
             Query::ListSchemas(request) => self.reader.answer_scan(context, caller, move || {
-                let build_item = |name, entry: Entry| Some((name, entry.into_schema()?));
+                let build_item = |name, entry: Entry| {
+                    let mut schema = entry.into_schema()?;
+                    let collections = hearthdb_document::StoredSchema::decode_bytes(&schema.collections).collections;
+                    schema.collections = schema.collections.slice_ref(collections);
+                    Some((name, schema))
+                };
                 Ok(build_response(Reply::Schemas(list_entries(&snapshots, EntryKey::Schema, &request, build_item)?)))
             }),
             Query::ListMoves(request) => self.list_moves(context, caller, snapshots.names, request),

@@ -88,14 +88,11 @@ fn change_expiry(
         change.get("name").replace_missing(change.get("keyPattern")),
     )?;
     let seconds = change.get("expireAfterSeconds").require_count("expireAfterSeconds")?;
-    // The first of two fields with one name takes effect.
-    let mut specification = Writer::default();
-    specification.append("expireAfterSeconds", seconds);
-    specification.append_fields(index.build_specification().as_document());
-    let specification =
-        normalize_index_specification(specification.into_value().as_document(), Document::EMPTY, false)?;
-    for (changed, specification) in record.indexes.iter_mut().filter(|other| other.id == index.id).zip(specification) {
-        changed.specification = specification;
+    for changed in record.indexes.iter_mut().filter(|other| other.id == index.id) {
+        if changed.is_from_schema && changed.get_ttl_seconds() != Some(seconds as i64) {
+            fail!(IllegalOperation, "index {:?} comes from the database's schema; use applySchema", index.name);
+        }
+        changed.set_ttl_seconds(Some(seconds as i64))?;
     }
     reply.append(
         "expireAfterSeconds_old",

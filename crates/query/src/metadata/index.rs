@@ -27,6 +27,7 @@ pub(crate) struct Index<'a> {
     pub pattern: KeyPattern<'a>,
     pub is_primary: bool,
     pub is_unique: bool,
+    pub is_from_schema: bool,
     pub partial_filter: Option<Filter<'a>>,
     pub expire_after_ms: Option<i64>,
     pub collation: Option<Arc<Collation>>,
@@ -50,6 +51,7 @@ impl<'a> Index<'a> {
             pattern: KeyPattern::from_field(KeyField { path: b"_id", is_descending: false }),
             is_primary: true,
             is_unique: true,
+            is_from_schema: false,
             partial_filter: None,
             expire_after_ms: None,
             collation,
@@ -92,6 +94,7 @@ impl<'a> Index<'a> {
             pattern,
             is_primary: false,
             is_unique: specification.get("unique").is_truthy(),
+            is_from_schema: record.is_from_schema,
             partial_filter,
             expire_after_ms: specification.get("expireAfterSeconds").as_integer().map(|seconds| seconds * 1000),
             has_collection_collation: collation.as_deref() == collection_collation,
@@ -127,6 +130,24 @@ impl IndexRecord {
         Document::new(&self.specification).get("name").as_str().unwrap_or_default()
     }
 
+    pub fn get_ttl_seconds(&self) -> Option<i64> {
+        Document::new(&self.specification).get("expireAfterSeconds").as_integer()
+    }
+
+    pub fn set_ttl_seconds(&mut self, seconds: Option<i64>) -> Result<()> {
+        let mut specification = Writer::default();
+        let fields = Document::new(&self.specification).iter_elements();
+        fields
+            .filter(|field| field.name != b"expireAfterSeconds")
+            .for_each(|field| specification.append_element(field));
+        specification.append("expireAfterSeconds", seconds.map_or(Value::Missing, Value::from));
+        let specification = specification.into_value();
+        if let Some(normalized) = normalize_index_specification(specification.as_document(), Document::EMPTY, false)? {
+            self.specification = normalized;
+        }
+        Ok(())
+    }
+
     fn has_equal_fields(&self, other: &Self, names: &[&str]) -> bool {
         let (left, right) = (Document::new(&self.specification), Document::new(&other.specification));
         let is_default = |value| matches!(value, Value::Missing | Value::Boolean(false));
@@ -137,6 +158,13 @@ impl IndexRecord {
     /// Returns whether both indexes have the same entries for any documents.
     pub fn has_same_signature(&self, other: &Self) -> bool {
         self.has_equal_fields(other, &SIGNATURE_FIELDS)
+    }
+
+    /// Returns whether both indexes would delete the same documents if they had the same TTL.
+    pub fn has_same_expiry_scope(&self, other: &Self) -> bool {
+        let [path, other_path] = [self, other]
+            .map(|index| Some(Document::new(&index.specification).get("key").as_document()?.get_only_field()?.0));
+        path.is_some() && path == other_path && self.has_equal_fields(other, &["partialFilterExpression"])
     }
 
     pub fn has_same_specification(&self, other: &Self) -> bool {

@@ -72,6 +72,7 @@ impl<'a> Access<'a> {
             in_transaction: program.in_transaction,
             is_retryable_write: program.is_retryable_write,
             cursor_id: program.cursor_id,
+            schema: program.schema,
             limits: QueryLimits {
                 max_document_bytes: limits.max_document_bytes,
                 max_document_depth: limits.max_document_depth,

@@ -5,7 +5,7 @@
 use super::ServingCopy;
 use super::capacity::DatabaseSize;
 use super::statement::build_program;
-use crate::execution::ProgramKind;
+use crate::execution::{Program, ProgramKind};
 use crate::outcome::LogPosition;
 use crate::shard::Shard;
 use crate::task::{Blocked, MaintenanceStep, Progress, Task, TaskKind};
@@ -22,6 +22,7 @@ impl ServingCopy {
     /// Requests that all obsolete rows, and the stored replies that no retry can need, leave the files.
     pub fn request_sweep(&mut self, shard: &Shard<'_>) {
         self.request_erasure(self.get_outcome_expiry(shard));
+        self.expiry.is_sweep_pending = true;
     }
 
     pub(super) fn request_erasure(&mut self, reply_cutoff: LogPosition) {
@@ -64,7 +65,10 @@ impl ServingCopy {
         }
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
-        let program = build_program(shard, ProgramKind::Maintain(step), &Bytes::new(), 1);
+        let program = Program {
+            schema: self.build_expiry_context(),
+            ..build_program(shard, ProgramKind::Maintain(step), &Bytes::new(), 1)
+        };
         let (output, writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         let Some(report) = output.maintenance_report else {
             tracing::warn!(database = shard.database.0, "a maintenance step failed");
@@ -83,7 +87,7 @@ impl ServingCopy {
             self.unapplied_step = Some(self.propose_writes(shard, writes));
         }
         self.size = size_bytes.map_or(self.size, DatabaseSize::from_exact_bytes);
-        self.expiry.record_step(expiry_forecast, time_ms);
+        self.record_expiry_step(expiry_forecast, time_ms);
         if self.unapplied_step.is_none() {
             self.expiry.handle_step_applied();
             self.should_resume = true;

@@ -13,7 +13,7 @@ mod ttl;
 mod write;
 mod write_priority;
 
-pub(crate) use schema::SchemaReporter;
+pub(crate) use schema::{SchemaCache, SchemaReporter};
 pub(crate) use transaction::Transaction;
 
 use crate::captured_changes::CapturedChanges;
@@ -137,6 +137,7 @@ impl ServingCopy {
         !self.has_snapshots()
             && !self.versions.has_pending_commits()
             && self.retry_queues.is_empty()
+            && self.schema.lookup.get_call().is_none()
             && self.unsent_replies.get_unsent_bytes() == 0
     }
 
@@ -202,7 +203,7 @@ impl ServingCopy {
             if self.is_schema_required(shard, hint)? {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
-            self.wait_for_expiry(shard, progress)?;
+            self.wait_for_expiry(shard, hint, progress)?;
         }
         match *operation {
             DataOperation::Read { ref statement, .. } => self.run_read(shard, statement, progress),

@@ -1,15 +1,18 @@
-//! Adopts a newer version of the database's schema when a request announces it.
+//! Adopts a newer version of the database's schema when a request or the directory announces it.
 //!
 //! A version takes effect in one commit, after any steps that build its indexes. If the data violates an index, the
-//! database keeps its indexes, adopts only the version's validators, and reports the failure to the catalog.
+//! database keeps its indexes, adopts only the version's validators, and reports the failure to the catalog. Only a
+//! longer or removed TTL takes effect in the first step, and also after a failure.
 
+mod lookup;
 mod reports;
 
+pub(crate) use lookup::SchemaCache;
 pub(crate) use reports::SchemaReporter;
 
 use super::ServingCopy;
 use super::statement::build_program;
-use crate::execution::ProgramKind;
+use crate::execution::{Program, ProgramKind};
 use crate::record::{decode_value, encode_value};
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
@@ -19,7 +22,9 @@ use hearthdb_base::Instant;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::data::SchemaHint;
 use hearthdb_protocol::lifecycle::DatabaseStatus;
+use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::ProposalId;
+use hearthdb_query::SchemaContext;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -37,6 +42,12 @@ struct SchemaState {
     version: u64,
     /// A newer version that the data violates, and how.
     failure: Option<(u64, String)>,
+}
+
+impl SchemaState {
+    fn get_failed_version(&self) -> u64 {
+        self.failure.as_ref().map_or(0, |(version, _)| *version)
+    }
 }
 
 #[derive(Default)]
@@ -67,6 +78,11 @@ pub(super) struct SchemaAdoption {
     /// Set while the validators of a version that has failed are being adopted.
     failure: Option<Failure>,
     reported_at: Option<Instant>,
+    /// The newest version that is known to exist.
+    newest_version: u64,
+    /// The newest version whose longer and removed TTLs the newest state is known to have.
+    ttl_version: u64,
+    pub lookup: lookup::SchemaLookup,
 }
 
 struct Failure {
@@ -89,6 +105,11 @@ impl Failure {
 }
 
 impl SchemaAdoption {
+    /// Returns whether no known version may keep documents longer than the stored definitions do.
+    pub fn has_current_ttls(&self) -> bool {
+        self.ttl_version >= self.newest_version
+    }
+
     pub fn take_task(&mut self) -> Option<Task> {
         let Stage::Requested { version, collections } = &self.stage else { return None };
         let task = Task::new(TaskKind::AdoptSchema { version: *version, collections: collections.clone() });
@@ -116,14 +137,32 @@ impl ServingCopy {
         Ok(DatabaseStatus { schema_version: version, schema_error })
     }
 
+    pub fn owns_schema_call(&self, call: CallId) -> bool {
+        self.schema.lookup.get_call() == Some(call)
+    }
+
+    pub fn handle_schema_response(&mut self, shard: &mut Shard<'_>, response: Option<Response>) {
+        let Some((schema, time_ms)) = self.schema.lookup.handle_response(shard, response) else { return };
+        self.schema.newest_version = self.schema.newest_version.max(schema.version);
+        self.confirm_schema_ttls(time_ms);
+        // The task loads the stored state, and does nothing else if that has this version.
+        let is_retry_due = self.schema.started_at.is_none_or(|time| shard.now - time >= RETRY_INTERVAL);
+        if !self.schema.has_current_ttls() && matches!(self.schema.stage, Stage::Idle) && is_retry_due {
+            self.schema.stage = Stage::Requested { version: schema.version, collections: schema.collections };
+            self.schema.started_at = Some(shard.now);
+        }
+        self.request_confirmed_expiry(shard);
+    }
+
     /// Returns whether the front must resend its request with the schema's definition. Starts an adoption, and waits
     /// for it, if `hint` has the definition of a newer version.
     pub(super) fn is_schema_required(&mut self, shard: &mut Shard<'_>, hint: &SchemaHint) -> Result<bool, Blocked> {
         if hint.version == 0 {
             return Ok(false);
         }
+        self.schema.newest_version = self.schema.newest_version.max(hint.version);
         let state = self.load_schema_state(shard)?;
-        let (version, failed_version) = (state.version, state.failure.as_ref().map_or(0, |(version, _)| *version));
+        let (version, failed_version) = (state.version, state.get_failed_version());
         let elapsed = self.schema.started_at.map_or(Duration::MAX, |started_at| shard.now - started_at);
         let has_failed = hint.version <= failed_version;
         // The first version is always awaited, so that a new database never serves without its schema.
@@ -154,15 +193,24 @@ impl ServingCopy {
     ) -> Result<(), Blocked> {
         let previous = self.load_schema_state(shard)?.clone();
         // The task may have been started by an earlier copy, before a move away and back.
-        if !matches!(self.schema.stage, Stage::Running) || version <= previous.version {
+        if !matches!(self.schema.stage, Stage::Running) {
+            return Ok(());
+        }
+        if version <= previous.version || version < previous.get_failed_version() {
+            (self.schema.stage, self.should_resume) = (Stage::Idle, true);
+            self.request_confirmed_expiry(shard);
             return Ok(());
         }
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
-        let program = build_program(shard, ProgramKind::ApplySchema, collections, 1);
+        let schema = SchemaContext { adopted_version: previous.version, ..SchemaContext::default() };
+        let program = Program { schema, ..build_program(shard, ProgramKind::ApplySchema, collections, 1) };
         let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         if !output.keeps_writes {
             writes = WriteSet::default();
+        }
+        if !output.failed && version > self.schema.ttl_version {
+            (self.schema.ttl_version, self.should_resume) = (version, true);
         }
         let next_collections = if output.is_unfinished {
             Some(collections.clone())
@@ -205,7 +253,10 @@ impl ServingCopy {
     fn load_schema_state(&mut self, shard: &mut Shard<'_>) -> Result<&SchemaState, Blocked> {
         if self.schema.state.is_none() {
             let value = read_or_prefetch(&self.get_applied_view(shard), |view, mode| view.get(SCHEMA_STATE_KEY, mode))?;
-            self.schema.state = Some(decode_value(value));
+            let state: SchemaState = decode_value(value);
+            self.schema.ttl_version = state.version;
+            self.schema.newest_version = self.schema.newest_version.max(state.get_failed_version());
+            self.schema.state = Some(state);
         }
         Ok(self.schema.state.get_or_insert_default())
     }

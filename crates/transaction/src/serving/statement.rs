@@ -38,6 +38,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         in_transaction: false,
         is_retryable_write: false,
         reply_session: None,
+        schema: Default::default(),
     }
 }
 

@@ -1,13 +1,19 @@
 //! Decides when expired documents are deleted, and holds new work until the due ones are.
 //!
 //! Only the deletion makes a document invisible, so the wait affects how soon that happens and never serializability.
+//!
+//! # Invariants
+//! - A TTL index of the schema deletes only documents that were due when its version was confirmed to be the current one,
+//!   by a request or by the directory. Without a confirmation it deletes nothing.
+//! - It deletes nothing while a newer version is known whose longer and removed TTLs are not stored yet.
 
 use super::ServingCopy;
 use crate::shard::Shard;
-use crate::task::{Blocked, Progress};
+use crate::task::{Blocked, ExpiryWait, Progress};
 use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
-use hearthdb_query::{ExpiryForecast, Maintenance};
+use hearthdb_protocol::data::SchemaHint;
+use hearthdb_query::{ExpiryForecast, Maintenance, SchemaContext};
 use std::time::Duration;
 
 /// A backlog that takes longer to delete stays visible meanwhile, so that the database stays available.
@@ -17,12 +23,17 @@ const MAX_EXPIRY_WAIT: Duration = Duration::from_secs(1);
 pub(super) struct DocumentExpiry {
     /// Describes the newest state. `None` after a commit that may have changed it.
     forecast: Option<ExpiryForecast>,
-    /// The time of a maintenance step that left no expired document and is not applied yet.
+    /// The time up to which an unapplied maintenance step has deleted all expired documents, if it ends a backlog.
     unapplied_time_ms: Option<i64>,
-    /// The time of the latest such step that is applied.
+    /// The same for the latest such step that is applied, and the number of those.
     applied_time_ms: Option<i64>,
+    applied_step_count: u64,
     /// When a request first found expired documents that no such step has covered since.
     backlog_started_at: Option<Instant>,
+    /// When the schema's version was the current one. The step that ends the backlog consumes it.
+    confirmed_time_ms: Option<i64>,
+    /// A sweep's erasure must also cover the documents whose deletion waits for a confirmation.
+    pub is_sweep_pending: bool,
 }
 
 impl DocumentExpiry {
@@ -34,50 +45,113 @@ impl DocumentExpiry {
         self.forecast.take_if(|forecast| forecast.is_invalidated(|start, end| writes.overlaps_range(start, end)));
     }
 
-    /// Follows the proposal of a maintenance step that ran at `time_ms`.
-    pub fn record_step(&mut self, forecast: ExpiryForecast, time_ms: i64) {
-        self.unapplied_time_ms = (!forecast.is_due(time_ms)).then_some(time_ms);
-        self.forecast = Some(forecast);
-    }
-
     pub fn handle_step_applied(&mut self) {
         if let Some(time_ms) = self.unapplied_time_ms.take() {
             (self.applied_time_ms, self.backlog_started_at) = (Some(time_ms), None);
+            self.applied_step_count += 1;
         }
     }
 }
 
 impl ServingCopy {
+    /// Records that the schema had no unknown version at `time_ms`.
+    pub(super) fn confirm_schema_ttls(&mut self, time_ms: i64) {
+        self.expiry.confirmed_time_ms = self.expiry.confirmed_time_ms.max(Some(time_ms));
+    }
+
+    /// Returns the context of a program that may delete expired documents.
+    pub(super) fn build_expiry_context(&self) -> SchemaContext {
+        let confirmed_time_ms = self.expiry.confirmed_time_ms.filter(|_| self.schema.has_current_ttls());
+        SchemaContext { confirmed_time_ms, ..SchemaContext::default() }
+    }
+
+    /// Returns whether a step at `time_ms` may delete a document.
+    fn has_expiry_work(&self, time_ms: i64) -> bool {
+        let confirmed_time_ms = self.build_expiry_context().confirmed_time_ms;
+        self.expiry.forecast.as_ref().is_none_or(|forecast| forecast.has_deletable_document(time_ms, confirmed_time_ms))
+    }
+
+    /// Follows the proposal of a maintenance step that ran at `time_ms`.
+    pub(super) fn record_expiry_step(&mut self, forecast: ExpiryForecast, time_ms: i64) {
+        let covered_time_ms = forecast.time_ms.map_or(time_ms, |next_ms| time_ms.min(next_ms.saturating_sub(1)));
+        self.expiry.forecast = Some(forecast);
+        let has_work = self.has_expiry_work(time_ms);
+        self.expiry.unapplied_time_ms = (!has_work).then_some(covered_time_ms);
+        if has_work {
+            // The confirmation may have arrived while a job ran the step.
+            self.executor.add_maintenance(Maintenance::Continue);
+        } else {
+            self.expiry.confirmed_time_ms.take_if(|confirmed_time_ms| *confirmed_time_ms <= covered_time_ms);
+        }
+    }
+
     /// Waits until the applied state lacks the documents that had expired when the request arrived. Later ones do not
     /// count, or else a database in which documents expire continuously would make every request wait for the limit.
-    pub(super) fn wait_for_expiry(&mut self, shard: &mut Shard<'_>, progress: &mut Progress) -> Result<(), Blocked> {
+    pub(super) fn wait_for_expiry(
+        &mut self,
+        shard: &mut Shard<'_>,
+        hint: &SchemaHint,
+        progress: &mut Progress,
+    ) -> Result<(), Blocked> {
         self.refresh_forecast(shard);
-        let expiry = &mut self.expiry;
+        let expiry = &self.expiry;
         let is_applied = expiry.unapplied_time_ms.is_none();
         if is_applied && expiry.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none()) {
             return Ok(());
         }
-        let (arrival_time_ms, earlier_time_ms) =
-            *progress.expiry_times_ms.get_or_insert_with(|| (shard.context.get_unix_time_ms(), expiry.applied_time_ms));
-        let is_due = expiry.forecast.as_ref().is_none_or(|forecast| forecast.is_due(arrival_time_ms));
+        let now_ms = shard.context.get_unix_time_ms();
+        let wait = progress.expiry_wait.get_or_insert(ExpiryWait {
+            arrival_time_ms: now_ms,
+            applied_step_count: expiry.applied_step_count,
+            deadline: shard.now + MAX_EXPIRY_WAIT,
+        });
+        wait.arrival_time_ms = wait.arrival_time_ms.min(now_ms);
+        let is_due = expiry.forecast.as_ref().is_none_or(|forecast| forecast.is_due(wait.arrival_time_ms));
         let has_covering_step =
-            expiry.applied_time_ms != earlier_time_ms && expiry.applied_time_ms >= Some(arrival_time_ms);
+            expiry.applied_step_count > wait.applied_step_count && expiry.applied_time_ms >= Some(wait.arrival_time_ms);
         if has_covering_step || (is_applied && !is_due) {
             return Ok(());
         }
-        if is_due {
-            self.executor.add_maintenance(Maintenance::Continue);
+        if is_due && hint.version > 0 {
+            self.confirm_schema_ttls(wait.arrival_time_ms);
         }
-        let deadline = *expiry.backlog_started_at.get_or_insert(shard.now) + MAX_EXPIRY_WAIT;
+        if self.has_expiry_work(wait.arrival_time_ms) {
+            self.executor.add_maintenance(Maintenance::Continue);
+        } else if is_applied && hint.version == 0 {
+            // The request bypasses the schema of a staged database, so nothing confirms its version.
+            return Ok(());
+        }
+        let deadline = wait.deadline.min(*self.expiry.backlog_started_at.get_or_insert(shard.now) + MAX_EXPIRY_WAIT);
         if shard.now < deadline { Err(Blocked::WaitUntil(deadline)) } else { Ok(()) }
     }
 
     /// Starts the deletion of the documents that have expired while no request arrived.
     pub fn request_due_expiry(&mut self, shard: &mut Shard<'_>) {
-        self.refresh_forecast(shard);
-        if self.expiry.forecast.as_ref().is_none_or(|forecast| forecast.is_due(shard.context.get_unix_time_ms())) {
-            self.executor.add_maintenance(Maintenance::Continue);
+        let now_ms = shard.context.get_unix_time_ms();
+        self.expiry.confirmed_time_ms.take_if(|time_ms| *time_ms > now_ms);
+        if self.request_confirmed_expiry(shard) {
+            return;
         }
+        self.expiry.confirmed_time_ms = None;
+        let schema_time_ms = self.expiry.forecast.as_ref().and_then(|forecast| forecast.schema_time_ms);
+        match schema_time_ms.is_some_and(|time_ms| time_ms <= now_ms) {
+            true => self.schema.lookup.start_lookup(shard, &self.executor.settings.name),
+            false => self.expiry.is_sweep_pending = false,
+        }
+    }
+
+    /// Requests a step if it may delete a document without another confirmation, and returns whether it did.
+    pub(super) fn request_confirmed_expiry(&mut self, shard: &mut Shard<'_>) -> bool {
+        self.refresh_forecast(shard);
+        if !self.has_expiry_work(shard.context.get_unix_time_ms()) {
+            return false;
+        }
+        self.executor.add_maintenance(Maintenance::Continue);
+        if self.build_expiry_context().confirmed_time_ms.is_some() && std::mem::take(&mut self.expiry.is_sweep_pending)
+        {
+            self.request_erasure(self.get_outcome_expiry(shard));
+        }
+        true
     }
 
     /// If the forecast needs the disk or much time, it stays unknown until a maintenance step reports it.

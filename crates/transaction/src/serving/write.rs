@@ -62,6 +62,7 @@ impl ServingCopy {
         let program = Program {
             is_retryable_write: has_driver_id,
             reply_session: Some(id.session),
+            schema: self.build_expiry_context(),
             ..build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id)
         };
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;

@@ -1,0 +1,105 @@
+//! The definition of a schema, as the catalog stores it and databases adopt it.
+//!
+//! Format version 1 is the `collections` document of `applySchema`. Version 2 is written only for a schema in which a
+//! version after the first has added or changed a TTL:
+//!
+//! ```text
+//! {$format: 2, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]}}
+//! ```
+//!
+//! A database may skip versions, and the catalog keeps only the newest. `ttlVersions` tells the database whether a TTL
+//! has changed since the version that it has adopted. No collection's name contains `$`.
+
+use std::collections::BTreeMap;
+
+use crate::{Document, MAX_COMMAND_DEPTH, Value, Writer, compare_values, validate_bson};
+
+const FORMAT_FIELD: &str = "$format";
+const FORMAT_VERSION: i32 = 2;
+
+#[derive(Clone, Copy)]
+pub struct StoredSchema<'a> {
+    /// The `collections` document of `applySchema`.
+    pub collections: &'a [u8],
+    /// For each index of a collection, the last version that added or changed its TTL. 0 or absent if none is known.
+    pub ttl_versions: Document<'a>,
+}
+
+/// The catalog treats a definition that is not BSON as opaque.
+fn parse_document(bytes: &[u8]) -> Document<'_> {
+    validate_bson(bytes, MAX_COMMAND_DEPTH + 1).map_or(Document::EMPTY, |_| Document::new(bytes))
+}
+
+fn iter_indexes(declaration: Value<'_>) -> impl Iterator<Item = Document<'_>> + Clone {
+    let indexes = declaration.as_document().unwrap_or_default().get("indexes").as_array().unwrap_or_default();
+    indexes.iter_values().map(|index| index.as_document().unwrap_or_default())
+}
+
+/// The options of a TTL index that decide which documents it deletes.
+struct ExpiryRule<'a> {
+    path: &'a [u8],
+    seconds: i64,
+    filter: Value<'a>,
+}
+
+impl<'a> ExpiryRule<'a> {
+    fn from_index(index: Document<'a>) -> Option<Self> {
+        Some(Self {
+            path: index.get("key").as_document()?.get_first_name(),
+            seconds: index.get("expireAfterSeconds").to_truncated_integer()?,
+            filter: index.get("partialFilterExpression"),
+        })
+    }
+}
+
+impl PartialEq for ExpiryRule<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.path, self.seconds) == (other.path, other.seconds)
+            && compare_values(self.filter, other.filter, None).is_eq()
+    }
+}
+
+impl<'a> StoredSchema<'a> {
+    pub fn decode_bytes(bytes: &'a [u8]) -> Self {
+        let fields = parse_document(bytes);
+        match (fields.get(FORMAT_FIELD), fields.get("collections"), fields.get("ttlVersions")) {
+            (format, Value::Document(collections), Value::Document(ttl_versions))
+                if format == FORMAT_VERSION.into() =>
+            {
+                Self { collections: collections.as_bytes(), ttl_versions }
+            }
+            _ => Self { collections: bytes, ttl_versions: Document::EMPTY },
+        }
+    }
+
+    /// Returns the stored form of `collections`, which replaces this definition as `version`.
+    pub fn encode_successor(self, collections: &[u8], version: u64) -> Vec<u8> {
+        let previous_declarations: BTreeMap<_, _> = parse_document(self.collections).iter().collect();
+        let previous_versions: BTreeMap<_, _> = self.ttl_versions.iter().collect();
+        let mut ttl_versions = Writer::default();
+        for (name, declaration) in parse_document(collections).iter() {
+            let previous_indexes = iter_indexes(previous_declarations.get(name).copied().unwrap_or_default());
+            let previous_rules: Vec<_> = previous_indexes.map(ExpiryRule::from_index).collect();
+            let get_previous_version =
+                |position| previous_versions.get(name)?.as_array()?.iter_values().nth(position)?.as_integer();
+            let find_version = |rule| match previous_rules.iter().position(|other| other.as_ref() == Some(&rule)) {
+                Some(position) => get_previous_version(position).unwrap_or(0),
+                None => version as i64,
+            };
+            let versions: Vec<_> =
+                iter_indexes(declaration).map(|index| ExpiryRule::from_index(index).map_or(0, find_version)).collect();
+            if versions.iter().any(|version| *version != 0) {
+                ttl_versions.append_array(name, versions.into_iter().map(Value::from));
+            }
+        }
+        let ttl_versions = ttl_versions.into_value();
+        if ttl_versions.as_document().is_empty() {
+            return collections.to_vec();
+        }
+        let mut stored = Writer::default();
+        stored.append(FORMAT_FIELD, FORMAT_VERSION);
+        stored.append("collections", Document::new(collections));
+        stored.append("ttlVersions", ttl_versions.as_value());
+        stored.into_bytes()
+    }
+}
