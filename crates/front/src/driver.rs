@@ -9,12 +9,17 @@ const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-drive
 pub struct DriverProperties {
     /// A session never has two requests in flight, so a transaction's first statement has no siblings.
     pub is_sequential: bool,
+    /// The rerun of a transaction may omit writes, as `DocumentWrites` explains.
+    pub is_mongoose: bool,
 }
 
 impl DriverProperties {
     /// Returns `None` unless `hello` is a connection's first one, which has the driver's metadata.
     pub fn from_handshake(hello: &RawDocument) -> Option<Self> {
         let name = hello.get_document("client").ok()?.get_document("driver").ok()?.get_str("name").ok()?;
-        Some(Self { is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name) })
+        Some(Self {
+            is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
+            is_mongoose: name.split('|').any(|part| part == "Mongoose"),
+        })
     }
 }

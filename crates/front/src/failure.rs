@@ -60,6 +60,22 @@ impl Failure {
         Self::new(code, message).with_labels(&[TRANSIENT_TRANSACTION_ERROR])
     }
 
+    pub fn is_transient(&self) -> bool {
+        self.labels.contains(&TRANSIENT_TRANSACTION_ERROR)
+    }
+
+    /// Keeps Mongoose from running the callback of an aborted transaction again.
+    pub fn forbid_rerun(mut self) -> Self {
+        self.error.message += "; nothing was written, and there is no automatic retry, in which Mongoose could omit \
+                               writes: load the documents again, and repeat the transaction";
+        self.with_labels(&[])
+    }
+
+    /// Makes a driver whose retry gets this refusal report the first attempt's error, whose outcome is unknown.
+    pub fn mark_as_unwritten(self) -> Self {
+        if self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
+    }
+
     /// The request cannot be served now, and has had no durable effect.
     pub fn for_outage(kind: RequestKind, cause: &str) -> Self {
         let refusal = Self::new(ErrorCode::FailedToSatisfyReadPreference, cause);

@@ -6,6 +6,7 @@
 //! - A transaction has one statement in flight. Further ones, and the commit, wait in the order of their arrival.
 //! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
 
+mod document_writes;
 mod statement_queue;
 
 pub use statement_queue::{Ticket, Wait};
@@ -14,6 +15,7 @@ use crate::command::{SessionId, SessionNumber};
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
 use crate::sharded_map::ShardedMap;
+use document_writes::DocumentWrites;
 use hearthdb_base::Instant;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
@@ -85,11 +87,21 @@ impl Transaction {
     }
 }
 
+/// What links a transaction to other fronts, and to the attempts before and after it.
+#[derive(Default)]
+pub struct Attempt {
+    /// Set once the registry has shown that only this front has started the transaction.
+    pub owner: Option<u64>,
+    pub split_count: u8,
+    pub writes: DocumentWrites,
+}
+
 pub struct Session {
     id: TransactionId,
     last_use_time: Instant,
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
+    attempt: Option<Box<Attempt>>,
     queue: StatementQueue,
 }
 
@@ -122,6 +134,8 @@ pub enum EndAction {
     SendCommit {
         database_name: Arc<str>,
         store: StoreTransaction,
+        /// An earlier request may have committed the transaction.
+        is_repeated: bool,
     },
     /// Only the store knows the outcome.
     Recover,
@@ -168,9 +182,10 @@ impl SessionTable {
                 }
             }
             let session = entries.entry(key).or_insert_with(|| Session {
-                id: derive_transaction_id(user.id, request),
+                id: derive_transaction_id(&user.name, request),
                 last_use_time: now,
                 transaction: None,
+                attempt: None,
                 queue: StatementQueue::default(),
             });
             check_number(session, request)?;
@@ -186,6 +201,7 @@ impl SessionTable {
             session.queue.clear_tickets();
             session.id.number = request.number;
             session.last_use_time = now;
+            session.attempt = database_name.is_some().then(Box::default);
             session.transaction = database_name.map(|database_name| Transaction {
                 phase: Phase::Executing,
                 database_name,
@@ -273,6 +289,9 @@ impl SessionTable {
                 return None;
             }
             match (transaction.phase, is_commit) {
+                // After a revocation the user may learn the outcome, given a role, but no longer cause it.
+                (Phase::Committed, true) if user.get_role(&transaction.database_name).is_none() => return None,
+                (Phase::Committing, true) if transaction.revocation_count != user.revocation_count => return None,
                 (Phase::Committed, true) => return Some(Ok(EndAction::ReplyOk)),
                 (Phase::Committing, false) => return None,
                 (Phase::Committing, true) | (Phase::Executing | Phase::Idle, false) => {}
@@ -280,17 +299,46 @@ impl SessionTable {
                     if let Err(failure) = check_usable(transaction, now, user, max_duration, releases) {
                         return Some(Err(failure));
                     }
+                    if session.attempt.as_ref().is_some_and(|attempt| !attempt.writes.has_required_writes()) {
+                        transaction.close(Phase::Aborted, releases);
+                        let message = "the transaction omits a write that its aborted attempt had made";
+                        return Some(Err(Failure::new(ErrorCode::WriteConflict, message).forbid_rerun()));
+                    }
                 }
             }
             if let Some(store) = transaction.store.as_ref().filter(|store| is_commit && store.has_writes) {
-                transaction.phase = Phase::Committing;
+                let is_repeated = std::mem::replace(&mut transaction.phase, Phase::Committing) == Phase::Committing;
                 let database_name = transaction.database_name.clone();
-                return Some(Ok(EndAction::SendCommit { database_name, store: store.clone() }));
+                return Some(Ok(EndAction::SendCommit { database_name, store: store.clone(), is_repeated }));
             }
             transaction.close(if is_commit { Phase::Committed } else { Phase::Aborted }, releases);
             Some(Ok(EndAction::ReplyOk))
         });
         result?.unwrap_or(Ok(EndAction::Recover))
+    }
+
+    /// Returns `None` if this front does not know the transaction.
+    pub fn update_attempt<R>(
+        &mut self,
+        user: UserId,
+        request: SessionNumber,
+        update: impl FnOnce(&mut Attempt) -> R,
+    ) -> Option<R> {
+        self.update_session(user, request, |session, _| session.attempt.as_deref_mut().map(update)).ok()?
+    }
+
+    /// Returns `Attempt::owner` while the transaction is open.
+    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<u64> {
+        let result = self.update_session(user, request, |session, _| {
+            session.attempt.as_ref()?.owner.filter(|_| session.transaction.as_ref().is_some_and(Transaction::is_open))
+        });
+        result.ok()?
+    }
+
+    /// Returns false only if this front knows that the transaction has not committed.
+    pub fn may_have_committed(&mut self, user: UserId, request: SessionNumber) -> bool {
+        let phase = self.update_session(user, request, |session, _| Some(session.transaction.as_ref()?.phase));
+        !matches!(phase, Ok(Some(Phase::Executing | Phase::Idle | Phase::Aborted)))
     }
 
     /// Records the store's answer to `Commit`.
@@ -350,6 +398,7 @@ impl SessionTable {
             if age > abandoned_age {
                 session.abort_transaction(&mut self.releases);
                 session.transaction.take_if(|transaction| transaction.is_in_progress());
+                session.attempt = None;
             }
             age <= abandoned_age.max(Duration::from_mins(SESSION_TIMEOUT_MINUTES))
         });
@@ -371,11 +420,26 @@ impl SessionTable {
     }
 }
 
-/// The hash is part of the stored format: every front must derive the same key.
-pub fn derive_transaction_id(user: UserId, request: SessionNumber) -> TransactionId {
-    let digest =
-        Sha256::new().chain_update(user.0.to_le_bytes()).chain_update(request.session.to_le_bytes()).finalize();
-    TransactionId { session: SessionKey(std::array::from_fn(|index| digest[index])), number: request.number }
+fn hash_session_key(parts: &[&[u8]]) -> SessionKey {
+    let digest = parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize();
+    SessionKey(std::array::from_fn(|index| digest[index]))
+}
+
+/// The hash is part of the stored format: every front must derive the same key. It covers the user's name and not its
+/// id, so that a retry finds its outcome after the user was dropped and created again.
+pub fn derive_transaction_id(user_name: &str, request: SessionNumber) -> TransactionId {
+    let session = hash_session_key(&[b"session key 2", &request.session.to_le_bytes(), user_name.as_bytes()]);
+    TransactionId { session, number: request.number }
+}
+
+/// Returns the key that the session has in outcome records of version 1.
+pub fn derive_version_1_key(user: UserId, session: SessionId) -> SessionKey {
+    hash_session_key(&[&user.0.to_le_bytes(), &session.to_le_bytes()])
+}
+
+/// Returns the id under which the registry knows the retryable write `id` to `database_name`.
+pub fn derive_write_id(id: TransactionId, database_name: &str) -> TransactionId {
+    TransactionId { session: hash_session_key(&[b"write", &id.session.0, database_name.as_bytes()]), ..id }
 }
 
 pub fn build_unknown_transaction_failure(request: SessionNumber) -> Failure {

@@ -46,11 +46,22 @@ pub struct Statement {
     pub user: UserId,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
+    /// Set for a write with a `txnNumber` from the driver.
+    pub retry_identity: Option<RetryIdentity>,
+}
+
+/// Matches a retryable write to the outcome record of an earlier attempt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RetryIdentity {
+    /// The XXH3 of `Statement::command`. Outcome records store it.
+    pub command_hash: u64,
+    /// The session's key in outcome records of version 1.
+    pub version_1_session: SessionKey,
 }
 
 impl Statement {
     pub fn new(command: Bytes, cursor_id: i64, user: UserId, origin: Bytes) -> Self {
-        Self { command, cursor_id, user, origin }
+        Self { command, cursor_id, user, origin, retry_identity: None }
     }
 }
 

@@ -157,6 +157,11 @@ impl<T> Router<T> {
         }
     }
 
+    /// Returns the tokens of the calls in flight.
+    pub fn iterate_tokens(&self) -> impl Iterator<Item = &T> {
+        self.calls.values().map(|call| &call.token)
+    }
+
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         self.completions.pop_front()
     }

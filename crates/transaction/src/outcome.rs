@@ -5,8 +5,9 @@
 //! no scan and leaves no tombstones.
 //!
 //! # Format
-//! - `00 01 PREFIX`: a postcard `Bucket`, where `PREFIX` is the first byte of the session key. A full bucket overflows
-//!   into buckets whose prefixes are one byte longer.
+//! - `00 01 PREFIX`: a version byte and a postcard `Bucket`, where `PREFIX` is the first byte of the session key. Version 2
+//!   appends the list of the records' command hashes. A full bucket overflows into buckets whose prefixes are one byte
+//!   longer.
 //! - `00 02 SESSION`: a reply that is too large for its bucket.
 //!
 //! A reply can hold copies of documents, so an erasure removes it. The record stays, and still prevents a second run.
@@ -16,18 +17,19 @@
 //! - A transaction without a record has not committed, unless a bucket on its path has dropped a record that was
 //!   written at or after the transaction's read version.
 
-use crate::record::{decode_value, encode_value};
+use crate::record::encode_with_version;
 use crate::view::View;
 use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::Document;
-use hearthdb_protocol::data::SessionKey;
+use hearthdb_protocol::data::{RetryIdentity, SessionKey, TransactionId};
 use hearthdb_query::{Interrupt, KeyValueAccess};
 use hearthdb_storage::{ReadError, ReadMode};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+const FORMAT_VERSION: u8 = 2;
 const BUCKET_PREFIX: [u8; 2] = [0, 1];
 const REPLY_PREFIX: [u8; 2] = [0, 2];
 const MAX_BUCKET_RECORD_COUNT: usize = 8;
@@ -61,6 +63,9 @@ struct Record {
     number: u64,
     written_at: LogPosition,
     reply: StoredReply,
+    /// That of a retryable write's `RetryIdentity`.
+    #[serde(skip)]
+    command_hash: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -76,6 +81,25 @@ fn has_only_counts(reply: &[u8]) -> bool {
 }
 
 impl Bucket {
+    fn encode_bucket(&self) -> Bytes {
+        let hashes: SmallVec<[_; MAX_BUCKET_RECORD_COUNT]> =
+            self.records.iter().map(|record| record.command_hash).collect();
+        encode_with_version(FORMAT_VERSION, &(self, &hashes[..]))
+    }
+
+    /// Returns an empty bucket for a missing value. Storage has verified the checksum, so a failure is a bug.
+    fn decode_bucket(value: Option<Bytes>) -> Self {
+        let (mut bucket, hashes): (Self, Vec<Option<u64>>) = match value.as_deref() {
+            None => return Self::default(),
+            Some([1, encoded @ ..]) => postcard::from_bytes(encoded).map(|bucket| (bucket, Vec::new())),
+            Some([FORMAT_VERSION, encoded @ ..]) => postcard::from_bytes(encoded),
+            Some(value) => panic!("unsupported format version of an outcome bucket: {:?}", value.first()),
+        }
+        .expect("a stored value matches its format version");
+        bucket.records.iter_mut().zip(hashes).for_each(|(record, hash)| record.command_hash = hash);
+        bucket
+    }
+
     /// Erases the replies that were written before `cutoff` and hold more than counts. Returns whether there was one,
     /// and adds the keys of the separate ones to `reply_keys`.
     fn erase_replies(&mut self, cutoff: LogPosition, reply_keys: &mut Vec<Bytes>) -> bool {
@@ -100,9 +124,9 @@ pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: LogPosition
         let Some((last_key, _)) = rows.last() else { return Ok(()) };
         start = [last_key, &[0][..]].concat();
         for (key, value) in rows.drain(..) {
-            let mut bucket: Bucket = decode_value(Some(value));
+            let mut bucket = Bucket::decode_bucket(Some(value));
             if bucket.erase_replies(cutoff, &mut reply_keys) {
-                access.put(key, encode_value(&bucket))?;
+                access.put(key, bucket.encode_bucket())?;
             }
             reply_keys.drain(..).try_for_each(|key| access.delete(key))?;
         }
@@ -113,6 +137,8 @@ pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: LogPosition
 pub(crate) struct SessionOutcome {
     session: [u8; 16],
     buckets: SmallVec<[Bucket; 2]>,
+    /// The command hash of the write that the outcome was loaded for.
+    command_hash: Option<u64>,
 }
 
 fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
@@ -127,9 +153,9 @@ pub(crate) fn build_reply_key(session: [u8; 16]) -> Bytes {
 
 impl SessionOutcome {
     pub fn load(view: &View, SessionKey(session): SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
-        let mut outcome = Self { session, buckets: SmallVec::new() };
+        let mut outcome = Self { session, buckets: SmallVec::new(), command_hash: None };
         for prefix_length in 1..=session.len() {
-            let bucket: Bucket = decode_value(view.get(&build_key(BUCKET_PREFIX, &session[..prefix_length]), mode)?);
+            let bucket = Bucket::decode_bucket(view.get(&build_key(BUCKET_PREFIX, &session[..prefix_length]), mode)?);
             let has_overflow = bucket.has_overflow;
             outcome.buckets.push(bucket);
             if !has_overflow || outcome.find_record().is_some() {
@@ -137,6 +163,29 @@ impl SessionOutcome {
             }
         }
         Ok(outcome)
+    }
+
+    /// Like `load`, but finds a record of the write `id` under the session's key of version 1 too.
+    pub fn load_for_write(
+        view: &View,
+        id: TransactionId,
+        identity: Option<RetryIdentity>,
+        mode: ReadMode,
+    ) -> Result<Self, ReadError> {
+        let outcome = Self::load(view, id.session, mode)?;
+        let Some(identity) = identity else { return Ok(outcome) };
+        if outcome.get_number().is_none() {
+            let old_outcome = Self::load(view, identity.version_1_session, mode)?;
+            if old_outcome.get_number() >= Some(id.number) {
+                return Ok(old_outcome);
+            }
+        }
+        Ok(Self { command_hash: Some(identity.command_hash), ..outcome })
+    }
+
+    /// Returns whether the record is that of another command than the write that it was loaded for.
+    pub fn has_other_command(&self) -> bool {
+        self.find_record().and_then(|record| record.command_hash).is_some_and(|hash| Some(hash) != self.command_hash)
     }
 
     /// Returns the `txnNumber` of the session's latest commit or write.
@@ -200,7 +249,7 @@ impl SessionOutcome {
                 StoredReply::Separate
             }
         };
-        bucket.records.push(Record { session, number, written_at, reply });
+        bucket.records.push(Record { session, number, written_at, reply, command_hash: self.command_hash });
         self.write_bucket(bucket_index, writes);
     }
 
@@ -227,7 +276,7 @@ impl SessionOutcome {
 
     fn write_bucket(&self, bucket_index: usize, writes: &mut WriteSet) {
         let key = Bytes::copy_from_slice(&build_key(BUCKET_PREFIX, &self.session[..=bucket_index]));
-        writes.insert(key, Some(encode_value(&self.buckets[bucket_index])));
+        writes.insert(key, Some(self.buckets[bucket_index].encode_bucket()));
     }
 }
 
@@ -240,12 +289,17 @@ mod tests {
         let replies =
             [StoredReply::None, StoredReply::Inline(vec![9].into()), StoredReply::Separate, StoredReply::Erased];
         let written_at = LogPosition { epoch: 3, index: 4 };
-        let records = replies.map(|reply| Record { session: [7; 16], number: 300, written_at, reply }).into();
+        let records = replies
+            .map(|reply| Record { session: [7; 16], number: 300, written_at, reply, command_hash: Some(5) })
+            .into();
         let bucket = Bucket { horizon: LogPosition { epoch: 1, index: 2 }, has_overflow: true, records };
         let mut expected = vec![1, 1, 2, 1, 4];
         for reply in [&[0][..], &[1, 1, 9], &[2], &[3]] {
             expected.extend([&[7; 16][..], &[0xAC, 2, 3, 4], reply].concat());
         }
-        assert_eq!(encode_value(&bucket), expected);
+        let build_version_2 = |hash: &[u8]| [&[2], &expected[1..], &[4], &hash.repeat(4)].concat();
+        assert_eq!(bucket.encode_bucket(), build_version_2(&[1, 5]));
+        assert_eq!(Bucket::decode_bucket(Some(bucket.encode_bucket())).encode_bucket(), build_version_2(&[1, 5]));
+        assert_eq!(Bucket::decode_bucket(Some(expected.clone().into())).encode_bucket(), build_version_2(&[0]));
     }
 }

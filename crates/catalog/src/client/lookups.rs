@@ -9,7 +9,7 @@ use super::caches::Caches;
 use super::{DirectoryEvent, RefreshReason, StartCall, Ticket};
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey, Route};
+use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey, Route, STAGED_NAME_PREFIX};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -257,7 +257,11 @@ impl Lookups {
             {
                 let result = Ok(Some(failed_route.clone()));
                 let event = DirectoryEvent::RouteResolved { ticket: lookup.ticket, result };
-                self.delayed_events.push_back((now + UNCHANGED_ROUTE_DELAY, event));
+                match key {
+                    // A front confirms a staged name before each request.
+                    EntryKey::Route(name) if name.starts_with(STAGED_NAME_PREFIX) => caches.events.push_back(event),
+                    _ => self.delayed_events.push_back((now + UNCHANGED_ROUTE_DELAY, event)),
+                }
             }
             (_, Answer::Found(entry)) => self.finish_lookup(key, &lookup, Ok(Some(entry.clone())), caches),
             (_, Answer::Absent | Answer::Missing) => self.finish_lookup(key, &lookup, Ok(None), caches),

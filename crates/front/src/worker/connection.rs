@@ -44,6 +44,8 @@ pub struct ActiveRequest {
 
 pub struct Connection {
     pub login: Login,
+    /// The user of `Login::Revoked`.
+    pub revoked_user: Option<UserId>,
     pub request: Option<ActiveRequest>,
     pub request_count: u64,
     pub is_closed: bool,
@@ -70,7 +72,7 @@ pub struct Connection {
 impl Connection {
     pub fn revoke_user(&mut self, user_id: UserId) {
         if matches!(&self.login, Login::Active(user) if user.id == user_id) {
-            self.login = Login::Revoked;
+            (self.login, self.revoked_user) = (Login::Revoked, Some(user_id));
         }
         self.conversation.take_if(|conversation| conversation.user.id == user_id);
     }
@@ -109,6 +111,7 @@ impl FrontWorker {
         };
         let connection = Connection {
             login: Login::None,
+            revoked_user: None,
             request: None,
             request_count: 0,
             is_closed: false,

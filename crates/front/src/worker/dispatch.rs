@@ -216,6 +216,7 @@ impl FrontWorker {
             kind: RequestKind::Read,
             driver: connection.driver,
             transaction: None,
+            commit_number: None,
         })
     }
 
@@ -244,8 +245,12 @@ impl FrontWorker {
         should_check_fail_point: bool,
     ) {
         let refusal_record = self.prepare_refusal_record(&request, &command);
+        let is_login = matches!(command.name, "saslStart" | "saslContinue");
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
             refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+            let may_follow_write = is_login
+                || (request.kind == RequestKind::RetryableWrite && failure.error.code == ErrorCode::Unauthorized);
+            let failure = if may_follow_write { failure.mark_as_unwritten() } else { failure };
             self.send_failure(context, &request, failure);
         }
     }
@@ -296,6 +301,9 @@ impl FrontWorker {
         mut command: Command<'_>,
         handler: AuthenticatedHandler,
     ) -> Result<(), Failure> {
+        if let AuthenticatedHandler::EndTransaction { is_commit: true } = handler {
+            request.commit_number = command.role.get_transaction();
+        }
         let user = self.get_authenticated_user(request, command.name)?;
         if self.defer_until_shutdown(request, &command) {
             let refusal_record = self.prepare_refusal_record(request, &command);
@@ -327,7 +335,10 @@ impl FrontWorker {
             }
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return self.end_transaction(context, *request, user, command, is_commit, None);
+                return match is_commit {
+                    true => self.start_commit(context, *request, user, command),
+                    false => self.end_transaction(context, *request, user, command, false, None),
+                };
             }
             AuthenticatedHandler::Activity(start_command) => {
                 require_admin_database(command.database, command.name)?;
@@ -354,9 +365,14 @@ impl FrontWorker {
     }
 
     fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
-        match self.find_connection(request).map(|connection| &connection.login) {
-            Some(Login::Active(user)) => Ok(user.clone()),
-            Some(Login::Revoked) => Err(build_revoked_failure()),
+        match self.find_connection(request).map(|connection| (&connection.login, connection.revoked_user)) {
+            Some((Login::Active(user), _)) => Ok(user.clone()),
+            Some((Login::Revoked, user)) => Err(match user.zip(request.commit_number) {
+                Some((user, number)) if self.sessions.may_have_committed(user, number) => {
+                    Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)
+                }
+                _ => build_revoked_failure(),
+            }),
             _ => Err(Failure::new(ErrorCode::Unauthorized, format!("Command {command_name} requires authentication"))),
         }
     }

@@ -4,21 +4,23 @@
 //! - Every delivery of an operation has the same id, and a store applies it at most once.
 //! - A statement that `Quarantine` suspects is not sent to another leader.
 //! - Routes come only from the directory and from stores' redirects, never from a client.
-//! - An operation that continues a transaction or cursor reaches only the database on which that began.
+//! - An operation that continues a transaction or cursor reaches only the database on which that began, and a write only
+//!   the database in which an earlier delivery may have taken effect.
+//! - The credential is checked before every delivery.
 
 use super::continuation::Continuation;
 use super::reply::ClientRequest;
 use super::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
-use super::{CallOwner, FrontWorker};
+use super::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
 use crate::command::{GenericFields, SessionId};
-use crate::failure::Failure;
+use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::quarantine::{Quarantine, Verdict};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_catalog::{RefreshReason, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::activity::RequestTrace;
-use hearthdb_protocol::catalog::{self, Reply, Role, Route, Schema, User};
+use hearthdb_protocol::catalog::{self, Reply, Role, Route, STAGED_NAME_PREFIX, Schema, User};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, Home, SchemaHint, Statement};
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::service::CallError;
@@ -44,6 +46,10 @@ pub struct Operation {
     pub required_database: Option<DatabaseId>,
     /// Some delivery may have reached a store. Messages can be duplicated, so no later answer clears this.
     pub was_sent: bool,
+    /// A delivery or an earlier request of the client may have been applied, and its reply was lost.
+    pub may_have_applied: bool,
+    /// The catalog has confirmed the staged name since the last delivery.
+    pub is_name_confirmed: bool,
     pub comment: Option<Arc<str>>,
     pub first_send_time: Option<Instant>,
     /// From the last response that had one.
@@ -79,6 +85,8 @@ impl Operation {
             is_abort: false,
             required_database: None,
             was_sent: false,
+            may_have_applied: false,
+            is_name_confirmed: false,
             comment: generic.comment.clone(),
             first_send_time: None,
             trace: None,
@@ -150,7 +158,7 @@ impl FrontWorker {
         let cached_route = self.directory.get_cached_route(&operation.database_name).cloned();
         let ticket = match cached_route {
             Some(route) if operation.required_database.is_none_or(|database| database == route.database) => {
-                return self.admit_operation(context, operation, route);
+                return self.accept_route(context, operation, route);
             }
             Some(route) => self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere),
             None => self.directory.resolve_route(&operation.database_name),
@@ -172,12 +180,56 @@ impl FrontWorker {
         match (result, operation.required_database) {
             (Err(error), _) => self.fail_undelivered_operation(context, &operation, &error.message),
             (Ok(route), Some(database)) if route.as_ref().is_none_or(|route| route.database != database) => {
-                let message = format!("the database '{}' has been dropped", operation.database_name);
-                self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
+                self.fail_on_dropped_database(context, &operation);
             }
-            (Ok(Some(route)), _) => self.admit_operation(context, operation, route),
-            (Ok(None), _) => self.handle_missing_database(context, operation),
+            (Ok(Some(route)), _) => self.accept_route(context, operation, route),
+            (Ok(None), _) => {
+                self.register_write(context, operation, None, |worker, context, mut operation, was_sent_elsewhere| {
+                    operation.may_have_applied = was_sent_elsewhere;
+                    match was_sent_elsewhere {
+                        true => worker.fail_on_dropped_database(context, &operation),
+                        false => worker.handle_missing_database(context, operation),
+                    }
+                })
+            }
         }
+    }
+
+    /// Admits `operation`, unless it is the retry of a write that was sent to another database of the same name.
+    fn accept_route(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Route) {
+        self.register_write(
+            context,
+            operation,
+            Some(route.database),
+            |worker, context, mut operation, was_sent_elsewhere| {
+                if !was_sent_elsewhere {
+                    return worker.admit_operation(context, operation, route);
+                }
+                // This front may be the one with the outdated route.
+                let ticket = worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+                worker.continuations.await_ticket::<Option<Route>>(
+                    ticket,
+                    move |worker, context, result| match result {
+                        Ok(Some(new_route)) if new_route.database == route.database => {
+                            operation.may_have_applied = true;
+                            worker.fail_on_dropped_database(context, &operation);
+                        }
+                        result => worker.handle_route(context, operation, result),
+                    },
+                );
+            },
+        );
+    }
+
+    pub(super) fn fail_on_dropped_database(&mut self, context: &mut dyn Context, operation: &Operation) {
+        let cause = format!("the database '{}' has been dropped or replaced", operation.database_name);
+        let failure = match operation.request.kind {
+            _ if !operation.may_have_applied => Failure::new(ErrorCode::NamespaceNotFound, cause),
+            // A restore may have kept the write, and no retry can find out.
+            RequestKind::RetryableWrite => Failure::for_lost_reply(RequestKind::Write, &cause),
+            kind => Failure::for_lost_reply(kind, &cause),
+        };
+        self.fail_operation(context, operation, failure);
     }
 
     fn handle_missing_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
@@ -192,9 +244,12 @@ impl FrontWorker {
         if !operation.adds_data && !may_write {
             return self.answer_as_empty_database(context, operation);
         }
+        if let Err(failure) = self.recheck_credential(&operation.request) {
+            return self.fail_operation(context, &operation, failure);
+        }
         let (client, command) = (operation.request, catalog::Command::CreateDatabase { name, region, schema: None });
         let receive: Continuation<Result<Reply, CommandError>> = Box::new(|worker, context, result| match result {
-            Ok(Reply::Database(description)) => worker.admit_operation(context, operation, description.route),
+            Ok(Reply::Database(description)) => worker.accept_route(context, operation, description.route),
             Err(error) if error.code != ErrorCode::NamespaceExists => {
                 worker.fail_undelivered_operation(context, &operation, &error.message);
             }
@@ -241,6 +296,16 @@ impl FrontWorker {
         if timeout.is_zero() {
             return self.fail_unanswered_operation(context, &operation, route.home.shard);
         }
+        if self.should_await_proof() {
+            return self.continuations.await_proof(|worker, context| worker.send_operation(context, operation, route));
+        }
+        if let Err(failure) = self.recheck_credential(&operation.request) {
+            return self.fail_operation(context, &operation, failure);
+        }
+        if operation.database_name.starts_with(STAGED_NAME_PREFIX) && !std::mem::take(&mut operation.is_name_confirmed)
+        {
+            return self.confirm_staged_name(operation, route);
+        }
         let statement = operation.action.get_statement();
         let max_lost_leader_count = match statement
             .map(|statement| self.shared.quarantine.judge_statement(self.now, route.database, &statement.command))
@@ -270,11 +335,9 @@ impl FrontWorker {
         if let DataOperation::Write { term, .. } = &mut operation.action {
             *term = self.router.get_leader_term(shard);
         }
-        // The other operations are normally answered from a log entry or from a snapshot that is already confirmed.
-        let expects_claim = matches!(
-            operation.action,
-            DataOperation::Read { .. } | DataOperation::Begin { .. } | DataOperation::Write { term: 0, .. }
-        );
+        // These are normally answered from a log entry.
+        let expects_claim =
+            !matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. });
         self.record_request(&route);
         // Only the leader that began a transaction executes its later statements.
         let max_lost_leader_count =
@@ -307,6 +370,12 @@ impl FrontWorker {
             (Err(CallError::NotSent), _)
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
+        let has_unanswered_delivery = was_resent || matches!(result, Err(CallError::OutcomeUnknown));
+        if (has_unanswered_delivery || matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))))
+            && matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. })
+        {
+            (operation.may_have_applied, operation.required_database) = (true, Some(route.database));
+        }
         self.record_completion(&operation, &route, result.as_ref().ok());
         operation.lost_leader_count = operation.lost_leader_count.saturating_add(lost_leader_count);
         if operation.record_evidence(
@@ -363,7 +432,9 @@ impl FrontWorker {
                     && matches!(operation.action, DataOperation::Write { .. })
                     && !matches!(
                         ErrorCode::from_number(code),
-                        ErrorCode::TransactionTooOld | ErrorCode::Interrupted
+                        ErrorCode::TransactionTooOld
+                            | ErrorCode::ConflictingOperationInProgress
+                            | ErrorCode::Interrupted
                     ) =>
             {
                 self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));
@@ -381,28 +452,38 @@ impl FrontWorker {
 
     /// The database may have left an unreachable region, which cannot send a redirect.
     fn handle_missing_response(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Route) {
+        // The request may end first, but the next one then has the new route.
+        let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
         if self.now >= self.get_deadline(&operation) {
             return self.fail_unanswered_operation(context, &operation, route.home.shard);
         }
-        let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
+        if self.directory.has_revocation_proof(self.now)
+            && let Err(failure) = self.recheck_credential(&operation.request)
+        {
+            return self.fail_operation(context, &operation, failure);
+        }
         self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context, result| match &result {
-            Ok(Some(new_route)) if new_route.is_newer_than(&route) => worker.handle_route(context, operation, result),
+            Ok(new_route) if new_route.as_ref().is_none_or(|new_route| new_route.is_newer_than(&route)) => {
+                worker.handle_route(context, operation, result);
+            }
             _ => worker.fail_unanswered_operation(context, &operation, route.home.shard),
         });
     }
 
     fn fail_unanswered_operation(&mut self, context: &mut dyn Context, operation: &Operation, shard: ShardId) {
         let region_name = self.get_region_name(shard.region);
-        let cause = if self.router.is_region_reachable(shard.region) {
+        let cause = if !self.router.is_region_reachable(shard.region) {
+            format!("its home region {region_name} is unreachable")
+        } else if self.directory.has_revocation_proof(self.now) {
             let timeout_ms = self.shared.settings.options.request_timeout_ms;
             format!("shard {shard} in region {region_name} did not answer within request_timeout_ms of {timeout_ms}")
         } else {
-            format!("its home region {region_name} is unreachable")
+            MISSING_PROOF_CAUSE.into()
         };
         self.fail_undelivered_operation(context, operation, &cause);
     }
 
-    fn fail_undelivered_operation(&mut self, context: &mut dyn Context, operation: &Operation, cause: &str) {
+    pub(super) fn fail_undelivered_operation(&mut self, context: &mut dyn Context, operation: &Operation, cause: &str) {
         let cause = format!("the database '{}' is unavailable: {cause}", operation.database_name);
         let failure = match operation.get_client_deadline() {
             Some(deadline) if self.now + RETRY_DELAY >= deadline => {
@@ -414,9 +495,12 @@ impl FrontWorker {
         self.fail_operation(context, operation, failure);
     }
 
+    pub(super) fn get_request_deadline(&self, request: &ClientRequest) -> Instant {
+        request.arrival_time + Duration::from_millis(self.shared.settings.options.request_timeout_ms)
+    }
+
     pub(super) fn get_deadline(&self, operation: &Operation) -> Instant {
-        let deadline =
-            operation.request.arrival_time + Duration::from_millis(self.shared.settings.options.request_timeout_ms);
+        let deadline = self.get_request_deadline(&operation.request);
         operation.get_client_deadline().map_or(deadline, |client_deadline| client_deadline.min(deadline))
     }
 

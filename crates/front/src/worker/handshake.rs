@@ -7,7 +7,7 @@ use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::Arguments;
 use crate::command::{Command, MAX_WRITE_BATCH_SIZE};
 use crate::driver::DriverProperties;
-use crate::failure::Failure;
+use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Account;
 use crate::scram::{Challenge, ClientFirstMessage, MECHANISM};
 use crate::wire::MAX_MESSAGE_BYTES;
@@ -124,9 +124,12 @@ impl FrontWorker {
                 let reply = worker.start_conversation(context, &request, &start, user);
                 worker.send_success(context, &request, reply);
             }
-            Ok(None) => worker.send_failure(context, &request, build_authentication_error().into()),
+            Ok(None) => {
+                worker.send_failure(context, &request, Failure::from(build_authentication_error()).mark_as_unwritten())
+            }
+            // The driver reports this error as that of its request, which may be the retry of an applied write.
             Err(CommandError { message, .. }) => {
-                worker.send_failure(context, &request, Failure::for_outage(request.kind, &message));
+                worker.send_failure(context, &request, Failure::for_lost_reply(RequestKind::RetryableWrite, &message));
             }
         };
         match self.directory.get_cached_user(&user_name) {

@@ -12,11 +12,14 @@ mod forwarding;
 mod handshake;
 mod outcome;
 mod overload;
+mod registry;
 mod reply;
 mod reply_memory;
+mod session_checks;
 mod session_commands;
 mod shard_calls;
 mod shutdown;
+mod stale_routes;
 mod statement;
 
 use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
@@ -42,6 +45,7 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
 use hearthdb_routing::{CallOptions, Router};
 use parking_lot::Mutex;
+use registry::RegistryClient;
 use reply::ReplyEncoder;
 use rustc_hash::FxHashMap;
 use shutdown::Shutdown;
@@ -113,6 +117,7 @@ pub struct FrontWorker {
     router: Router<CallOwner>,
     directory: DirectoryClient,
     sessions: SessionTable,
+    registry: RegistryClient,
     /// The idle sessions under which writes without a `txnNumber` are sent.
     internal_sessions: Vec<TransactionId>,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
@@ -144,6 +149,7 @@ impl FrontWorker {
             router,
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
             sessions: SessionTable::new(shared.sessions.clone(), settings),
+            registry: RegistryClient::default(),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
             resumable_connections: Vec::new(),
@@ -206,12 +212,16 @@ impl FrontWorker {
         }
     }
 
-    /// A write or commit continues without its client, which may have sent it with `w: 0`.
+    /// A write or commit continues without its client, which may have sent it with `w: 0`. Nothing continues without its
+    /// credential, because the router would resend it.
     fn cancel_abandoned_operations(&mut self) {
+        let has_proof = self.should_await_proof() || self.directory.has_revocation_proof(self.now);
         self.router.expire_matching_calls(|owner| {
             let CallOwner::Operation(operation) = owner else { return false };
-            !operation.request.kind.has_durable_effect()
-                && self.connections.get(&operation.request.connection).is_some_and(|connection| connection.is_closed)
+            let request = &operation.request;
+            let connection = self.connections.get(&request.connection).map(Box::as_ref);
+            (!request.kind.has_durable_effect() && connection.is_some_and(|connection| connection.is_closed))
+                || reply::check_credential(self.now, request, connection, has_proof).is_err()
         });
     }
 
@@ -224,6 +234,7 @@ impl FrontWorker {
         }
         self.shared.quarantine.sweep_suspects(now);
         self.cancel_abandoned_operations();
+        self.refresh_slow_routes();
         self.sessions.sweep_sessions(now);
         self.reply_encoder.set_cluster_time(context.get_unix_time_ms());
         let SharedState { settings, cursors, .. } = &*self.shared;
@@ -246,6 +257,9 @@ impl Worker for FrontWorker {
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
                 self.router.record_long_run(call);
             }
+            Event::Message { from, message: Message::SessionRegistered { call, record } } => {
+                self.handle_registry_reply(context, from.node, call, record);
+            }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
             Event::ClientDisconnected(connection) => self.release_connection(connection),
@@ -267,6 +281,7 @@ impl Worker for FrontWorker {
             self.next_control_time = now + CONTROL_INTERVAL;
             self.finish_control_interval(context);
             self.poll_memory_waiters(context);
+            self.resend_registrations(context);
             self.advance_shutdown(context);
         }
         self.resume_due_continuations(context);
@@ -286,7 +301,10 @@ impl Worker for FrontWorker {
         if self.handle_completions(context) || !self.resumable_connections.is_empty() {
             return now;
         }
-        let needs_control = !self.admission.is_idle() || !self.memory_waiters.is_empty() || self.shutdown.is_some();
+        let needs_control = !self.admission.is_idle()
+            || !self.registry.is_idle()
+            || !self.memory_waiters.is_empty()
+            || self.shutdown.is_some();
         [
             self.continuations.get_next_deadline(),
             self.admission.get_deadline(),

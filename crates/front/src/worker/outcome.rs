@@ -141,7 +141,14 @@ impl FrontWorker {
         if let Some((user, number)) = operation.request.transaction {
             match operation.find_store_transaction(route, state) {
                 Some(store) => {
-                    handle = Some(store.handle);
+                    handle = Some((store.handle, store.id.session));
+                    if let Some(statement) =
+                        operation.action.get_statement().filter(|_| operation.request.driver.is_mongoose)
+                    {
+                        self.sessions.update_attempt(user, number, |attempt| {
+                            attempt.writes.record_statement(&statement.command)
+                        });
+                    }
                     self.sessions.finish_statement(user, number, Some(store))?;
                 }
                 None => self.sessions.abort_transaction(user, number),
@@ -155,10 +162,11 @@ impl FrontWorker {
             .take()
             .filter(|charge| charge.get_amount() == reply.len())
             .map(|charge| (reply.clone(), charge));
-        let token = handle.map(|handle| RecoveryToken {
+        let token = handle.map(|(handle, session)| RecoveryToken {
             database_name: &operation.database_name,
             database: route.database,
             handle,
+            session: Some(session),
         });
         log_if_slow(self, operation, || find_error_code(reply));
         self.send_charged_reply(context, &operation.request, reply, owner, |output| {
@@ -179,6 +187,9 @@ impl FrontWorker {
         let (Some(position), Some(&Statement { cursor_id, .. })) = (position, operation.action.get_statement()) else {
             if let Some(cursor_id) = operation.continued_cursor_id {
                 self.shared.cursors.remove_cursor(user, cursor_id, &operation.database_name);
+                if matches!(operation.action, DataOperation::GetMore { .. }) {
+                    self.send_one_way(context, route, DataOperation::KillCursor { cursor_id });
+                }
             }
             return Ok(());
         };

@@ -4,7 +4,7 @@ use super::FrontWorker;
 use super::forwarding::Operation;
 use super::reply::ClientRequest;
 use crate::admission::{Arrival, Decision};
-use crate::failure::Failure;
+use crate::failure::{Failure, RequestKind};
 use hearthdb_protocol::catalog::Route;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::message::Response;
@@ -85,7 +85,9 @@ impl FrontWorker {
         let ClientRequest { kind, driver, transaction, .. } = operation.request;
         let failure = match transaction {
             // The driver would resend the statement to any front, and into whichever transaction the session has then.
-            Some(_) if !driver.is_sequential => Failure::for_shed_transaction(CAUSE),
+            Some(_) if !driver.is_sequential || kind == RequestKind::LaterStatement => {
+                Failure::for_shed_transaction(CAUSE)
+            }
             Some((user, number)) => {
                 self.sessions.forget_transaction(user, number);
                 Failure::for_overload(kind, CAUSE)

@@ -35,6 +35,8 @@ pub struct ClientRequest {
     pub driver: DriverProperties,
     /// The transaction that a failure of this request aborts.
     pub transaction: Option<(UserId, SessionNumber)>,
+    /// Set for `commitTransaction`.
+    pub commit_number: Option<SessionNumber>,
 }
 
 pub struct ReplyEncoder {
@@ -184,18 +186,31 @@ impl FrontWorker {
     /// Aborts the transaction of a statement too.
     pub(super) fn send_failure(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
         let Some(connection) = self.find_connection(request) else { return };
-        let code = failure.error.code;
-        let should_close =
-            code == ErrorCode::Unauthorized && matches!(connection.login, Login::Revoked) && !connection.is_closed;
+        let user = if let Login::Active(user) = &connection.login { Some(user.clone()) } else { None };
         if let Some((user, transaction)) = request.transaction {
             self.sessions.abort_transaction(user, transaction);
         }
+        let failed_commit = request.commit_number.filter(|_| request.driver.is_mongoose && failure.is_transient());
+        match (user, request.transaction.map(|(_, number)| number).or(failed_commit)) {
+            (Some(user), Some(number)) if !request.driver.is_sequential => {
+                self.register_abort(context, *request, &user, number, failure);
+            }
+            _ => self.send_error_reply(context, request, failure),
+        }
+    }
+
+    pub(super) fn send_error_reply(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
+        let Some(connection) = self.find_connection(request) else { return };
+        let code = failure.error.code;
+        let should_close = (code == ErrorCode::Unauthorized || request.commit_number.is_some())
+            && matches!(connection.login, Login::Revoked)
+            && !connection.is_closed;
         let earliest_time = request.arrival_time + UNKNOWN_COMMIT_DELAY;
         if request.kind == RequestKind::TransactionEnd && code == ErrorCode::HostUnreachable && self.now < earliest_time
         {
             let request = *request;
             self.continuations.await_time(earliest_time, move |worker, context| {
-                worker.send_failure(context, &request, failure);
+                worker.send_error_reply(context, &request, failure);
             });
             return;
         }
@@ -206,19 +221,28 @@ impl FrontWorker {
         }
     }
 
-    /// Checks that the result of a request that has waited for other nodes may still be revealed.
+    /// Checks that a request that has waited may still be sent, and its result revealed.
     pub(super) fn recheck_credential(&self, request: &ClientRequest) -> Result<(), Failure> {
-        let login = self.connections.get(&request.connection).map(|connection| &connection.login);
-        let is_revoked = !matches!(login, Some(Login::Active(_)));
-        if !is_revoked && self.directory.has_revocation_proof(self.now) {
-            return Ok(());
-        }
-        match (request.kind.has_durable_effect(), is_revoked) {
-            (true, _) if self.now - request.arrival_time < WRITE_OUTCOME_GRACE_PERIOD => Ok(()),
-            (true, true) => Err(Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)),
-            (false, true) => Err(build_revoked_failure()),
-            (_, false) => Err(Failure::for_lost_reply(request.kind, MISSING_PROOF_CAUSE)),
-        }
+        let connection = self.connections.get(&request.connection).map(Box::as_ref);
+        check_credential(self.now, request, connection, self.directory.has_revocation_proof(self.now))
+    }
+}
+
+pub fn check_credential(
+    now: Instant,
+    request: &ClientRequest,
+    connection: Option<&Connection>,
+    has_proof: bool,
+) -> Result<(), Failure> {
+    let is_revoked = !matches!(connection.map(|connection| &connection.login), Some(Login::Active(_)));
+    if !is_revoked && has_proof {
+        return Ok(());
+    }
+    match (request.kind.has_durable_effect(), is_revoked) {
+        (true, _) if now - request.arrival_time < WRITE_OUTCOME_GRACE_PERIOD => Ok(()),
+        (true, true) => Err(Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)),
+        (false, true) => Err(build_revoked_failure()),
+        (_, false) => Err(Failure::for_lost_reply(request.kind, MISSING_PROOF_CAUSE)),
     }
 }
 

@@ -11,14 +11,16 @@ use crate::origin::Origin;
 use crate::recovery_token::RecoveryToken;
 use crate::sessions::{
     EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
+    derive_version_1_key,
 };
 use bson::raw::RawDocumentBuf;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, User, UserId};
-use hearthdb_protocol::data::{DataOperation, SchemaHint, SessionKey, Statement, TransactionId};
+use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
 use hearthdb_protocol::worker::Context;
 use hearthdb_query::CommandClass;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 enum SessionUse {
     /// Has the id from the driver for a retryable write and for the first statement of a transaction.
@@ -171,7 +173,12 @@ impl FrontWorker {
             comment: generic.comment.as_deref(),
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
-        let statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        if let TransactionRole::RetryableWrite(number) = role {
+            let version_1_session = derive_version_1_key(user.id, number.session);
+            statement.retry_identity =
+                Some(RetryIdentity { command_hash: xxh3_64(&statement.command), version_1_session });
+        }
         let schema = SchemaHint::default();
         let is_empty =
             is_reserved_database(&database_name) || (matches!(role, TransactionRole::Later(_)) && store.is_none());
@@ -197,7 +204,7 @@ impl FrontWorker {
         match route {
             Some(route) => self.send_operation(context, operation, route),
             None if is_empty => self.answer_as_empty_database(context, operation),
-            None => self.route_operation(context, operation),
+            None => self.register_transaction(context, operation, Self::route_operation),
         }
         Ok(())
     }
@@ -234,23 +241,34 @@ impl FrontWorker {
                 self.metrics.commits.increment(is_commit.into());
                 self.send_success(context, &request, RawDocumentBuf::new());
             }
-            EndAction::SendCommit { database_name, store } => {
+            EndAction::SendCommit { database_name, store, is_repeated } => {
                 let action = DataOperation::Commit {
                     id: store.id,
                     handle: store.handle,
                     statement_count: store.statement_count,
                 };
-                let operation = Operation::new(request, user, database_name, action, &command.generic);
+                let mut operation = Operation::new(request, user, database_name, action, &command.generic);
+                operation.may_have_applied = is_repeated;
                 self.send_operation(context, operation, store.route);
             }
             EndAction::Recover => {
                 let token = token.ok_or_else(|| build_missing_token_failure(number, is_commit))?;
-                require_role(&user, Role::Read, token.database_name, command.name)?;
-                let action =
-                    DataOperation::Recover { id: derive_transaction_id(user.id, number), handle: token.handle };
+                let mut id = derive_transaction_id(&user.name, number);
+                if let Err(error) = require_role(&user, Role::Read, token.database_name, command.name) {
+                    let is_own_token = token.session.is_none_or(|session| session == id.session);
+                    // A refusal would tell the application that its transaction has not committed.
+                    return Err(match is_commit && is_own_token && error.code == ErrorCode::Unauthorized {
+                        true => Failure::for_lost_reply(request.kind, &error.message),
+                        false => error.into(),
+                    });
+                }
+                if token.session.is_none() {
+                    id.session = derive_version_1_key(user.id, number.session);
+                }
+                let action = DataOperation::Recover { id, handle: token.handle };
                 let mut operation = Operation::new(request, user, token.database_name.into(), action, &command.generic);
                 operation.required_database = Some(token.database);
-                operation.is_abort = !is_commit;
+                (operation.is_abort, operation.may_have_applied) = (!is_commit, is_commit);
                 self.route_operation(context, operation);
             }
         }

@@ -7,14 +7,17 @@ use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
 use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
-use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home, SessionKey, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
+use hearthdb_protocol::session_registry::SessionRecord;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worker};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,6 +115,8 @@ pub struct Fixture {
     /// Each region has one store, with the region's name.
     pub unreachable_nodes: Vec<&'static str>,
     pub catalog: FakeCatalog,
+    /// The registry of each store.
+    session_records: Rc<RefCell<BTreeMap<(NodeId, SessionKey), SessionRecord>>>,
     term: u64,
     connection_count: u64,
     key_cache: KeyCache,
@@ -148,7 +153,13 @@ impl Fixture {
 
     /// Returns another worker of the same front.
     pub fn start_sibling(&self) -> Self {
-        Self::start_worker(self.shared.clone(), 2)
+        Self { session_records: self.session_records.clone(), ..Self::start_worker(self.shared.clone(), 2) }
+    }
+
+    /// Returns another front of the same region.
+    pub fn start_other_front(&self) -> Self {
+        let shared = Self::new(FrontOptions::default()).shared;
+        Self { session_records: self.session_records.clone(), ..Self::start_worker(shared, 3) }
     }
 
     fn start_worker(shared: Arc<SharedState>, seed: u64) -> Self {
@@ -170,6 +181,7 @@ impl Fixture {
             store_calls: VecDeque::new(),
             unreachable_nodes: Vec::new(),
             catalog: FakeCatalog::default(),
+            session_records: Rc::default(),
             term: 1,
             connection_count: 0,
             key_cache: KeyCache::default(),
@@ -305,6 +317,12 @@ impl Fixture {
     fn answer_message(&mut self, store: Address, message: Message) -> Option<Message> {
         match message {
             Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
+            Message::RegisterSession { call, record } => {
+                let mut records = self.session_records.borrow_mut();
+                let known_record = records.entry((store.node, record.id.session)).or_insert_with(|| record.clone());
+                known_record.merge_record(record);
+                Some(Message::SessionRegistered { call, record: known_record.clone() })
+            }
             Message::Probe(probe) => {
                 let answer = Some(ProbeAnswer {
                     term: self.term,

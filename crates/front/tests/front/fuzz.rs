@@ -94,7 +94,7 @@ fn fuzz_scram_messages() {
             let nonce = challenge.split(|byte| *byte == b',').next().unwrap();
             let payload = build_binary(&[b"c=biws,", nonce, lines.next().unwrap_or_default()].concat());
             let command = doc! { "saslContinue": 1, "conversationId": 1, "payload": payload, "$db": "admin" };
-            assert_failure(&run_command(command), 18, &[]);
+            assert_failure(&run_command(command), 18, &["NoWritesPerformed"]);
         }
         close_connection(&mut front, connection);
         reply.contains_key("payload")
@@ -105,14 +105,17 @@ fn fuzz_scram_messages() {
 fn fuzz_recovery_tokens() {
     let (mut front, connection) = start_front();
     let reply = front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
-    let seed = reply.get_document("recoveryToken").unwrap().get_binary_generic("v1").unwrap().clone();
+    let seed = reply.get_document("recoveryToken").unwrap().get_binary_generic("v2").unwrap().clone();
     let mut transaction_numbers = 2..;
     run_target([seed], |token| {
-        let fields = doc! { "recoveryToken": { "v1": build_binary(token) } };
+        let fields = doc! { "recoveryToken": { "v2": build_binary(token) } };
         front.send_command(connection, add_fields(build_commit(transaction_numbers.next().unwrap()), fields));
         while !front.store_calls.is_empty() {
             front.answer_call(hearthdb_protocol::data::DataResponse::Committed);
         }
+        // An unknown outcome is reported after a delay.
+        front.pause_process(250);
+        front.advance_time(1);
         let is_accepted = !front.poll_reply(connection).unwrap().contains_key("code");
         assert!(!is_accepted || token.windows(6).any(|text| text == b"alice_"), "the token is for another user");
         is_accepted

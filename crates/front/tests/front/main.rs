@@ -5,6 +5,7 @@ mod fixture;
 mod fuzz;
 mod input;
 mod isolation;
+mod other_fronts;
 mod outcomes;
 mod quarantine;
 mod scripted_catalog;

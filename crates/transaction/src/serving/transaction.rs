@@ -95,7 +95,7 @@ impl Transaction {
         self.memory.set_amount(size_of::<Self>() + self.statement_log_bytes + self.cursor_bytes + footprint_bytes);
     }
 
-    /// Responds to the latest statement. Only the first one needs a probe, which confirms the snapshot of all.
+    /// Responds to the latest statement. A later leader may have dropped or moved the database, so each needs a probe.
     fn build_result(&self, cursor_id: i64) -> HandlerResult {
         let response = DataResponse::Executed {
             reply: self.last_reply.clone(),
@@ -105,11 +105,7 @@ impl Transaction {
                 has_writes: !self.read_write_set.writes.is_empty(),
             },
         };
-        HandlerResult::Respond(response, self.get_reply_validity())
-    }
-
-    fn get_reply_validity(&self) -> Validity {
-        if self.statement_count == 1 { Validity::CurrentTerm } else { Validity::Permanent }
+        HandlerResult::Respond(response, Validity::CurrentTerm)
     }
 }
 
@@ -275,9 +271,8 @@ impl ServingCopy {
         } else {
             return Ok(open.build_result(statement.cursor_id));
         };
-        let validity = open.get_reply_validity();
         self.close_transaction(id, handle);
-        Ok(HandlerResult::Respond(response, validity))
+        Ok(HandlerResult::Respond(response, Validity::CurrentTerm))
     }
 
     pub(super) fn find_transaction(&self, id: TransactionId, handle: TransactionHandle) -> Option<&Transaction> {

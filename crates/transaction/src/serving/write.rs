@@ -9,6 +9,7 @@ use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
 use crate::view::View;
 use crate::write_set::WriteSet;
 use bytes::Bytes;
+use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_query::{Maintenance, StatementOutput, get_command_properties};
@@ -36,13 +37,23 @@ impl ServingCopy {
             return Err(Blocked::Wait);
         }
         let view = self.get_newest_view(shard);
+        let identity = statement.retry_identity;
         let (outcome, recorded_reply) = read_or_prefetch(&view, move |view, mode| {
-            let outcome = SessionOutcome::load(view, id.session, mode)?;
-            let reply = if outcome.get_number() == Some(id.number) { outcome.load_reply(view, mode)? } else { None };
+            let outcome = SessionOutcome::load_for_write(view, id, identity, mode)?;
+            let is_recorded = outcome.get_number() == Some(id.number) && !outcome.has_other_command();
+            let reply = if is_recorded { outcome.load_reply(view, mode)? } else { None };
             Ok((outcome, reply))
         })?;
         if let Some(reply) = recorded_reply {
             return Ok(HandlerResult::RespondWhenApplied(build_response(reply), Validity::Permanent));
+        }
+        if outcome.get_number() == Some(id.number) && outcome.has_other_command() {
+            let message = format!(
+                "txnNumber {} belongs to another write of this session; a session takes one write at a time",
+                id.number
+            );
+            let error = CommandError::new(ErrorCode::ConflictingOperationInProgress, message);
+            return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::Permanent));
         }
         // The write has run, and its reply has been erased.
         if outcome.get_number() == Some(id.number) && !outcome.is_transaction() {

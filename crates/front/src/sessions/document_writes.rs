@@ -1,0 +1,117 @@
+//! Detects the rerun of a Mongoose transaction that omits writes of the aborted attempt.
+//!
+//! Mongoose marks a document as saved or deleted when its statement succeeds. If the document outlives the callback, the
+//! rerun's `save`, `bulkSave` or `deleteOne` omits that write. Such writes are inserts, and updates and deletions by
+//! `_id`. Their values may differ in the rerun, and so may the `_id` of a new document.
+
+use crate::command::MAX_WRITE_BATCH_SIZE;
+use hearthdb_document::{Document, Value};
+use hearthdb_protocol::session_registry::SessionFact;
+use std::collections::{BTreeMap, BTreeSet};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A transaction with more distinct writes is not rerun.
+const MAX_TRACKED_COUNT: usize = 256;
+
+/// The maps count writes by their hash.
+#[derive(Default)]
+pub struct DocumentWrites {
+    /// The writes of the earlier attempts. `None` until the registry has answered.
+    required_counts: Option<BTreeMap<u64, u32>>,
+    counts: BTreeMap<u64, u32>,
+    inserted_documents: BTreeSet<u64>,
+    has_untracked_writes: bool,
+    /// Some statement will be sent again in any rerun. Without one, the driver would not send the rerun's commit.
+    has_repeated_statement: bool,
+}
+
+fn compute_hash(parts: &[&[u8]]) -> u64 {
+    parts.iter().fold(0, |hash, part| xxh3_64_with_seed(part, hash))
+}
+
+/// Returns the encoded `_id` field, unless it is missing or a condition.
+fn find_id(document: Document<'_>) -> Option<&[u8]> {
+    let element = document.iter_elements().find(|element| element.name == b"_id")?;
+    element.get_value().as_document().is_none_or(|id| !id.starts_with_operator()).then_some(element.bytes)
+}
+
+impl DocumentWrites {
+    pub fn load_requirements(&mut self, facts: &[SessionFact]) {
+        let get_requirement = |fact: &SessionFact| match *fact {
+            SessionFact::RequiresWrite { hash, count } => Some((hash, count)),
+            _ => None,
+        };
+        // The facts are sorted, so the highest count of each hash remains.
+        self.required_counts = Some(facts.iter().filter_map(get_requirement).collect());
+    }
+
+    /// Records a statement that has succeeded.
+    pub fn record_statement(&mut self, command: &[u8]) {
+        let command = Document::new(command);
+        let name = command.get_first_name();
+        let collection = command.get(name).as_str().unwrap_or_default().as_bytes();
+        let entries = match name {
+            b"insert" => command.get("documents").as_array(),
+            b"update" => command.get("updates").as_array(),
+            b"delete" => command.get("deletes").as_array(),
+            _ => None,
+        };
+        let entries = entries.into_iter().flat_map(Document::iter_values).take(MAX_WRITE_BATCH_SIZE);
+        let tracked_count =
+            entries.filter_map(Value::as_document).filter(|entry| self.record_entry(name, collection, *entry)).count();
+        // A `save` without changes reads its document. `bulkSave` and `deleteOne` send nothing.
+        self.has_repeated_statement |= tracked_count == 0 || (tracked_count == 1 && name != b"delete");
+    }
+
+    /// Returns whether a document of Mongoose may have caused `entry`.
+    fn record_entry(&mut self, command_name: &[u8], collection: &[u8], entry: Document<'_>) -> bool {
+        if command_name == b"insert" {
+            if self.inserted_documents.len() < MAX_TRACKED_COUNT {
+                self.inserted_documents.extend(find_id(entry).map(|id| compute_hash(&[collection, id])));
+            }
+            self.add_write(&[collection]);
+            return true;
+        }
+        let Some(id) = entry.get("q").as_document().and_then(find_id) else { return false };
+        if self.has_untracked_writes || self.inserted_documents.contains(&compute_hash(&[collection, id])) {
+            return true;
+        }
+        if command_name == b"delete" {
+            self.add_write(&[collection, id]);
+        }
+        let update = entry.get("u").as_document().filter(|update| update.starts_with_operator());
+        let operands = update.into_iter().flat_map(Document::iter_values).filter_map(Value::as_document);
+        let document_hash = compute_hash(&[collection, id]).to_le_bytes();
+        for (path, _) in operands.flat_map(Document::iter).take(MAX_TRACKED_COUNT + 1) {
+            self.add_write(&[&document_hash, path]);
+        }
+        true
+    }
+
+    fn add_write(&mut self, parts: &[&[u8]]) {
+        let hash = compute_hash(parts);
+        if self.counts.len() < MAX_TRACKED_COUNT || self.counts.contains_key(&hash) {
+            *self.counts.entry(hash).or_default() += 1;
+        } else {
+            self.has_untracked_writes = true;
+        }
+    }
+
+    pub fn has_required_writes(&self) -> bool {
+        self.required_counts.iter().flatten().all(|(hash, count)| self.counts.get(hash) >= Some(count))
+    }
+
+    /// Returns what the next attempt must write, or `None` if an omission could go unnoticed.
+    pub fn list_requirements(&self) -> Option<Vec<SessionFact>> {
+        let mut counts = self.required_counts.clone()?;
+        for (hash, count) in &self.counts {
+            let required_count = counts.entry(*hash).or_default();
+            *required_count = (*required_count).max(*count);
+        }
+        let is_checkable = !self.has_untracked_writes
+            && counts.len() <= MAX_TRACKED_COUNT
+            && (self.has_repeated_statement || self.counts.is_empty());
+        is_checkable
+            .then(|| counts.into_iter().map(|(hash, count)| SessionFact::RequiresWrite { hash, count }).collect())
+    }
+}

@@ -1,0 +1,176 @@
+//! Checks a session's requests against what other fronts have registered about it.
+//!
+//! # Invariants
+//! - A transaction does not commit after another front has answered one of its statements.
+//! - The rerun of a Mongoose transaction knows the writes of the aborted attempts, or the driver starts none.
+//! - All attempts of a retryable write reach one database, even if its name passes to another.
+
+use super::FrontWorker;
+use super::forwarding::Operation;
+use super::reply::ClientRequest;
+use crate::command::{Command, SessionNumber};
+use crate::failure::Failure;
+use crate::sessions::{Attempt, derive_transaction_id, derive_write_id};
+use hearthdb_base::DatabaseId;
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::User;
+use hearthdb_protocol::data::{DataOperation, TransactionId};
+use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
+use hearthdb_protocol::worker::Context;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// After this many consecutive transactions of a session were started on two fronts, a retry is unlikely to help.
+const MAX_SPLIT_COUNT: u8 = 5;
+/// An error reply waits this long for the registration of its transaction's abort.
+const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
+const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
+
+/// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
+fn judge_start(attempt: &mut Attempt, id: TransactionId, owner: u64, record: &SessionRecord) -> Result<(), Failure> {
+    let get_split_count = |fact: &SessionFact| {
+        if let SessionFact::FollowsAbort { split_count } = fact { Some(*split_count) } else { None }
+    };
+    let split_count = record.facts.iter().filter_map(get_split_count).max();
+    attempt.split_count = if record.id.number == id.number {
+        attempt.writes.load_requirements(&record.facts);
+        if is_sole_owner(id, owner, record) {
+            attempt.owner = Some(owner);
+            return Ok(());
+        }
+        split_count.unwrap_or(0).saturating_add(1)
+    } else {
+        split_count.filter(|_| record.id.number == id.number + 1).ok_or_else(|| {
+            let message = format!("txnNumber {} is less than one that the session has used", id.number);
+            Failure::new(ErrorCode::TransactionTooOld, message)
+        })?
+    };
+    let message = "the transaction was aborted: its statements did not all pass through one front; await its first \
+                   statement before sending others, and make a load balancer keep each client on one front";
+    Err(match attempt.split_count {
+        ..MAX_SPLIT_COUNT => Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, message),
+        _ => Failure::new(ErrorCode::ConflictingOperationInProgress, message),
+    })
+}
+
+fn is_sole_owner(id: TransactionId, own: u64, record: &SessionRecord) -> bool {
+    record.id == id && !record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { owner } if *owner != own))
+}
+
+impl FrontWorker {
+    /// Calls `resume` if no other front has seen the transaction, of which `operation` is the first statement.
+    pub(super) fn register_transaction(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
+    ) {
+        let ClientRequest { transaction, driver, .. } = operation.request;
+        let (&DataOperation::Begin { id, .. }, Some((user, number)), false) =
+            (&operation.action, transaction, driver.is_sequential)
+        else {
+            return resume(self, context, operation);
+        };
+        let owner = context.generate_random();
+        let record = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
+        self.register_session(context, record, self.get_deadline(&operation), move |worker, context, record| {
+            let Some(record) = record else {
+                return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
+            };
+            match worker.sessions.update_attempt(user, number, |attempt| judge_start(attempt, id, owner, &record)) {
+                Some(Err(failure)) => worker.fail_operation(context, &operation, failure),
+                _ => resume(worker, context, operation),
+            }
+        });
+    }
+
+    /// Runs `commitTransaction`, after aborting the transaction if another front has seen one of its statements.
+    pub(super) fn start_commit(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+    ) -> Result<(), Failure> {
+        let number = command.role.get_transaction();
+        let Some((number, owner)) =
+            number.and_then(|number| Some((number, self.sessions.get_open_owner(user.id, number)?)))
+        else {
+            return self.end_transaction(context, request, user, command, true, None);
+        };
+        let (id, command) = (derive_transaction_id(&user.name, number), command.detach());
+        let record = SessionRecord { id, facts: Vec::new() };
+        self.register_session(context, record, self.get_request_deadline(&request), move |worker, context, record| {
+            if record.is_none_or(|record| record.id.number <= id.number + 1 && !is_sole_owner(id, owner, &record)) {
+                worker.sessions.abort_transaction(user.id, number);
+            }
+            if worker.find_connection(&request).is_none() {
+                return;
+            }
+            let result = worker.recheck_credential(&request).and_then(|()| {
+                command.attach(|command| worker.end_transaction(context, request, user, command, true, None))
+            });
+            result.unwrap_or_else(|failure| worker.send_failure(context, &request, failure));
+        });
+        Ok(())
+    }
+
+    /// Sends `failure`, with which the transaction `number` has ended, once the other fronts can learn of that.
+    pub(super) fn register_abort(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: &User,
+        number: SessionNumber,
+        failure: Failure,
+    ) {
+        let needs_requirements = request.driver.is_mongoose && failure.is_transient();
+        let (owner, split_count, requirements) = self
+            .sessions
+            .update_attempt(user.id, number, |attempt| {
+                let requirements = needs_requirements.then(|| attempt.writes.list_requirements()).flatten();
+                (attempt.owner, attempt.split_count, requirements)
+            })
+            .unwrap_or_default();
+        // No other front can commit a transaction that this one has registered.
+        if owner.is_some() && !needs_requirements {
+            return self.send_error_reply(context, &request, failure);
+        }
+        let has_requirements = requirements.is_some();
+        let facts = requirements.into_iter().flatten().chain([SessionFact::FollowsAbort { split_count }]).collect();
+        let id = derive_transaction_id(&user.name, SessionNumber { number: number.number + 1, ..number });
+        let deadline = self.now + ABORT_REGISTRATION_TIMEOUT;
+        self.register_session(context, SessionRecord { id, facts }, deadline, move |worker, context, record| {
+            let is_rerun_safe = !needs_requirements || (has_requirements && record.is_some());
+            worker.send_error_reply(context, &request, if is_rerun_safe { failure } else { failure.forbid_rerun() });
+        });
+    }
+
+    /// Registers that a retryable write is about to reach `database`, or that its name has none. Tells `resume` whether
+    /// an earlier attempt was sent elsewhere, so that its outcome record cannot be found.
+    pub(super) fn register_write(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        database: Option<DatabaseId>,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>, bool) + 'static,
+    ) {
+        let DataOperation::Write { id, has_driver_id: true, statement, .. } = &operation.action else {
+            return resume(self, context, operation, false);
+        };
+        let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
+        let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
+        let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
+        self.register_session(context, record, self.get_deadline(&operation), move |worker, context, record| {
+            let Some(record) = record else {
+                return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
+            };
+            let was_sent_elsewhere = record.id == id
+                && record.facts.iter().any(|fact| {
+                    matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
+                        && build_fact(attempt).is_none_or(|fact| record.facts.binary_search(&fact).is_err()))
+                });
+            resume(worker, context, operation, was_sent_elsewhere);
+        });
+    }
+}

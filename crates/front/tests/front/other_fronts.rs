@@ -1,0 +1,41 @@
+//! One session whose requests reach two fronts.
+
+use crate::fixture::*;
+use bson::doc;
+use hearthdb_protocol::data::DataOperation;
+
+const TRANSIENT: &[&str] = &["TransientTransactionError"];
+
+#[test]
+fn never_commit_after_another_front_has_answered_a_statement() {
+    let (mut front, connection) = start_front();
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_user("alice");
+    let build_insert_in = |database_name: &str| add_fields(build_insert(), doc! { "$db": database_name });
+    for (number, statement, expected_code, expected_labels) in [
+        (1, begin_transaction(build_insert_in("alice_2"), 1), 251, TRANSIENT),
+        (2, continue_transaction(build_insert(), 2), 251, TRANSIENT),
+        (3, begin_transaction(build_insert_in("bob_1"), 3), 13, &[]),
+    ] {
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), number), build_open(true)));
+        other_front.send_command(other_connection, statement);
+        other_front.advance_time(300);
+        assert_failure(&other_front.poll_reply(other_connection).unwrap(), expected_code, expected_labels);
+        assert_failure(&front.run_command(connection, build_commit(number)), 251, TRANSIENT);
+    }
+    assert!(other_front.store_calls.is_empty());
+    assert!(front.store_calls.iter().all(|call| matches!(call.operation, DataOperation::Release { .. })));
+}
+
+#[test]
+fn end_the_retries_of_a_transaction_that_always_starts_on_two_fronts() {
+    let (mut front, connection) = start_front();
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_user("alice");
+    for number in 1..=5 {
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), number), build_open(true)));
+        let reply = other_front.run_command(other_connection, begin_transaction(build_insert(), number));
+        let (expected_code, expected_labels) = if number < 5 { (251, TRANSIENT) } else { (117, &[][..]) };
+        assert_failure(&reply, expected_code, expected_labels);
+    }
+}
