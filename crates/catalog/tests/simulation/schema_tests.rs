@@ -35,14 +35,14 @@ fn a_late_reply_does_not_cache_a_version_that_skipped_changes_have_replaced() {
     // The command is sent, but its reply is lost, and the front repeats it after a second.
     cluster.run_for_ms(1);
     cluster.isolated_regions.insert(2);
-    cluster.run_for_ms(500);
+    cluster.run_for_ms(1800);
     let is_repetition = |request: &Request| {
         matches!(request, Request::Catalog(CatalogRequest::Command { command: Command::ApplySchema { collections, .. }, .. })
             if collections == "first")
     };
-    cluster.filter_request = Box::new(move |shard, request| {
+    cluster.filter_request = Box::new(move |_, request| {
         let is_poll = matches!(request, Request::Directory(DirectoryRequest::GetProof { .. }));
-        !(is_repetition(request) || is_poll && shard.region == RegionId(2))
+        !(is_repetition(request) || is_poll)
     });
     cluster.isolated_regions.clear();
     cluster.run_command(1, build_schema("second")).unwrap();
