@@ -7,6 +7,10 @@ import pytest
 from harness import Cluster, Database, run_cluster
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--all-fault-cases", action="store_true", help="run all of tests/faults; see docs/testing.md")
+
+
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
     """A three-region cluster that the tests of one module share. Tests must not inject faults into it."""

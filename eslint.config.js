@@ -5,4 +5,5 @@ export default [
   { ignores: [".venv", "dist", "target"] },
   js.configs.recommended,
   { languageOptions: { globals: globals.node }, rules: { eqeqeq: "error", "prefer-const": "error" } },
+  { rules: { "no-unused-vars": ["error", { varsIgnorePattern: "^_$" }] } },
 ];

@@ -31,7 +31,9 @@ PORT_OFFSETS = [block_offset + index for block_offset in (0, 100, 600) for index
 FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
 FIRST_PORT = 20000 if FIRST_EPHEMERAL_PORT >= 32000 else max(FIRST_EPHEMERAL_PORT - 12000, 2000)
 # These lie below Linux's ephemeral ports, so an outgoing connection cannot take the port of a stopped node.
-BASE_PORTS = [port + offset for offset in (0, 50, 200, 250) for port in range(FIRST_PORT, FIRST_PORT + 12000, 1000)]
+PORT_RANGE_STARTS = range(FIRST_PORT, FIRST_PORT + 12000, 1000)
+CLUSTER_OFFSETS = [0, 50, 200, 250]
+BASE_PORTS = [port + offset for offset in CLUSTER_OFFSETS for port in PORT_RANGE_STARTS]
 
 
 def wait_until(
@@ -80,15 +82,23 @@ def is_port_free(port: int) -> bool:
 
 
 @contextlib.contextmanager
-def reserve_ports() -> Iterator[int]:
-    """Yields a base port whose `PORT_OFFSETS` are free. An abstract socket excludes other test processes."""
+def reserve_ports(is_whole_range: bool = False) -> Iterator[int]:
+    """Yields a base port whose `PORT_OFFSETS` are free, or with `is_whole_range` the first of 1,000 free ports.
+
+    Abstract sockets exclude other test processes.
+    """
+    base_ports = PORT_RANGE_STARTS[::-1] if is_whole_range else BASE_PORTS
+    cluster_offsets = CLUSTER_OFFSETS if is_whole_range else [0]
+    port_offsets = range(1000) if is_whole_range else PORT_OFFSETS
     with contextlib.ExitStack() as reservation:
 
         def try_each_range() -> int | None:
-            for base_port in BASE_PORTS:
+            for base_port in base_ports:
                 with contextlib.suppress(OSError):
-                    reservation.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0hearthdb-test-{base_port}")
-                    if all(is_port_free(base_port + offset) for offset in PORT_OFFSETS):
+                    for offset in cluster_offsets:
+                        lock_name = f"\0hearthdb-test-{base_port + offset}"
+                        reservation.enter_context(socket.socket(socket.AF_UNIX)).bind(lock_name)
+                    if all(is_port_free(base_port + offset) for offset in port_offsets):
                         return base_port
                 reservation.close()
             return None
