@@ -41,6 +41,7 @@ whenever cores are shared. So a loop whose event rate is high now spaces its ite
 We chose 300 us: about 30% less CPU time at partial load, for 0.7 ms per round trip, or 3 ms of a transaction's 25 ms.
 The trigger is the event rate and not the utilization, because one client with large requests can keep a thread busy,
 and would only be slowed down. The two rate thresholds were estimated, not tuned.
+[front-cost.md](front-cost.md) replaces them, and the 300 us.
 
 ## What did not help
 

@@ -39,3 +39,28 @@ workers were waiting for a CPU. In `documents`, the three stores write 550 MB/s 
 The right column overstates the other kinds. After `documents`, a falsely detected starvation had sent statements to the
 niced threads for 60 s, which has since been corrected. With the same binary on a new cluster, `validators` had 12 ms and
 `filters` 21 ms, and `deletions` after them 37 ms.
+
+## Large documents
+
+`--expensive-kinds documents`, single runs of 20 to 25 s on the same 12 cores and disk. Equal settings gave 32 to 50 ms, so
+only large differences count.
+
+| Variant | Bystanders' p99 in ms |
+| --- | --- |
+| jemalloc, all buffers in huge pages | 49, 61 |
+| [Large buffers in small pages](resident-memory.md#the-current-design), the present default | 33, 42 |
+| That, with the tenants' generator threads in the idle class, or pinned away from one or two cores | 32, 42, 50 |
+| Idle class, and parts at 22 MB/s instead of 66 | 38 |
+| Idle class, and a segment window of 128 KiB instead of 512 | 37 |
+| **Parts at 22 MB/s and a window of 64 KiB** | 20.5, against 42 directly afterwards |
+| Parts at 11 MB/s and a window of 64 KiB | 24.4 |
+
+Page faults were the first cause: 9 ms for each 2 MiB of a reply. We then suspected the generator, whose arrivals lag by
+4 ms at p99, but giving its steady threads their own cores changed nothing. Two causes remain. The disk takes about 650 MB/s
+of log and checkpoints, so up to 9% of the syncs exceed 5 ms. And a worker copies segments for six links in one iteration,
+so 3 to 5% of a store's iterations exceed 1 ms. Limiting one alone gains nothing, presumably because the tenants are a
+closed loop and move to the other.
+
+Open: the pair of limits is not the default. It would make large commits three times slower beside other commits, and limit
+a link to 64 KiB per round trip, which is 21 MB/s at 3 ms and also applies to replication. The limits should instead follow
+the measured sync time and queue delay.

@@ -77,3 +77,50 @@ and 32 and 35 ms with all three. Against `baseline`, which also has the LSM engi
 
 The median CPU time at saturation rose by 7.7%, and the ranges overlap. One hot database is about 10% slower, for a reason
 that we did not find.
+
+## `wide`: `f3f6b10` against `106bc22`
+
+Release builds with their default layouts (one thread per store, and two), on 9 cores of an otherwise idle 32-core AMD EPYC
+virtual machine, with a budget of 2 GiB per store. Both ran under the polling generator of `106bc22`, on 7 other cores. The
+two alternated three times, each time on a new cluster: load, a saturated preload, saturation, and then the fixed rates.
+The new version's longer runs leave it more data at each step. Every reply was checked, the counters were reconciled after
+each cluster's last run, and no transaction failed.
+
+`g` is the generator's CPU time per transaction, which follows the host's speed and the batch sizes. Steal is in percent of
+one core. **The first pair was disturbed by the host.**
+
+| Version, pair | Run | Transactions/s | p50, p99, slowest in ms | Server us (fronts, stores) | `g` | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| Old, 1 | Preload, 30 s | 23,202 | 53, 510, 3,190 | 280 (114, 165) | 147 | 281 |
+| | Saturated, 30 s | 24,590 | 52, 444, 2,450 | 289 (111, 178) | 145 | 232 |
+| | 15,000/s, 30 s | 14,926 | 16.9, 285, 1,120 | 390 (152, 237) | 193 | 307 |
+| New, 1 | Preload, 60 s | 27,209 | 51, 146, 366 | 239 (109, 129) | 136 | 399 |
+| | Saturated, 30 s | 35,062 | 39, 121, 349 | 219 (96, 122) | 135 | 108 |
+| | 20,000/s, 60 s | 19,989 | 16.5, 771, 939 | 342 (131, 209) | 177 | 164 |
+| | 15,000/s, 60 s | 14,997 | 10.3, 73.5, 196 | 454 (167, 286) | 218 | 80 |
+| Old, 2 | Preload, 30 s | 32,423 | 40, 135, 2,410 | 217 (95, 122) | 137 | 1 |
+| | Saturated, 30 s | 30,754 | 41, 327, 2,600 | 237 (97, 140) | 139 | 1 |
+| | 15,000/s, 30 s | 15,005 | 8.1, 15.7, 46 | 379 (156, 223) | 218 | 1 |
+| New, 2 | Preload, 60 s | 44,231 | 33, 72, 160 | 191 (86, 105) | 121 | 1 |
+| | Saturated, 30 s | 41,682 | 35, 77, 154 | 204 (88, 116) | 125 | 1 |
+| | 15,000/s, 60 s | 14,986 | 8.3, 20.3, 59 | 462 (172, 289) | 220 | 2 |
+| | 21,000/s, 60 s | 20,978 | 10.8, 28.8, 102 | 351 (134, 216) | 181 | 1 |
+| Old, 3 | Preload, 30 s | 33,813 | 39, 111, 2,210 | 212 (92, 119) | 133 | 1 |
+| | Saturated, 30 s | 31,385 | 41, 201, 2,340 | 234 (95, 138) | 137 | 1 |
+| | 15,000/s, 30 s | 14,981 | 8.1, 15.6, 47 | 375 (153, 222) | 216 | 1 |
+| New, 3 | Preload, 60 s | 44,138 | 33, 72, 166 | 191 (86, 104) | 120 | 1 |
+| | Saturated, 30 s | 42,897 | 34, 78, 186 | 199 (85, 113) | 121 | 0 |
+| | 15,000/s, 60 s | 15,011 | 8.2, 20.0, 92 | 459 (171, 287) | 217 | 1 |
+| | 21,000/s, 60 s | 21,018 | 10.7, 22.7, 68 | 349 (135, 213) | 181 | 1 |
+
+In the two quiet pairs:
+
+- **The goals of 50,000/s at a p99 of 25 ms, and of 145 us, are missed.** The limit held at 15,000/s twice, and at 21,000/s
+  once in two runs. The old version was not run above 15,000/s, so no gain within the limit is shown.
+- Saturation rose by 36%, and CPU time per transaction there fell by 14%. The old version rejected 9,000 to 14,000 requests
+  per saturated run and the new one none, so the slowest transaction fell from over 2 s to under 0.2 s.
+- **At 15,000/s the new version is worse:** 22% more CPU time, and a p99 of 20 ms against 15.7.
+- The new servers use 6.9 cores at 15,000/s, 7.3 at 21,000/s and 8.5 at saturation. Most of the cost below saturation is
+  therefore per loop iteration, not per transaction. We suspect the second store thread, which doubles the links between
+  workers, and the pacer, which hardly acts at these rates. Neither was isolated here.
+- The fronts' time fell by a tenth at saturation, but so did the generator's, which is the same program in both.

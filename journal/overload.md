@@ -1,7 +1,8 @@
 # Overload
 
 [front.md](front.md) records the first two admission controllers. The next three sections measure the second, which
-limited transactions in progress with tokens. [The last](#the-current-controller) describes its replacement.
+limited transactions in progress with tokens. [The fourth](#limiting-the-rate) describes its replacement, and
+[the last](#queue-first-reject-last) the present rules.
 
 Commit `7adaf9c`, `quick` profile, 2,000 databases of 100 KB, a steady load of 14,000/s. The servers had 9 cores and the
 generator 5 cores of a 32-core AMD EPYC virtual machine whose other cores and disk were in use. Saturation was 30,500 to
@@ -44,7 +45,7 @@ which few end.
 Admission is fair, but once admitted, every request waits in the same saturated event loops, and a bystander makes 4.55
 of them.
 
-## The current controller
+## Limiting the rate
 
 The token controller also failed between cloud machines. A store round trip takes 3 to 6 ms there, so it exceeded its
 target and refused transactions while the stores were far from saturated. Commit `affa50a` changed four things together.
@@ -94,3 +95,65 @@ help: in the rate limit's run, the steady load alone reached only 8,071/s.
   1.001. A request that has waited is checked for a revoked credential before it is sent.
 - The signal does not include waits for job threads or the disk. An overload of cold reads therefore lengthens latency
   without refusals by the front. We did not measure that case.
+
+## Queue first, reject last
+
+That controller rejected a request as soon as 50 ms of work were queued. A rejection costs a driver up to 0.8 s, so any
+disturbance of 100 ms set the maximum latency, and often p99, well below saturation. Moves ignored the signal.
+
+| Step | Threshold | What it replaces |
+| --- | --- | --- |
+| Parts of large commits and of moves share one rate, which falls to a third | Loop delay of 2 ms, or write pressure | A rate for large commits, and a second interval under write pressure. Moves had no limit |
+| New transactions queue at the front | Loop delay of 10 ms for 50 ms | The same at 3 ms |
+| They are rejected | Waits above 100 ms for 3 s, or one of 500 ms | Caps on the lengths of both kinds of queue |
+| New work for a stalled shard is rejected | 8 databases without a response for 1.5 s | Nothing |
+
+The stall threshold is not 1 s, because an ordinary election after a silent failure takes up to 1.5 s, and a driver that
+predates the backpressure specification reports a rejected single write as failed. Requests that were already sent are not
+recalled, so at a high rate a small pool can still fill within that time.
+
+We considered replacing the rate limiters with a window of requests in flight, which needs no controller, and dropped it on
+paper. Retries that a leader holds would fill the window, and a saturated front's queue is in its sockets.
+
+### The signal
+
+The shorter of two consecutive iterations underestimates the wait, because a busy loop mixes long and short ones. The
+signal is now a mean over time. Bystanders' p99 in ms at 35% of saturation, on 9 cores with 30,000 databases of 16 KB; one
+disturbed run of 4 s each:
+
+| Beside | Shorter of two | Mean over time |
+| --- | --- | --- |
+| Nothing | 13.2 | 20.4 |
+| 500 connections that scan one database | 30.0 | 20.0 |
+| One `append` journal of 150 writers | 31.7 | 26.8 |
+| 100 such journals of 20 writers | 71.4 | 61.6 |
+
+In the last row the writers' p50 was 20 ms and their p99 600 ms. We infer that a journal with at most three writers on a
+front thread is not concurrent there, so about 250 writers are not limited at all. A lower threshold would limit
+every application that sends two requests at once. The signal also omits the time for which a woken worker waits for a CPU:
+with seven workers on 3 cores, the last three rows were 42 to 88 ms with the old signal.
+
+### Results
+
+On those 9 cores, with a saturation of 33,177/s, 8,192 connections, and a limit of 1.5 s instead of 3 s:
+
+| Load | Result |
+| --- | --- |
+| 80% for 6 s | No rejection |
+| 75%, with 150% for 300 ms | 48 rejections and no failure, which is why the limit is now 3 s. PyMongo 4.21 and 4.6 ran beside it without an error |
+| 35%, with 240% for 4 s | 37,124 to 45,381 commits in each second. p99 was 268, 38 and 25 ms in the three seconds after it |
+
+On 3 cores, a closed loop of 1,024 connections drew 1,993 and 2,105 rejections in 5 s before, at a p99 of 650 ms, and none
+afterwards, at 160 ms.
+
+**Rejections are expensive.** There, with 6,000 connections, four machines committed 10,000 to 14,900/s without admission
+control, at a p99 of 0.9 to 1.2 s, and 6,100 to 14,100/s with it, at about 11,000 rejections a second. Targets of 5, 10 and
+20 ms did not differ beyond the noise. The rate of rejections follows the number of connections and not the capacity, so
+this matters for a small region with very many clients.
+
+### Background threads
+
+We expected niced checkpoints to delay a waking worker by a time slice. On one CPU under Linux 7.3, with a worker that
+needs 700 us of every 1,100, its p99 delay was 259 us beside a thread with nice 5, 170 us in the batch class, and 131 us in
+the idle class. Longer slices changed nothing. Background jobs now use the batch class, in which they keep a quarter of a
+contended CPU. The idle class could starve them. The effect on a cluster was not measured.

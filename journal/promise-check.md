@@ -159,7 +159,7 @@ with its catalog node, and twice all nine stores, in 180 s at about 2,250 transa
 apply were kept in 84,921 operations. Those machines keep `O_DIRECT` writes across a power loss, so only the simulator
 tests the log's `fsync`.
 
-### Open: a commit after a role removal
+### A commit after a role removal
 
 Seed 34, 3 replicas, small buffers. A user had a transaction with one insert open on `us-east-front-1`. Times are from the
 reply to the `updateUser` that removed the role. The fault `stale_leader` involved that front and its stores until 4.5 s.
@@ -171,5 +171,10 @@ reply to the `updateUser` that removed the role. The fault `stale_leader` involv
 | 10.02 s | `commitTransaction` again | Success, in 4 ms |
 | 10.03 s | `find` | 13, "not authorized" |
 
-So the front knew of the removal. Either the first commit was applied and reported as refused, or the second one ran
-without the role. Both violate the manual, and the record does not say which. The cause is not found, and nothing is fixed.
+So the front knew of the removal. We first read this as a commit that was refused and then ran without the role. But a
+step records only its last request, and the driver repeats a commit once by itself. A test of the front gives the same
+replies this way: the paused front forwards the commit, learns of the removal, and withholds the outcome with error 6. The
+driver's repeat gets 13. The third attempt is answered from the session table, which checked no role, although the recovery
+of an outcome from a store does. The table now answers only the credential that ran the transaction. The check now records the earlier
+attempts too, and no longer excuses the repeat of a commit that was applied.
+The raw record was not saved, so that the run had this order of events is an inference.

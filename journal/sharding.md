@@ -36,3 +36,5 @@ At 20,000 transactions/s on three one-thread stores, the functions of the `store
 `BTreeMap` lookups by shard were left alone.
 
 Many shards are affordable too: see `placement.md` for 2,500 on 100 stores.
+
+The fixed thread count, and data that stays on its first shards, were later removed: see [thread-growth.md](thread-growth.md).

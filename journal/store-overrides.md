@@ -51,6 +51,10 @@ only if the target confirms it. It also showed that the most complete survivor c
 A target that has lost a decided copy used to confirm the activation, and the catalog then deleted the last copy. It now
 returns the database to the source. Once the source has deleted its copy, the database is lost, with an error that says so.
 
+That return could itself delete the last copy. After a database had left a shard and come back, one override lost both the
+returning copy and the other shard's whole stay. The shard gave up its old copy for one that no longer existed. Five of
+100,800 seeds showed it, once the checker stopped excusing every move between shards. The shard now asks the source first.
+
 ## Returning nodes
 The simulator restarted declared-lost nodes on their old disks, and 10 of 8,000 seeds never became ready.
 - A cached map kept a shard that only the lost placement commits had planned. A map now drops the shards that the current

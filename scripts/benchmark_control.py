@@ -1,6 +1,6 @@
 """Measures control commands on a running local cluster. Run it with `.venv/bin/python`, which `scripts/test` creates.
 
-`moves` moves all databases to the second region and back, and prints the rate and the cost per move.
+`moves` moves the databases to the second region and back, and prints the rate and the cost per move.
 `revocations` drops users that are reading in every region, and prints how long the fronts kept accepting them.
 """
 
@@ -34,8 +34,8 @@ def read_usage(cluster: Document) -> tuple[float, float]:
     return cpu_ticks * 1000 / os.sysconf("SC_CLK_TCK"), written_bytes / 1e6
 
 
-def measure_moves(cluster: Document, client: Client, round_count: int) -> None:
-    names = client.list_database_names()
+def measure_moves(cluster: Document, client: Client, round_count: int, prefix: str) -> None:
+    names = [name for name in client.list_database_names() if name.startswith(prefix)]
     for region in list(cluster["regions"])[1::-1] * round_count:
         start_usage, start_time = read_usage(cluster), time.monotonic()
         if errors := client.admin.command("moveDatabases", names, toRegion=region)["errors"]:
@@ -89,15 +89,18 @@ def measure_revocations(cluster: Document, client: Client, round_count: int) -> 
 
 
 def main() -> None:
-    measurements = {"moves": measure_moves, "revocations": measure_revocations}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("measurement", choices=measurements)
+    parser.add_argument("measurement", choices=["moves", "revocations"])
     parser.add_argument("--dir", type=Path, required=True, help="the directory of the running cluster")
     parser.add_argument("--rounds", type=int, default=2)
+    parser.add_argument("--prefix", default="", help="of the names of the databases to move")
     arguments = parser.parse_args()
     cluster = json.loads((arguments.dir / "cluster.json").read_text())
     with Client(next(iter(cluster["regions"].values()))["uri"]) as client:
-        measurements[arguments.measurement](cluster, client, arguments.rounds)
+        if arguments.measurement == "moves":
+            measure_moves(cluster, client, arguments.rounds, arguments.prefix)
+        else:
+            measure_revocations(cluster, client, arguments.rounds)
 
 
 if __name__ == "__main__":

@@ -62,7 +62,8 @@ def measure_shape(arguments: argparse.Namespace, name: str) -> None:
             return json.loads(subprocess.run([*prefix, *command.split()], stdout=subprocess.PIPE, check=True).stdout)
 
         run_generator(f"load --databases {shape.database_count} --database-kb {shape.database_kb}")
-        run = f"run {shape.run_arguments} {arguments.run_arguments}"
+        # Reconciling scans every used database, which would replace the working sets between two runs.
+        run = f"run --no-reconcile {shape.run_arguments} {arguments.run_arguments}"
         with evict_page_cache(stores if shape.is_cold else []):
             run_generator(f"{run} --seconds {arguments.preload_seconds}")
             for rate in arguments.rates.split(",") * arguments.runs:
@@ -72,6 +73,7 @@ def measure_shape(arguments: argparse.Namespace, name: str) -> None:
                 commit_count = report["series"]["steady"]["commits_per_second"] * (arguments.seconds + 2)
                 io = [(new - old) / commit_count for new, old in zip(sum_store_io(stores), initial_io, strict=True)]
                 print(f"{name} at {rate}: {format_run(report, io)}", flush=True)
+        print(f"{name}: verified {run_generator('verify')['count']} databases", flush=True)
 
 
 def main() -> None:

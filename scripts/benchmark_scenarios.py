@@ -14,11 +14,16 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+# Of each store, so that results and memory caps do not depend on the machine.
+MEMORY_BUDGET_BYTES = 2 << 30
 
-def list_runs(peak_rate: int) -> dict[str, list[str]]:
+
+def list_runs(peak_rate: int, saturation_rate: int) -> dict[str, list[str]]:
     """Returns the arguments of `hearthdb bench run` for each run of each group."""
     steady = f"--rate {peak_rate // 2}"
-    burst = f"--burst-rate {peak_rate * 3} --seconds 10 --event-at-seconds 2 --event-seconds 4 --queue-timeout-ms 100"
+    overload = f"{steady} --burst-rate {peak_rate * 3} --connections 12000 --queue-timeout-ms 100"
+    overload += " --seconds 9 --event-at-seconds 1 --event-seconds 5"
+    burst = f"--burst-rate {saturation_rate * 3 // 2} --seconds 6 --event-at-seconds 3 --event-seconds 0.3"
     return {
         "steady": ["--rate 200", steady, f"--rate {peak_rate}", "--connections 512", "--connections 1024"],
         "append": [
@@ -38,7 +43,8 @@ def list_runs(peak_rate: int) -> dict[str, list[str]]:
             f"{load} --slow-rate {rate // 20} --warmup-seconds 8"
             for load, rate in ((steady, peak_rate // 2), ("--connections 1024", peak_rate))
         ],
-        "overload": [f"{steady} {burst}", f"{steady} --abusive-connections 500"],
+        "overload": [overload, f"{overload} --immediate-retry", f"{steady} --abusive-connections 500"],
+        "burst": [f"--rate {peak_rate * 4 // 5} {burst} {retry}" for retry in ("", "--immediate-retry")],
     }
 
 
@@ -46,6 +52,7 @@ def list_runs(peak_rate: int) -> dict[str, list[str]]:
 def run_cluster(arguments: argparse.Namespace) -> Iterator[str]:
     with tempfile.TemporaryDirectory(prefix="hearthdb-scenarios-") as directory:
         command = [arguments.binary, "cluster", "start", "--dir", directory, "--regions", "us-east"]
+        command += ["--set", f"storage.memory_budget_bytes={MEMORY_BUDGET_BYTES}"]
         command += ["--cpus", arguments.server_cpus, *arguments.cluster_arguments.split()]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
             try:
@@ -83,20 +90,23 @@ def format_report(report: dict[str, Any]) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("groups", nargs="+", choices=list(list_runs(0)))
+    parser.add_argument("groups", nargs="+", choices=list(list_runs(0, 0)))
     parser.add_argument("--peak-rate", type=int, required=True, help="the result of `hearthdb bench search`")
+    parser.add_argument(
+        "--saturation-rate", type=int, default=45_000, help="that of `hearthdb bench run` without --rate"
+    )
     parser.add_argument("--binary", default="target/release/hearthdb")
     parser.add_argument("--server-cpus", default="0-8")
     parser.add_argument("--generator-cpus", default="10-29")
     parser.add_argument("--seconds", default="6", help="duration of the runs that need no particular one")
-    parser.add_argument("--load-arguments", default="--databases 4000 --database-kb 400")
+    parser.add_argument("--load-arguments", default="--databases 20000 --database-kb 64")
     parser.add_argument("--cluster-arguments", default="", help="for example '--set limits.enable_repair=false'")
     arguments = parser.parse_args()
     with run_cluster(arguments) as directory:
         bench = ["taskset", "-c", arguments.generator_cpus, arguments.binary, "bench", "--dir", directory, "--json"]
         subprocess.run([*bench, "load", *arguments.load_arguments.split()], stdout=subprocess.DEVNULL, check=True)
         for group in arguments.groups:
-            for run in map(str.split, list_runs(arguments.peak_rate)[group]):
+            for run in map(str.split, list_runs(arguments.peak_rate, arguments.saturation_rate)[group]):
                 duration = [] if "--seconds" in run else ["--seconds", arguments.seconds]
                 result = subprocess.run([*bench, "run", *run, *duration], stdout=subprocess.PIPE)
                 if result.returncode != 0:

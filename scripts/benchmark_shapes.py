@@ -26,9 +26,11 @@ from pathlib import Path
 from typing import Any
 
 import bson
+from benchmark_order_shapes import list_order_shapes
 from benchmark_scenarios import run_cluster
 from bson.raw_bson import RawBSONDocument
 from pymongo import AsyncMongoClient, MongoClient, UpdateOne
+from pymongo.asynchronous.collection import AsyncCollection
 from pymongo.collection import Collection as GenericCollection
 from pymongo.errors import OperationFailure
 from pymongo.event_loggers import ConnectionPoolLogger
@@ -43,6 +45,7 @@ DOCUMENT_COUNTS = {"1 KB": 1, "4 MB": 4_000, "400 MB": 400_000}
 GROUP_COUNT = 100
 COMMAND_COUNT = 200
 CONNECTION_COUNT = 10_000
+POOL_SIZE = 500
 STARTUP_TIMEOUT_S = 60
 WORDS = [random.Random(index).randbytes(2 + index % 3).hex() for index in range(2_000)]
 SENTENCES = [" ".join(random.Random(index).choices(WORDS, k=13)) for index in range(20_000)]
@@ -263,6 +266,14 @@ def time_database(system: System, items: Collection, size: str) -> None:
     assert items.find_one() is None
 
 
+def time_orders(system: System, items: Collection, first_results: dict[str, object]) -> None:
+    """Compares the results of each shape with those of its first run on either system."""
+    for shape, count, run_operation in list_order_shapes(items):
+        with system.measure_shape(f"Orders: {shape}", count):
+            results = [run_operation(index) for index in range(count)]
+        assert results == first_results.setdefault(shape, results), f"system={system.name} differs: shape={shape!r}"
+
+
 class PoolMonitor(ConnectionPoolLogger):
     """Counts the driver's authenticated connections."""
 
@@ -273,21 +284,27 @@ class PoolMonitor(ConnectionPoolLogger):
 
 
 def time_connections(system: System, items: Collection, count: int) -> None:
-    """Sends bursts of `count` concurrent commands. Each takes its own connection from the driver's pool."""
+    """Sends bursts of `count` concurrent commands. Each takes its own connection from one of the driver's pools."""
+
+    async def open_pool(cleanup: contextlib.AsyncExitStack) -> AsyncCollection[Any]:
+        pool = PoolMonitor()
+        options = {**CLIENT_OPTIONS, "maxPoolSize": POOL_SIZE, "maxConnecting": POOL_SIZE, "event_listeners": [pool]}
+        client = await cleanup.enter_async_context(AsyncMongoClient[Any](system.uri, **options))
+        collection = client[items.database.name][items.name]
+        await collection.find_one()
+        while pool.ready_count < POOL_SIZE:
+            assert not any(await asyncio.gather(*map(collection.find_one, range(POOL_SIZE))))
+        return collection
 
     async def send_bursts() -> None:
-        pool = PoolMonitor()
-        options = {**CLIENT_OPTIONS, "maxPoolSize": count, "event_listeners": [pool]}
-        async with AsyncMongoClient[Any](system.uri, maxConnecting=1000, connectTimeoutMS=0, **options) as client:
-            collection, documents = client[items.database.name][items.name], [{"_id": id} for id in range(count)]
-            await collection.find_one()
+        async with contextlib.AsyncExitStack() as cleanup:
             with system.measure_shape(f"{count:,} connections: open"):
-                while pool.ready_count < count:
-                    assert not any(await asyncio.gather(*map(collection.find_one, documents)))
+                collections = [await open_pool(cleanup) for _ in range(count // POOL_SIZE)] * POOL_SIZE
+            documents = [{"_id": index} for index in range(count)]
             with system.measure_shape(f"{count:,} connections: burst of inserts"):
-                await asyncio.gather(*map(collection.insert_one, documents))
+                await asyncio.gather(*map(AsyncCollection.insert_one, collections, documents))
             with system.measure_shape(f"{count:,} connections: burst of finds"):
-                assert await asyncio.gather(*map(collection.find_one, documents)) == documents
+                assert await asyncio.gather(*map(AsyncCollection.find_one, collections, documents)) == documents
 
     asyncio.run(send_bursts())
 
@@ -299,7 +316,8 @@ GROUPS: dict[str, Callable[[System, Collection], None]] = {
     "text": functools.partial(time_large_documents, kind="Document of 1 MB, text", count=20, size_bytes=10**6),
     "random": functools.partial(time_large_documents, kind="Document of 15 MB, random", count=3, size_bytes=15 * 10**6),
     **{size.replace(" ", ""): functools.partial(time_database, size=size) for size in DOCUMENT_COUNTS},
-    "burst": functools.partial(time_connections, count=500),
+    "orders": functools.partial(time_orders, first_results={}),
+    "burst": functools.partial(time_connections, count=POOL_SIZE),
     "connections": functools.partial(time_connections, count=CONNECTION_COUNT),
 }
 

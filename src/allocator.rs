@@ -1,151 +1,87 @@
-//! The process's memory allocator: mimalloc, behind a cache of each worker thread's most recently freed blocks.
+//! The process's memory allocator: jemalloc, and the thread that exchanges its pages with the kernel.
 //!
-//! mimalloc reuses a freed block only after the other free blocks of its page, which in a large heap have long left the
-//! CPU cache. The thread cache returns the block that was freed last. See `journal/main-job-speed.md`.
-//!
-//! # Invariants
-//! - Every thread allocates a layout that has a size class with that class's layout, so any thread may cache the block.
-//! - The first word of a cached block points to the next block of its list.
+//! A worker should wait neither for `madvise` nor for a page fault, which for a huge page takes up to 10 ms on a virtual
+//! machine. So only the `memory` thread purges free pages, and it keeps a resident reserve from which they grow. See
+//! `journal/resident-memory.md`.
 
-#![allow(unsafe_code)]
+mod arena;
+mod buffers;
+mod pages;
 
-use mimalloc::MiMalloc;
-use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
-use std::ptr;
+use arena::{Arena, ArenaKind, ArenaUsage};
+use hearthdb_storage::HeapMeter;
 use std::time::Duration;
 
-#[global_allocator]
-static ALLOCATOR: CachingAllocator = CachingAllocator;
+pub use arena::{assign_private_arena, connect_shared_arenas_to_reserve};
 
-const BLOCK_ALIGNMENT: usize = 16;
-const MAX_CACHED_BLOCK_BYTES: usize = 4096;
-/// With 28 size classes, a thread caches at most 1.6 MiB.
-const MAX_LIST_LENGTH: u32 = 64;
+/// The budget of a command that is not a node. It is large because of `bench`, whose page faults would count as latency.
+pub const COMMAND_BUDGET_BYTES: usize = 4 << 30;
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Large buffers come in bursts, and their arena is purged above this percentage of the budget.
+const BUFFER_PURGE_PERCENT: usize = 110;
+/// The other arenas soon reuse their free pages, and a purge splits their huge pages. A store whose caches fill the budget
+/// must therefore stay below this percentage, plus `FIXED_OVERHEAD_BYTES`.
+const PURGE_PERCENT: usize = 120;
+const FIXED_OVERHEAD_BYTES: usize = 128 << 20;
+/// If it does not, this many checks between purges bound their cost, up to `URGENT_PURGE_PERCENT`.
+const MIN_CHECKS_PER_PURGE: u32 = 400;
+const URGENT_PURGE_PERCENT: usize = 128;
+/// A purge must free this part of the budget. More frequent purges would only cause page faults.
+const MIN_PURGE_DIVISOR: usize = 16;
+/// Within the budget, free pages go back to the page cache once they have exceeded the used ones for this many checks.
+const MAX_SURPLUS_CHECK_COUNT: u32 = 1200;
+/// The reserve is at most this part of the allocated bytes, so that an idle node has none.
+const RESERVE_DIVISOR: usize = 2;
 
-struct FreeList {
-    first_block: Cell<*mut u8>,
-    /// How many more blocks the list accepts.
-    remaining_capacity: Cell<u32>,
+struct PurgePolicy {
+    budget_bytes: usize,
+    surplus_check_count: u32,
+    /// Since the last purge of all arenas.
+    check_count: u32,
 }
 
-thread_local! {
-    /// Indexed by block size in units of `BLOCK_ALIGNMENT`. It has no destructor, so using it never allocates.
-    static FREE_LISTS: [FreeList; MAX_CACHED_BLOCK_BYTES / BLOCK_ALIGNMENT + 1] = const {
-        [const { FreeList { first_block: Cell::new(ptr::null_mut()), remaining_capacity: Cell::new(0) } }; _]
-    };
-}
-
-/// Rounds a small `layout` up to one of four sizes per power of two, as mimalloc does.
-#[inline]
-fn find_size_class(layout: Layout) -> Option<Layout> {
-    if layout.size() > MAX_CACHED_BLOCK_BYTES || layout.align() > BLOCK_ALIGNMENT {
-        return None;
+impl PurgePolicy {
+    fn new(budget_bytes: usize) -> Self {
+        Self { budget_bytes, surplus_check_count: 0, check_count: MIN_CHECKS_PER_PURGE }
     }
-    let step_mask = (layout.size().next_power_of_two() / 8).max(BLOCK_ALIGNMENT) - 1;
-    Layout::from_size_align((layout.size() + step_mask) & !step_mask, BLOCK_ALIGNMENT).ok()
-}
 
-struct CachingAllocator;
-
-// SAFETY: Every block comes from mimalloc with at least the requested size and alignment, and is owned by either one
-// caller or one free list. Sizes are nonzero, so a block with a size class has room for an aligned pointer.
-unsafe impl GlobalAlloc for CachingAllocator {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: See the implementation's comment.
-        unsafe {
-            let Some(class) = find_size_class(layout) else { return MiMalloc.alloc(layout) };
-            FREE_LISTS.with(|lists| {
-                let list = &lists[class.size() / BLOCK_ALIGNMENT];
-                if list.first_block.get().is_null() {
-                    return MiMalloc.alloc(class);
-                }
-                list.remaining_capacity.update(|capacity| capacity + 1);
-                list.first_block.replace(list.first_block.get().cast::<*mut u8>().read())
-            })
+    /// Returns the arenas to purge. Called once per `CHECK_INTERVAL`.
+    fn select_arenas<'a>(&mut self, resident_bytes: usize, usages: &'a [ArenaUsage]) -> Vec<&'a ArenaUsage> {
+        let sum_surplus_bytes = |usages: &[&ArenaUsage]| usages.iter().map(|usage| usage.free_bytes).sum::<usize>();
+        let exceeds_percent = |size_bytes: usize, percent: usize| size_bytes / percent > self.budget_bytes / 100;
+        let (buffers, others): (Vec<_>, Vec<_>) = usages.iter().partition(|usage| usage.kind == ArenaKind::Buffers);
+        let (buffer_bytes, other_bytes) = (sum_surplus_bytes(&buffers), sum_surplus_bytes(&others));
+        let has_surplus = buffer_bytes + other_bytes > usages.iter().map(|usage| usage.used_bytes).sum();
+        self.surplus_check_count = if has_surplus { self.surplus_check_count + 1 } else { 0 };
+        self.check_count = self.check_count.saturating_add(1);
+        let min_purge_bytes = self.budget_bytes / MIN_PURGE_DIVISOR;
+        let percent = if self.check_count < MIN_CHECKS_PER_PURGE { URGENT_PURGE_PERCENT } else { PURGE_PERCENT };
+        let is_over_limit =
+            exceeds_percent(resident_bytes.saturating_sub(buffer_bytes + FIXED_OVERHEAD_BYTES), percent);
+        if (is_over_limit && other_bytes >= min_purge_bytes) || self.surplus_check_count >= MAX_SURPLUS_CHECK_COUNT {
+            (self.check_count, self.surplus_check_count) = (0, 0);
+            return [buffers, others].concat();
         }
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: See the implementation's comment.
-        unsafe {
-            let Some(class) = find_size_class(layout) else { return MiMalloc.dealloc(block, layout) };
-            FREE_LISTS.with(|lists| {
-                let list = &lists[class.size() / BLOCK_ALIGNMENT];
-                if list.remaining_capacity.get() == 0 {
-                    return MiMalloc.dealloc(block, class);
-                }
-                list.remaining_capacity.update(|capacity| capacity - 1);
-                block.cast::<*mut u8>().write(list.first_block.replace(block));
-            });
-        }
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: See the implementation's comment.
-        unsafe { MiMalloc.alloc_zeroed(find_size_class(layout).unwrap_or(layout)) }
-    }
-
-    #[inline]
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        // SAFETY: The caller guarantees that `new_size` forms a valid layout, and that `block` has `layout`.
-        unsafe {
-            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
-            match (find_size_class(layout), find_size_class(new_layout)) {
-                (None, None) => MiMalloc.realloc(block, layout, new_size),
-                (class, new_class) if class == new_class => block,
-                _ => {
-                    let new_block = self.alloc(new_layout);
-                    if !new_block.is_null() {
-                        ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
-                        self.dealloc(block, layout);
-                    }
-                    new_block
-                }
-            }
-        }
+        let should_purge = exceeds_percent(resident_bytes, BUFFER_PURGE_PERCENT) && buffer_bytes >= min_purge_bytes;
+        if should_purge { buffers } else { Vec::new() }
     }
 }
 
-/// Call this once, and only on a thread that runs until the process ends, because its cached blocks are never freed.
-pub fn enable_thread_cache() {
-    FREE_LISTS.with(|lists| lists.iter().for_each(|list| list.remaining_capacity.set(MAX_LIST_LENGTH)));
-}
-
-/// `mi_option_purge_delay` in `mimalloc.h`, for which the bindings have no constant.
-const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-/// With the default of 1 s, the buffers that one checkpoint frees go back to the kernel, and worker threads then fault
-/// them in again. See `journal/event-loop.md`.
-const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
-
-/// Call this before any thread starts. The environment variable `MIMALLOC_PURGE_DELAY` takes precedence.
-#[allow(unsafe_code)]
-pub fn configure_allocator() {
-    // SAFETY: The function checks the option's range, and no other thread reads the options yet.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
-}
-
-const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Starts a thread that returns freed memory to the kernel early whenever the process exceeds `budget_bytes`.
-///
-/// mimalloc reuses little freed memory across size classes, so within `PURGE_DELAY_MS` a store would grow to the sum of
-/// the peaks of all classes: more than twice its live bytes. See `journal/resident-memory.md`.
-pub fn limit_resident_memory(budget_bytes: usize) {
+/// Starts the `memory` thread, which also updates `meter`. Every command calls this once.
+pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
+    let mut policy = PurgePolicy::new(budget_bytes);
     let check_periodically = move || {
-        let mut threshold_bytes = budget_bytes;
-        while let Some(resident_bytes) = hearthdb_runtime::read_resident_bytes() {
-            if resident_bytes > threshold_bytes {
-                // SAFETY: Any thread may call it. It releases the free pages of the whole process.
-                unsafe { libmimalloc_sys::mi_collect(true) }
-                threshold_bytes = hearthdb_runtime::read_resident_bytes().unwrap_or(0) + budget_bytes / 16;
+        let allocated_gauge = metrics::gauge!("hearthdb_process_allocated_bytes");
+        loop {
+            let (allocated_bytes, usages) = Arena::read_usages();
+            meter.set_allocated_bytes(allocated_bytes);
+            allocated_gauge.set(allocated_bytes as f64);
+            let resident_bytes = hearthdb_runtime::read_resident_bytes().unwrap_or(usize::MAX);
+            for usage in policy.select_arenas(resident_bytes, &usages) {
+                usage.arena.purge_free_pages();
             }
-            // While live memory exceeds the budget, purging at every check would only cause page faults.
-            threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(budget_bytes);
-            std::thread::sleep(RESIDENT_CHECK_INTERVAL);
+            pages::fill_reserve(allocated_bytes / RESERVE_DIVISOR);
+            std::thread::sleep(CHECK_INTERVAL);
         }
     };
     std::thread::Builder::new().name("memory".to_owned()).spawn(check_periodically).expect("cannot start a thread");
@@ -154,50 +90,76 @@ pub fn limit_resident_memory(budget_bytes: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::hint::black_box;
 
-    #[test]
-    fn round_every_small_size_up_to_a_stable_class() {
-        for size in 1..=MAX_CACHED_BLOCK_BYTES {
-            let class = find_size_class(Layout::from_size_align(size, 1).unwrap()).unwrap();
-            assert!((size..size + size / 4 + BLOCK_ALIGNMENT).contains(&class.size()), "size={size}");
-            assert_eq!(find_size_class(class), Some(class));
-        }
-        assert_eq!(find_size_class(Layout::from_size_align(MAX_CACHED_BLOCK_BYTES + 1, 1).unwrap()), None);
-        assert_eq!(find_size_class(Layout::from_size_align(64, 64).unwrap()), None);
-    }
+    const MIB: usize = 1 << 20;
 
-    #[test]
-    fn return_freed_memory_above_the_budget() {
-        const PEAK_BYTES: usize = 256 << 20;
-        configure_allocator();
-        let read_resident_bytes = || hearthdb_runtime::read_resident_bytes().unwrap();
-        let budget_bytes = read_resident_bytes() + PEAK_BYTES / 2;
-        drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; PEAK_BYTES >> 20]));
-        assert!(read_resident_bytes() > budget_bytes);
-        limit_resident_memory(budget_bytes);
-        // Without the limit, the memory would stay for `PURGE_DELAY_MS`, which is three times this timeout.
-        let is_released = (0..400).any(|_| {
-            std::thread::sleep(RESIDENT_CHECK_INTERVAL);
-            read_resident_bytes() < budget_bytes
-        });
-        assert!(is_released, "resident_bytes={} budget_bytes={budget_bytes}", read_resident_bytes());
-    }
-
-    #[test]
-    fn reuse_the_last_freed_block_and_preserve_resized_contents() {
-        let run_checks = || {
-            enable_thread_cache();
-            let get_address = |buffer: Vec<u8>| std::hint::black_box(buffer.as_ptr()).addr();
-            assert_eq!(get_address(vec![1; 1000]), get_address(vec![2; 1010]));
-
-            let mut buffers = vec![Vec::new(); 200];
-            for step in 0..20_000 {
-                let (index, length) = (step % buffers.len(), step * 7919 % 5003);
-                buffers[index].resize(length, index as u8);
-                buffers[index].shrink_to_fit();
-                assert_eq!(buffers[index], vec![index as u8; length]);
-            }
+    /// Returns the kinds of the arenas to purge, given the used and free MiB of a worker's arena and of the buffers'.
+    fn select_kinds(policy: &mut PurgePolicy, sizes_mib: [(usize, usize); 2]) -> Vec<ArenaKind> {
+        let build_usage = |(kind, (used_mib, free_mib)): (_, (usize, usize))| ArenaUsage {
+            arena: Arena::default(),
+            kind,
+            used_bytes: used_mib * MIB,
+            free_bytes: free_mib * MIB,
         };
-        std::thread::spawn(run_checks).join().unwrap();
+        let usages =
+            Vec::from_iter([ArenaKind::Private, ArenaKind::Buffers].into_iter().zip(sizes_mib).map(build_usage));
+        let resident_bytes = usages.iter().map(|usage| usage.used_bytes + usage.free_bytes).sum();
+        policy.select_arenas(resident_bytes, &usages).iter().map(|usage| usage.kind).collect()
+    }
+
+    #[test]
+    fn purge_buffers_first_and_other_arenas_rarely() {
+        let policy = &mut PurgePolicy::new(1600 * MIB);
+        assert_eq!(select_kinds(policy, [(1000, 400), (0, 350)]), []);
+        assert_eq!(select_kinds(policy, [(1600, 400), (0, 350)]), [ArenaKind::Buffers]);
+        assert_eq!(select_kinds(policy, [(3000, 90), (0, 60)]), []);
+        assert_eq!(select_kinds(policy, [(1600, 500), (0, 0)]).len(), 2);
+        let check_count = (1..).find(|_| !select_kinds(policy, [(1600, 500), (0, 0)]).is_empty());
+        assert_eq!(check_count, Some(MIN_CHECKS_PER_PURGE));
+        assert_eq!(select_kinds(policy, [(1600, 600), (0, 0)]).len(), 2);
+    }
+
+    #[test]
+    fn purge_a_lasting_surplus_within_the_budget() {
+        let count_checks = |free_mib| {
+            let mut policy = PurgePolicy::new(1600 * MIB);
+            (1..2000).find(|_| !select_kinds(&mut policy, [(100, free_mib), (0, 0)]).is_empty())
+        };
+        assert_eq!([count_checks(100), count_checks(101)], [None, Some(MAX_SURPLUS_CHECK_COUNT)]);
+    }
+
+    /// Takes a third of the time after which a surplus would be purged anyway.
+    fn wait_until(condition: impl Fn() -> bool) -> bool {
+        (0..MAX_SURPLUS_CHECK_COUNT / 3).any(|_| {
+            std::thread::sleep(CHECK_INTERVAL);
+            condition()
+        })
+    }
+
+    #[test]
+    fn return_freed_memory_but_keep_a_reserve() {
+        const PEAK_BYTES: usize = 384 * MIB;
+        let read_resident_bytes = || hearthdb_runtime::read_resident_bytes().unwrap();
+        assign_private_arena();
+        let _retained = black_box(vec![1_u8; 64 * MIB]);
+        let max_bytes = read_resident_bytes() + PEAK_BYTES / 2;
+        drop(black_box([1 << 10, 16 * MIB].map(|size| vec![vec![1_u8; size]; PEAK_BYTES / 2 / size])));
+        assert!(read_resident_bytes() > max_bytes + PEAK_BYTES / 4);
+        limit_resident_memory(PEAK_BYTES / 8, HeapMeter::default());
+        assert!(wait_until(|| read_resident_bytes() < max_bytes), "resident_bytes={}", read_resident_bytes());
+
+        assert!(wait_until(|| pages::count_reserved_chunks() == 8));
+        let grow_new_arena = || {
+            assign_private_arena();
+            let mut buffers = Vec::new();
+            // The arena's first steps are smaller than a chunk.
+            while buffers.len() < 40_000 && pages::count_reserved_chunks() == 8 {
+                buffers.push(black_box(vec![0_u8; 1 << 10]));
+            }
+            assert!(buffers.len() < 40_000 && buffers.iter().flatten().all(|byte| *byte == 0));
+        };
+        std::thread::spawn(grow_new_arena).join().unwrap();
+        assert!(wait_until(|| pages::count_reserved_chunks() == 8));
     }
 }

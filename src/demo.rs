@@ -77,7 +77,10 @@ async fn measure_cluster(launcher: &mut Child, directory: &Path, args: &DemoArgs
     println!("Creating {databases} users' databases of 4 MB in each region.");
     run_in_each_region(directory, move |region_index, common| {
         let first_index = (region_index * databases) as u32;
-        load_databases(common, &LoadArguments { databases, first_index, connections: 10, ..get_default_arguments() })
+        load_databases(
+            common,
+            &LoadArguments { databases, first_index, connections: Some(10), ..get_default_arguments() },
+        )
     })
     .await?;
 

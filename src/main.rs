@@ -51,8 +51,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::configure_allocator();
-    let result = match Cli::parse().command {
+    let command = Cli::parse().command;
+    if !matches!(command, Command::Front(_) | Command::Store(_) | Command::Catalog(_)) {
+        allocator::connect_shared_arenas_to_reserve();
+        allocator::limit_resident_memory(allocator::COMMAND_BUDGET_BYTES, Default::default());
+    }
+    let result = match command {
         Command::Demo(args) => run_async(demo::run_demo(args)),
         Command::Bench(args) => hearthdb_bench::run_bench(&args),
         Command::Cluster(command) => run_async(cluster::run_command(command)),

@@ -1,6 +1,10 @@
 //! The `front`, `store` and `catalog` commands, which run one node in this process.
 
-use crate::config::{ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, require_value};
+use crate::allocator::limit_resident_memory;
+use crate::config::{
+    ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, list_memory_defaults, read_available_bytes,
+    require_value,
+};
 use crate::workers::{create_front_factory, create_store_factory};
 use anyhow::ensure;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
@@ -104,7 +108,7 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     }
     let lost_nodes = args.recovery.lost_nodes.clone();
     let source = args.into_source();
-    let config = source.load_config()?;
+    let config = source.load_config_with_defaults(&list_memory_defaults(role, read_available_bytes()?))?;
     install_logging(&config);
     hearthdb_runtime::install_metrics_recorder();
     let (options, factory) = prepare_node(&config, role, lost_nodes).map_err(|error| source.locate_error(error))?;
@@ -114,6 +118,7 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
         region = options.descriptor.region,
         listen = %options.listen_address,
         threads = options.worker_count,
+        memory_budget_bytes = (role != NodeRole::Front).then_some(config.storage.memory_budget_bytes),
         "starting"
     );
     crate::run_async(async { Node::bind_ports(options)?.run_workers(factory, listen_for_shutdown_signal()?).await })
@@ -145,6 +150,11 @@ fn prepare_node(
     if let Some(cpus) = &config.cpus {
         cpus.set_affinity().map_err(|error| KeyError::new("cpus", error))?;
     }
+    let budget_bytes = match role {
+        NodeRole::Front => config.front.max_request_memory_bytes.saturating_add(config.front.max_reply_memory_bytes),
+        NodeRole::Store | NodeRole::Catalog => config.storage.memory_budget_bytes,
+    };
+    limit_resident_memory(budget_bytes, config.storage.heap_meter.clone());
     let membership = config.build_membership(role)?;
     let options = build_options(config, &membership)?;
     let factory = match role {

@@ -1,6 +1,6 @@
 //! Builds the state machine of each role from the configuration.
 
-use crate::allocator::enable_thread_cache;
+use crate::allocator::assign_private_arena;
 use crate::config::{KeyError, Membership, NodeConfig, require_value};
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_front::{FrontSettings, FrontWorker, SharedState, derive_verifier};
@@ -18,7 +18,7 @@ pub fn create_front_factory(config: &NodeConfig, Membership { node, region, topo
     let (limits, options) = (config.limits.clone(), config.front.clone());
     let shared = SharedState::new(FrontSettings { node_name: node.name, region, topology, limits, options });
     Arc::new(move |context| {
-        enable_thread_cache();
+        assign_private_arena();
         Ok(Box::new(FrontWorker::new(shared.clone(), context)))
     })
 }
@@ -45,10 +45,9 @@ pub fn create_store_factory(
         log: config.raft_log.clone(),
         lost_nodes,
     };
-    crate::allocator::limit_resident_memory(config.storage.memory_budget_bytes);
     let file_system = Arc::new(DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?);
     Ok(Arc::new(move |context| {
-        enable_thread_cache();
+        assign_private_arena();
         Ok(Box::new(StoreWorker::open(settings.clone(), file_system.clone(), context)?))
     }))
 }

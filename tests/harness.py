@@ -126,7 +126,11 @@ class Cluster:
         self.directory = directory
         self.regions = tuple(regions)
         self.log_path = directory.with_suffix(".log")
-        self._arguments = ["--dir", directory, "--regions", ",".join(regions), *arguments]
+        # These defaults depend on the machine. A later `--set` takes precedence.
+        defaults = ["--set", f"storage.memory_budget_bytes={2 << 30}"]
+        if "--store-threads" not in arguments:
+            defaults += ["--store-threads", "1"]
+        self._arguments = ["--dir", directory, "--regions", ",".join(regions), *defaults, *arguments]
         self._environment = {**os.environ, **environment}
         self._launcher: subprocess.Popen[bytes] | None = None
         self._clients: list[Client] = []

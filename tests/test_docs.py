@@ -126,7 +126,7 @@ def test_accept_documented_flags(page: str) -> None:
 
 
 def test_define_documented_metrics() -> None:
-    sources = read_sources("crates/*/src/**/*.rs")
+    sources = read_sources("crates/*/src/**/*.rs") + read_sources("src/**/*.rs")
     names = re.findall(r"`([a-z]+(?:_[a-z]+)+)[`{]", PAGES["docs/monitoring.md"].partition("## Metrics")[2])
     assert names
     assert [name for name in names if f'"hearthdb_{name}"' not in sources] == []

@@ -20,7 +20,7 @@ from control import (
     wait_for_moves,
 )
 from counter_writers import increment_counter, read_counter, run_counter_writers
-from harness import REGIONS, Client, Cluster, generate_name, wait_until
+from harness import REGIONS, Client, Cluster, generate_name, run_cluster, wait_until
 from loops import run_loops
 
 FIRST_REGION, SECOND_REGION, THIRD_REGION = REGIONS
@@ -177,6 +177,40 @@ def test_write_pause_is_bounded_when_a_leader_fails(private_cluster: Cluster, fa
     with ThreadPoolExecutor(len(names)) as executor:
         list(executor.map(clients[0].drop_database, names))
     wait_until(lambda: sum_data_bytes(clients[0]) < PAYLOAD_BYTES / 2, "no copy is left")
+
+
+def test_keep_moves_that_a_killed_store_has_missed() -> None:
+    """A store dies during a wave. It fetches the segments that it missed, and later serves them."""
+    with run_cluster(REGIONS[:2]) as cluster:
+        client = cluster.connect_client()
+        names = create_databases(client, 4)
+        entries = {
+            name: [{"_id": index, "text": random.Random(f"{name}{index}").randbytes(50_000)} for index in range(40)]
+            for name in names
+        }
+        for name in names:
+            client[name].entries.insert_many(entries[name])
+        cluster.wait_for_replicas(SECOND_REGION)
+        stores = [node.name for node in cluster.list_nodes("store", SECOND_REGION)]
+        movers = [build_mover(client, name, [SECOND_REGION, FIRST_REGION]) for name in names]
+        with run_counter_writers([client[name] for name in names]):
+            with run_loops(movers) as moves:
+                cluster.kill_nodes(stores[0])
+                moves.wait_for_calls(1)
+            assert client.admin.command("moveDatabases", names, toRegion=SECOND_REGION)["errors"] == []
+            cluster.restart_node(stores[0])
+            cluster.wait_for_replicas(SECOND_REGION)
+        assert cluster.sum_metric("hearthdb_store_fetched_segments_total", "store", SECOND_REGION) > 0
+        assert cluster.sum_metric("hearthdb_store_snapshots_installed_total", "store", SECOND_REGION) == 0
+        assert cluster.sum_metric("hearthdb_store_applied_bytes_total", "store", SECOND_REGION) < 8_000_000
+
+        # The first store takes over shards while each of the others is down.
+        for store in stores[1:]:
+            cluster.kill_nodes(store)
+            assert all(list(client[name].entries.find().sort("_id")) == entries[name] for name in names)
+            cluster.restart_node(store)
+            cluster.wait_for_replicas(SECOND_REGION)
+        assert cluster.sum_metric("hearthdb_store_damaged_replicas_total", "store", SECOND_REGION) == 0
 
 
 def test_move_to_unreachable_region_rolls_back(private_cluster: Cluster) -> None:

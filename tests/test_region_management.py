@@ -107,6 +107,18 @@ def test_five_replicas_survive_two_failures_and_shrink_to_three() -> None:
         wait_for_layout(cluster, lambda shards: {len(shard["replicas"]) for shard in shards} == {3}, "shards shrink")
 
 
+def test_region_grown_to_five_stores_survives_two_failures() -> None:
+    with run_region() as cluster, run_writers(create_databases(cluster)) as writers:
+        for _ in range(2):
+            add_store(cluster)
+        stores = list_stores(cluster)
+        wait_for_members(cluster, stores)
+        region = cluster.connect_client().admin.command("describeRegion", REGION)
+        assert [region[key] for key in ("replicaCount", "toleratedStoreFailures", "toleratedZoneFailures")] == [5, 2, 1]
+        cluster.kill_nodes(*stores[:2])
+        writers.wait_for_commits()
+
+
 def test_new_front_reaches_a_data_shard_while_the_placement_shard_is_down() -> None:
     with run_cluster(arguments=["--stores", 6, "--fronts", 1, "--set=placement.replica_count=3"]) as cluster:
         admin = cluster.connect_client().admin

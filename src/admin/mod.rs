@@ -4,6 +4,7 @@ mod bulk;
 mod databases;
 mod listing;
 mod operations;
+mod rebalance;
 mod regions;
 mod status;
 mod users;
@@ -71,6 +72,8 @@ pub enum AdminCommand {
     /// Change the replica count or the minimum shard count of a region
     #[command(alias = "configureRegion")]
     ConfigureRegion(Remote<regions::ConfigureArgs>),
+    /// Spread the databases of a region evenly over its shards, after it has gained stores or threads
+    RebalanceRegion(Remote<rebalance::RebalanceArgs>),
     /// Move all replicas off a store, so that it can be switched off
     #[command(alias = "decommissionStore")]
     DecommissionStore(Remote<regions::DecommissionArgs>),
@@ -113,6 +116,7 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::DescribeRegion(remote) => remote.run_with(status::print_region_status).await,
         AdminCommand::AddRegion(remote) => remote.run_with(regions::add_region).await,
         AdminCommand::ConfigureRegion(remote) => remote.run_with(regions::configure_region).await,
+        AdminCommand::RebalanceRegion(remote) => remote.run_with(rebalance::rebalance_region).await,
         AdminCommand::DecommissionStore(remote) => remote.run_with(regions::decommission_store).await,
         AdminCommand::ListContendedDatabases(remote) => remote.run_with(regions::print_contention).await,
         AdminCommand::ListTopDatabases(remote) => remote.run_with(operations::print_top_databases).await,

@@ -103,9 +103,15 @@ fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> 
         list_shards().count(),
         format_value(region.get("replicaCount"))
     ))?;
-    let fields = ["node", "zone", "state", "replicaCount", "leaderCount", "waitingFor"];
-    let stores = list_documents(region, "stores").map(|store| format_fields(store, &fields));
-    print_table(&["STORE", "ZONE", "STATE", "REPLICAS", "LEADERS", "WAITING FOR"], stores)?;
+    let [stores, zones] =
+        ["toleratedStoreFailures", "toleratedZoneFailures"].map(|field| format_value(region.get(field)));
+    print_line(format!("Further failures that every shard survives now: stores {stores}, or zones {zones}"))?;
+    let stores = list_documents(region, "stores").map(|store| {
+        let mut row = format_fields(store, &["node", "zone", "state", "replicaCount", "leaderCount"]);
+        row.extend([format_size(store, "lagBytes"), format_value(store.get("waitingFor"))]);
+        row
+    });
+    print_table(&["STORE", "ZONE", "STATE", "REPLICAS", "LEADERS", "LAG", "WAITING FOR"], stores)?;
     let shards = list_shards().filter(is_shown).map(|shard| {
         let replicas: Vec<_> = list_documents(shard, "replicas").map(format_replica).collect();
         let mut row = format_fields(shard, &["id", "leader", "requestsPerSecond"]);
@@ -117,5 +123,9 @@ fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> 
 
 fn format_replica(replica: &Document) -> String {
     let [node, state, lag] = ["node", "state", "lagEntries"].map(|field| format_value(replica.get(field)));
-    if state == "healthy" && lag == "0" { node } else { format!("{node} ({state}, {lag} entries behind)") }
+    if state == "healthy" && lag == "0" {
+        return node;
+    }
+    let suspension = if replica.get_bool("isSuspended").unwrap_or(false) { ", suspended" } else { "" };
+    format!("{node} ({state}{suspension}, {lag} entries or {} behind)", format_size(replica, "lagBytes"))
 }

@@ -3,7 +3,10 @@
 use super::StartArgs;
 use super::layout::{Layout, LocalNode, get_default_front_thread_count};
 use super::process::NodeProcess;
-use crate::config::{CatalogNodeEntry, ConfigSource, Override, RegionEntry, StoreEntry};
+use crate::config::{
+    CatalogNodeEntry, ConfigSource, Override, RegionEntry, StoreEntry, list_shared_memory_defaults,
+    read_available_bytes,
+};
 use anyhow::Context;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_runtime::DataDirectory;
@@ -137,7 +140,10 @@ impl ClusterFiles {
             Override::new("regions", regions.collect::<Vec<_>>()),
             Override::new("peer_addresses", &peer_addresses),
         ];
-        let source = ConfigSource { file: None, overrides: entries.into_iter().flatten().chain(set.clone()).collect() };
+        let all_roles = layout.nodes.iter().map(|node| node.role);
+        let mut overrides = list_shared_memory_defaults(node.role, all_roles, read_available_bytes()?);
+        overrides.extend(entries.into_iter().flatten().chain(set.clone()));
+        let source = ConfigSource { file: None, overrides };
         let path = dir.join(format!("config/{}.toml", node.name));
         fs::write(&path, source.load_table()?.to_string())
             .with_context(|| format!("cannot write {}", path.display()))?;

@@ -19,7 +19,8 @@ const DEFAULT_REGIONS: [&str; 3] = ["us-east", "eu-west", "ap-south"];
 const DEFAULT_STORE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
 const DEFAULT_FRONT_COUNT: NonZeroU8 = NonZeroU8::new(2).unwrap();
 const DEFAULT_ZONE_COUNT: NonZeroU8 = NonZeroU8::new(3).unwrap();
-const MAX_DEFAULT_FRONT_THREAD_COUNT: u8 = 2;
+/// More threads make smaller batches, and the nodes share the machine with each other and with their clients.
+const MAX_DEFAULT_THREAD_COUNT: u8 = 2;
 
 /// The options that are fixed when the cluster is created.
 #[derive(clap::Args, Default)]
@@ -36,7 +37,7 @@ pub struct ShapeArgs {
     /// Zones per region, assigned to the stores round-robin [default: 3]
     #[arg(long)]
     zones: Option<NonZeroU8>,
-    /// Worker threads per store [default: 1]
+    /// Worker threads per store, which a later start may raise [default: 2 if the cluster has 5 CPUs per store, or else 1]
     #[arg(long)]
     store_threads: Option<NonZeroU8>,
 }
@@ -69,8 +70,15 @@ pub struct LocalNode {
 
 /// Gives the `node_count` fronts of a region about half of the CPUs.
 pub fn get_default_front_thread_count(node_count: NonZeroU8) -> NonZeroU8 {
-    let thread_count = (get_cpu_count().get() / 2).div_ceil(node_count.get()).min(MAX_DEFAULT_FRONT_THREAD_COUNT);
+    let thread_count = (get_cpu_count().get() / 2).div_ceil(node_count.get()).min(MAX_DEFAULT_THREAD_COUNT);
     NonZeroU8::new(thread_count).unwrap_or(NonZeroU8::MIN)
+}
+
+/// Gives the `node_count` stores of all regions up to two fifths of the CPUs, so that every worker has its own and some
+/// remain for logs and checkpoints.
+fn get_default_store_thread_count(cpu_count: NonZeroU8, node_count: usize) -> NonZeroU8 {
+    let thread_count = usize::from(cpu_count.get()) * 2 / 5 / node_count.max(1);
+    NonZeroU8::new(thread_count.min(MAX_DEFAULT_THREAD_COUNT.into()) as u8).unwrap_or(NonZeroU8::MIN)
 }
 
 impl Layout {
@@ -84,7 +92,9 @@ impl Layout {
             store_count,
             front_count: shape.fronts.unwrap_or(DEFAULT_FRONT_COUNT),
             zone_count: shape.zones.unwrap_or(DEFAULT_ZONE_COUNT),
-            store_thread_count: shape.store_threads.unwrap_or(NonZeroU8::MIN),
+            store_thread_count: shape.store_threads.unwrap_or_else(|| {
+                get_default_store_thread_count(get_cpu_count(), regions.len() * usize::from(store_count.get()))
+            }),
             regions: Vec::new(),
             nodes: Vec::new(),
         };
@@ -98,7 +108,7 @@ impl Layout {
 
     /// Reads the layout of an existing cluster, and checks that `shape` does not contradict it.
     pub fn load(path: &Path, shape: &ShapeArgs) -> anyhow::Result<Self> {
-        let layout: Self = serde_json::from_slice(&std::fs::read(path)?)?;
+        let mut layout: Self = serde_json::from_slice(&std::fs::read(path)?)?;
         let version = layout.format_version;
         ensure!(version == FORMAT_VERSION, "format_version is {version}, expected {FORMAT_VERSION}");
         // The regions that were added later may be omitted.
@@ -108,6 +118,8 @@ impl Layout {
         check_unchanged("stores", shape.stores, layout.store_count)?;
         check_unchanged("fronts", shape.fronts, layout.front_count)?;
         check_unchanged("zones", shape.zones, layout.zone_count)?;
+        // The shards of a thread cannot move to another one, so the count only grows.
+        layout.store_thread_count = layout.store_thread_count.max(shape.store_threads.unwrap_or(NonZeroU8::MIN));
         check_unchanged("store-threads", shape.store_threads, layout.store_thread_count)?;
         Ok(layout)
     }
@@ -194,6 +206,13 @@ mod tests {
             let nodes = create_layout(region_count, 3).unwrap().nodes.into_iter();
             let regions: Vec<_> = nodes.filter(|node| node.role == NodeRole::Catalog).map(|node| node.region).collect();
             assert_eq!(regions.join(" "), expected);
+        }
+    }
+
+    #[test]
+    fn derive_store_threads_from_the_cpus() {
+        for (cpu_count, node_count, expected) in [(2, 3, 1), (14, 3, 1), (15, 3, 2), (16, 9, 1), (255, 3, 2)] {
+            assert_eq!(get_default_store_thread_count(NonZeroU8::new(cpu_count).unwrap(), node_count).get(), expected);
         }
     }
 

@@ -3,12 +3,14 @@
 mod cpu_list;
 #[cfg(test)]
 mod fuzz_tests;
+mod memory;
 mod source;
 #[cfg(test)]
 mod tests;
 mod topology;
 
 pub use cpu_list::{CpuList, parse_range};
+pub use memory::{list_memory_defaults, list_shared_memory_defaults, read_available_bytes};
 pub use source::{ConfigError, ConfigSource, KeyError, Override};
 pub use topology::{CatalogNodeEntry, Membership, RegionEntry, StoreEntry, parse_name};
 

@@ -6,6 +6,7 @@ use serde::Serialize;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use toml::map::Entry;
 use toml::{Table, Value};
 
 /// A mistake in the value of one key. `ConfigSource::locate_error` adds where the key was set.
@@ -41,7 +42,8 @@ impl Override {
         Some(Self { key: key.to_owned(), value: Value::try_from(value).ok()? })
     }
 
-    fn insert_into(&self, mut table: &mut Table) -> Result<(), KeyError> {
+    /// Returns the entry of `table` that this would set.
+    fn find_entry<'t>(&self, mut table: &'t mut Table) -> Result<Entry<'t, String, Value>, KeyError> {
         let mut key = self.key.as_str();
         while let Some((table_name, remainder)) = key.split_once('.') {
             let entry = table.entry(table_name).or_insert_with(|| Table::new().into());
@@ -49,8 +51,7 @@ impl Override {
                 entry.as_table_mut().ok_or_else(|| KeyError::new(&self.key, format!("{table_name} is not a table")))?;
             key = remainder;
         }
-        table.insert(key.to_owned(), self.value.clone());
-        Ok(())
+        Ok(table.entry(key))
     }
 }
 
@@ -72,14 +73,24 @@ pub struct ConfigSource {
 
 impl ConfigSource {
     pub fn load_config(&self) -> Result<NodeConfig, ConfigError> {
-        serde_path_to_error::deserialize(self.load_table()?)
+        self.load_config_with_defaults(&[])
+    }
+
+    /// `defaults` apply to the keys that neither the file nor an override sets.
+    pub fn load_config_with_defaults(&self, defaults: &[Override]) -> Result<NodeConfig, ConfigError> {
+        let mut table = self.load_table()?;
+        for default in defaults {
+            default.find_entry(&mut table).map_err(|error| self.locate_error(error))?.or_insert(default.value.clone());
+        }
+        serde_path_to_error::deserialize(table)
             .map_err(|error| self.locate_error(KeyError::new(&error.path().to_string(), error.inner().message())))
     }
 
     pub fn load_table(&self) -> Result<Table, ConfigError> {
         let mut table = self.file.as_deref().map(read_table).transpose()?.unwrap_or_default();
         for entry in &self.overrides {
-            entry.insert_into(&mut table).map_err(|error| self.locate_error(error))?;
+            let slot = entry.find_entry(&mut table).map_err(|error| self.locate_error(error))?;
+            slot.or_insert_with(|| entry.value.clone()).clone_from(&entry.value);
         }
         Ok(table)
     }

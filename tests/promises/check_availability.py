@@ -50,7 +50,7 @@ class AvailabilityChecker:
         probes = (each for each in self._history.operations if each.kind == "write_probe" and each.database in moves)
         for operations in group_by(probes, lambda probe: probe.id % MAX_CLIENT_COUNT).values():
             database, region = operations[0].database, operations[0].region
-            move_requests = [step.request for step in moves[database] if step.action == "move"]
+            move_requests = [step.request for step in moves[database] if step.action in ("move", "move_shard")]
             start_s = None
             for request in (request for operation in operations for request in operation.requests):
                 start_s, end_s = request.start_s if start_s is None else start_s, request.end_s

@@ -38,22 +38,6 @@ def check_new_name(history: History, creation: Step, probe: Step, verdicts: Verd
         verdicts.add_duration(Promise.NEW_NAMES, 0 if request.code == OK else request.start_s - creation.request.end_s)
 
 
-def is_outcome_query(history: History, revocation: Step, probe: Step, steps: list[Step]) -> bool:
-    """Tells whether a user who can still log in repeats a commit that is known to have applied before `probe`.
-
-    The first attempt was sent within the limit, and either succeeded or had its write observed by another user.
-    """
-    if revocation.values.get("method") != "role" or probe.request.command != "commitTransaction":
-        return False
-    earlier = [step for step in steps if step.values.get("front") == probe.values.get("front")]
-    earlier = [step for step in earlier if step.request.end_s <= probe.request.start_s]
-    first = next((step.request for step in earlier if step.request.command == "commitTransaction"), None)
-    if first is None or is_due(history, revocation.request, first, REVOCATION_LIMIT_S):
-        return False
-    is_observed = any(step.action == "observe_commit" and step.values.get("n") == 1 for step in earlier)
-    return first.code == OK or (first.code in (NO_REPLY, 6) and is_observed)
-
-
 def check_credentials(history: History, verdicts: Verdicts) -> None:
     for steps in history.group_steps("credentials").values():
         actions = group_by(steps, lambda step: step.action)
@@ -62,8 +46,7 @@ def check_credentials(history: History, verdicts: Verdicts) -> None:
         for probe in actions["use_revoked"]:
             request, revocation = probe.request, actions["revoke"][0].request
             if request.code not in (NO_REPLY, NOT_SENT) and is_due(history, revocation, request, REVOCATION_LIMIT_S):
-                is_kept = request.code != OK or is_outcome_query(history, actions["revoke"][0], probe, steps)
-                verdicts.add_case(Promise.REVOCATION, is_kept, request.end_s, probe, "after", revocation)
+                verdicts.add_case(Promise.REVOCATION, request.code != OK, request.end_s, probe, "after", revocation)
 
 
 def check_names(history: History, verdicts: Verdicts) -> None:

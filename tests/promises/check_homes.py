@@ -19,7 +19,7 @@ def list_answers(operation: Operation) -> list[tuple[Request, str]]:
 
 
 def check_single_home(first_home: str, operations: list[Operation], steps: list[Step], verdicts: Verdicts) -> None:
-    """`steps` are the sequential `describe` and `move` commands for the database, if it moves."""
+    """`steps` are the sequential `describe`, `move` and `move_shard` commands for the database, if it moves."""
     homes = {1: first_home}
     reports = [step for step in steps if step.request.code == OK]
     for step in reports:
@@ -42,3 +42,17 @@ def check_single_home(first_home: str, operations: list[Operation], steps: list[
         verdicts.add_case(Promise.SINGLE_HOME, bool(epochs), request.end_s, *evidence)
         if epochs:
             heapq.heappush(lower_bounds, (request.end_s, epochs[0]))
+
+
+def check_shard_moves(steps: list[Step], verdicts: Verdicts) -> None:
+    """Checks that each epoch has one shard, and that an acknowledged `move_shard` reports its target as active."""
+    shards: dict[int, str] = {}
+    for step in steps:
+        if step.request.code != OK or "shard" not in step.values:
+            continue
+        epoch, shard = step.values["epoch"], step.values["shard"]
+        if shards.setdefault(epoch, shard) != shard:
+            verdicts.add_violation(Promise.SHARD_MOVES, step.request.end_s, step, "has the epoch of", shards[epoch])
+        if step.action == "move_shard":
+            is_complete = (shard, step.values["state"]) == (step.values["target"], "active")
+            verdicts.add_case(Promise.SHARD_MOVES, is_complete, step.request.end_s, step)

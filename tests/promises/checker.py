@@ -3,7 +3,7 @@
 from promises.check_availability import AvailabilityChecker
 from promises.check_control import check_credentials, check_names, check_schemas
 from promises.check_features import check_features
-from promises.check_homes import check_single_home
+from promises.check_homes import check_shard_moves, check_single_home
 from promises.check_isolation import IsolationChecker
 from promises.check_load import check_load
 from promises.check_loss import check_loss
@@ -37,6 +37,8 @@ def check_history(history: History) -> Verdicts:
             check_replies(operation, operation.id in committed_ids, verdicts)
         IsolationChecker(operations, committed_ids, state, verdicts).check_history()
         check_single_home(history.plan.homes[database], operations, moves.get(database, []), verdicts)
+    for steps in moves.values():
+        check_shard_moves(steps, verdicts)
     check_names(history, verdicts)
     check_credentials(history, verdicts)
     check_schemas(history, verdicts)

@@ -16,7 +16,10 @@ from promises.history import NO_REPLY, OK, Request, Step, Workload, append_recor
 from promises.recorder import Recording, capture_requests, connect_client
 
 REVOCATION_LIMIT_S = 10
-REPLY_FIELDS = ("region", "epoch", "state", "version", "n")
+REPLY_FIELDS = ("region", "epoch", "state", "shard", "version", "n")
+# The shards with lower indexes are a region's placement and directory shards.
+FIRST_DATA_SHARD_INDEX = 2
+SHARD_MOVES_PER_REGION_MOVE = 3
 
 
 def build_schema(level: int) -> Document:
@@ -53,7 +56,7 @@ class StepClient:
         with capture_requests(requests):
             reply = send() or {}
             values.update({name: reply[name] for name in REPLY_FIELDS if name in reply})
-        step = Step(self._workload, subject, action, region, requests[-1], values)
+        step = Step(self._workload, subject, action, region, requests[-1], values, requests[:-1])
         append_record(self._recording.directory, step)
         return step
 
@@ -67,6 +70,7 @@ class StepClient:
             yield step
             is_complete = True
         step.request = replace(requests[-1], start_s=step.request.start_s)
+        step.earlier_requests = requests[:-1]
         if not is_complete and step.request.code == OK:
             step.request.code = NO_REPLY
         append_record(self._recording.directory, step)
@@ -80,11 +84,24 @@ class ControlClient(StepClient):
             subject, action, region, lambda: self._clients[region].admin.command(command), **values
         )
 
-    def move_database(self, name: str, max_interval_s: float) -> None:
-        for _ in self._count_rounds(max_interval_s):
-            home = self._run_admin_command("describe", {"describeDatabase": name}).values.get("region")
-            target = self._random.choice([region for region in self._regions if region != home] or self._regions)
-            self._run_admin_command("move", {"moveDatabase": name, "toRegion": target}, target=target)
+    def move_database(self, name: str, max_interval_s: float, shard_move_count: int = 0) -> None:
+        """Moves `name` to another region after every `shard_move_count` moves between the shards of its region."""
+        for round_index in self._count_rounds(max_interval_s):
+            home = self._run_admin_command("describe", {"describeDatabase": name}).values
+            if round_index % (shard_move_count + 1) == 0:
+                regions = [region for region in self._regions if region != home.get("region")]
+                target = self._random.choice(regions or self._regions)
+                self._run_admin_command("move", {"moveDatabase": name, "toRegion": target}, target=target)
+            elif home and (shards := self._list_other_data_shards(home["region"], home["shard"])):
+                target = self._random.choice(shards)
+                self._run_admin_command("move_shard", {"moveDatabase": name, "toShard": target}, target=target)
+
+    def _list_other_data_shards(self, region: str, shard_id: str) -> list[str]:
+        """Returns no shards while `region` is unavailable."""
+        with capture_requests([]):
+            ids = [shard["id"] for shard in self._clients[region].admin.command("describeRegion", region)["shards"]]
+            return [each for each in ids if each != shard_id and int(each.partition("-")[2]) >= FIRST_DATA_SHARD_INDEX]
+        return []
 
     def cycle_names(self) -> None:
         """Creates, moves, drops and recreates names. A name is abandoned once a control command on it fails."""

@@ -34,6 +34,8 @@ Disruption = Callable[[Sequence[str]], contextlib.AbstractContextManager[None]]
 Scenario = tuple[FaultScope, Callable[[], None]]
 # Every run starts with these, which together exercise all promises.
 REQUIRED_FAULTS = ("kill_store", "cut_off_region", "stale_leader", "old_disk_quorum", "kill_catalog", "kill_cluster")
+# These run only if they are named, because they need a region of three stores in different zones.
+OPTIONAL_FAULTS = ("grow_region",)
 
 
 def is_node_ready(node: Node) -> bool:
@@ -41,6 +43,10 @@ def is_node_ready(node: Node) -> bool:
     with contextlib.suppress(OSError), opener.open(node.metrics_url.replace("/metrics", "/ready"), timeout=5):
         return True
     return False
+
+
+def get_store_states(region: Document) -> dict[str, str]:
+    return {store["node"]: store["state"] for store in region["stores"]}
 
 
 class FaultInjector:
@@ -74,6 +80,7 @@ class FaultInjector:
             "replace_all_stores": ("cluster", self._replace_all_stores),
             "rolling_restart": ("front", self._restart_gracefully),
             "replace_store": ("minority", self._replace_store),
+            "grow_region": ("minority", self._grow_region),
         }
         self._disruptions: dict[str, Disruption] = {
             "kill": self._kill_nodes,
@@ -94,7 +101,8 @@ class FaultInjector:
         """Runs each of `names`, or of the required faults, and then shuffled rounds until `duration_s` has passed."""
         deadline_s = time.monotonic() + duration_s
         order = random.Random(self._seed)
-        first_names, all_names = names or self._required_faults, names or list(self.scenarios)
+        first_names = names or self._required_faults
+        all_names = names or [name for name in self.scenarios if name not in OPTIONAL_FAULTS]
         pending = order.sample(first_names, len(first_names))
         self._wait_for_recovery()
         self._hold_state(5)
@@ -298,29 +306,50 @@ class FaultInjector:
             self._cluster.restart_node(name)
             self._wait_for_recovery()
 
-    def _replace_store(self, name: str | None = None, is_interrupted: bool = False) -> None:
-        if len(self._cluster.list_nodes()) == MAX_NODE_COUNT:
-            return
-        name = name or self._random.choice(self._list_stores())
-        self._fault.nodes.append(name)
+    def _add_store(self) -> str:
         store_count = len(self._cluster.list_nodes("store", self._region))
         command = [str(BINARY_PATH), "cluster", "add-store", self._region, "--dir", str(self._cluster.directory)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=RECOVERY_TIMEOUT_S)
-        added_name = self._cluster.list_nodes("store", self._region)[store_count].name
+        name = self._cluster.list_nodes("store", self._region)[store_count].name
+        self._wait_for_region(lambda region: name in get_store_states(region), f"{name} has joined")
+        return name
 
-        def get_states(region: Document) -> dict[str, str]:
-            return {store["node"]: store["state"] for store in region["stores"]}
-
-        self._wait_for_region(lambda region: added_name in get_states(region), f"{added_name} has joined")
+    def _remove_store(self, name: str, is_interrupted: bool = False) -> None:
         self._admins[self._region].command("decommissionStore", name, region=self._region)
         if is_interrupted:
             self._disrupt_randomly(self._list_stores(), [], duration_s=10)
         # `stores` is empty while the placement shard has no leader.
         self._wait_for_region(
-            lambda region: get_states(region).get(name) == "decommissioned", f"{name} is decommissioned"
+            lambda region: get_store_states(region).get(name) == "decommissioned", f"{name} is decommissioned"
         )
         self._cluster.kill_nodes(name)
         self._removed_stores.add(name)
+
+    def _replace_store(self, name: str | None = None, is_interrupted: bool = False) -> None:
+        if len(self._cluster.list_nodes()) == MAX_NODE_COUNT:
+            return
+        name = name or self._random.choice(self._list_stores())
+        self._fault.nodes.append(name)
+        self._add_store()
+        self._remove_store(name, is_interrupted)
+
+    def _grow_region(self) -> None:
+        """Adds two stores, disrupts two of the five as soon as the region claims to tolerate that, and shrinks it."""
+        stores = self._wait_for_region(lambda region: bool(region["stores"]), "the stores are listed")["stores"]
+        zones = [store["zone"] for store in stores if store["node"] not in self._removed_stores]
+        assert len(zones) == len(set(zones)) == 3, f"grow_region needs three stores in different zones, not {zones}"
+        if len(self._cluster.list_nodes()) + 2 > MAX_NODE_COUNT:
+            return
+        added_names = [self._add_store(), self._add_store()]
+        self._wait_for_region(lambda region: region["toleratedStoreFailures"] == 2, "two failures are tolerated")
+        disruption = self._random.choice(list(self._disruptions.values()))
+        self._disrupt_targets(disruption, lambda: self._random.sample(self._list_stores(), 2), 5)
+        self._wait_for_recovery()
+        for name in added_names:
+            self._remove_store(name)
+        self._wait_for_region(
+            lambda region: (region["replicaCount"], region["toleratedStoreFailures"]) == (3, 1), "3 replicas remain"
+        )
 
     def _replace_all_stores(self) -> None:
         """Restarts the cluster, and adds a store, when no store that the configuration lists for the region is left."""

@@ -102,7 +102,11 @@ class FinalState:
 
 @dataclass
 class Step:
-    """A control command, or a probe of its effect. `subject` names the database, user or schema."""
+    """A control command, or a probe of its effect. `subject` names the database, user or schema.
+
+    `request` is the last request, on which verdicts rest. `earlier_requests` has the others, such as the attempts that
+    the driver retried.
+    """
 
     workload: Workload
     subject: str
@@ -110,6 +114,7 @@ class Step:
     region: str
     request: Request
     values: dict[str, Any] = field(default_factory=dict)
+    earlier_requests: list[Request] = field(default_factory=list)
 
 
 FaultScope = Literal["minority", "front", "quorum", "cut_off", "catalog", "cluster", "external"]
@@ -233,6 +238,7 @@ def read_records(directory: Path, record_type: type[T]) -> Iterator[T]:
                 fields["requests"] = [Request(**request) for request in fields["requests"]]
             elif record_type is Step:
                 fields["request"] = Request(**fields["request"])
+                fields["earlier_requests"] = [Request(**request) for request in fields.get("earlier_requests", [])]
             yield record_type(**fields)
 
 

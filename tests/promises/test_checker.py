@@ -1,10 +1,12 @@
 """The checker finds each anomaly in a small constructed record, and accepts the nearest correct record."""
 
+from pathlib import Path
 from typing import Any
 
 import pytest
 
 from promises.checker import check_history
+from promises.control_clients import StepClient
 from promises.history import (
     NO_REPLY,
     OK,
@@ -18,7 +20,9 @@ from promises.history import (
     Stall,
     Statement,
     Step,
+    read_records,
 )
+from promises.recorder import LISTENER, Recording
 from promises.stalls import StallIndex
 from promises.verdicts import LOSS_PROMISES, Promise
 
@@ -224,9 +228,28 @@ def test_check_home_during_move(answers: dict[int, str], expected: set[str]) -> 
     assert find_violations(before, move, after, *reads, is_moving=True) == expected
 
 
-def test_subtract_only_measured_stalls_from_write_pause() -> None:
+@pytest.mark.parametrize(
+    ("reply", "later_shard", "expected"),
+    [
+        ({}, "1-3", set()),
+        ({}, "1-2", {"SHARD_MOVES"}),
+        ({"epoch": 1}, "1-3", {"SHARD_MOVES"}),
+        ({"shard": "1-4"}, "1-4", {"SHARD_MOVES"}),
+        ({"state": "moving"}, "1-3", {"SHARD_MOVES"}),
+    ],
+)
+def test_check_move_between_shards(reply: dict[str, Any], later_shard: str, expected: set[str]) -> None:
+    before = build_step("moves", "describe", 2, region="east", epoch=1, shard="1-2")
+    move = build_step("moves", "move_shard", 3, region="east", target="1-3", **{"epoch": 2, "shard": "1-3", **reply})
+    after = build_step("moves", "describe", 4, region="east", epoch=2, shard=later_shard)
+    read = build_command(1, build_read(), Request("find", 0, 1))
+    assert find_violations(before, move, after, read, is_moving=True) == expected
+
+
+@pytest.mark.parametrize("action", ["move", "move_shard"])
+def test_subtract_only_measured_stalls_from_write_pause(action: str) -> None:
     records = (
-        build_step("moves", "move", 4, region="west", epoch=2),
+        build_step("moves", action, 4, region="west", epoch=2),
         build_command(1, build_append("x"), Request("update", 2, 3, 133), kind="write_probe"),
         build_command(1_001, build_append("x"), Request("update", 3, 5.5), kind="write_probe"),
         build_state(x=[1_001]),
@@ -254,27 +277,23 @@ def test_check_credential_limit(command: str, probe: str, code: int, limit_s: fl
     assert check_probe(0.1) == {promise}
 
 
-@pytest.mark.parametrize(
-    ("method", "first_code", "observed_count", "expected"),
-    [
-        ("role", OK, None, set()),
-        ("role", 13, None, {"REVOCATION"}),
-        ("role", 13, 1, {"REVOCATION"}),
-        ("role", 6, 1, set()),
-        ("role", 6, 0, {"REVOCATION"}),
-        ("role", NO_REPLY, None, {"REVOCATION"}),
-        ("drop", OK, None, {"REVOCATION"}),
-    ],
-)
-def test_check_commit_repeated_after_revocation(
-    method: str, first_code: int, observed_count: int | None, expected: set[str]
-) -> None:
-    commits = [build_step("credentials", "use_revoked", 2, first_code), build_step("credentials", "use_revoked", 12)]
-    for commit in commits:
-        commit.request.command = "commitTransaction"
-    revocation = build_step("credentials", "revoke", 1, method=method)
-    observation = build_step("credentials", "observe_commit", 11, n=observed_count)
-    assert find_violations(build_fault("front"), revocation, observation, *commits) == expected
+@pytest.mark.parametrize("first_code", [OK, NO_REPLY, 6, 13])
+@pytest.mark.parametrize(("last_code", "expected"), [(OK, {"REVOCATION"}), (13, set())])
+def test_check_commit_repeated_after_role_removal(first_code: int, last_code: int, expected: set[str]) -> None:
+    first = build_step("credentials", "use_revoked", 2, first_code)
+    last = build_step("credentials", "use_revoked", 12, last_code)
+    first.request.command = last.request.command = "commitTransaction"
+    revocation = build_step("credentials", "revoke", 1, method="role")
+    observation = build_step("credentials", "observe_commit", 11, n=1)
+    assert find_violations(build_fault("front"), revocation, observation, first, last) == expected
+
+
+def test_record_the_attempts_that_the_driver_retried(tmp_path: Path) -> None:
+    attempts = [Request("commitTransaction", 0, 1, 6), Request("commitTransaction", 1, 2, 13)]
+    client = StepClient(Recording(tmp_path, Plan(0, "check", 0, {}, []), {}), {}, "credentials")
+    client._record_step("user", "use_revoked", "east", lambda: LISTENER.requests.extend(attempts))
+    (step,) = read_records(tmp_path, Step)
+    assert [*step.earlier_requests, step.request] == attempts
 
 
 def test_check_names() -> None:

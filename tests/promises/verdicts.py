@@ -19,6 +19,7 @@ class Promise(enum.Enum):
     TWO_DATABASES = "A transaction on two databases is refused"
     DOCUMENTED_ERRORS = "Valid requests get only the documented errors"
     SINGLE_HOME = "Only the current home serves a database"
+    SHARD_MOVES = "A move between shards reaches its shard, with a new epoch"
     WRITE_PAUSE = "A move pauses writes for at most 3 s"
     TRANSPARENT = "Moves and elections cause only retryable errors"
     QUEUED_MOVES = "An acknowledged queued move completes with its data"

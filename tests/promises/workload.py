@@ -13,7 +13,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 from harness import Client, Document, generate_name, wait_until
-from promises.control_clients import ControlClient, build_schema
+from promises.control_clients import SHARD_MOVES_PER_REGION_MOVE, ControlClient, build_schema
 from promises.data_clients import ClientRole, DataClient
 from promises.feature_clients import FeatureClient, create_feature_databases
 from promises.history import OK, FinalState, Plan, Step, append_record, read_records
@@ -25,6 +25,9 @@ LOCAL_CLIENT_COUNTS = (4, 1)
 # The longest stay of each moving database. The first is large, and those after the busy ones have only slow clients.
 MOVE_INTERVALS_S = (5, 2, 1, 1, 1, 1, 1, 1)
 BUSY_MOVING_DATABASE_COUNT = 2
+# Further databases also move between the shards of a region. The first is large and busy, the second has slow clients.
+SHARD_MOVE_INTERVALS_S = (2, 1)
+BUSY_SHARD_MOVING_INDEX = len(MOVE_INTERVALS_S)
 LARGE_DATABASE_KILOBYTES = 4_000
 FEATURE_MOVE_INTERVAL_S = 10
 FINAL_READ_TIMEOUT_S = 120
@@ -37,7 +40,8 @@ def compute_checksum(entries: Iterable[Document]) -> int:
 
 def create_databases(directory: Path, uris: dict[str, str], seed: int, max_slowdown: float) -> Plan:
     prefix, regions = generate_name("check"), list(uris)
-    moving_databases = [f"{prefix}_moving_{index}" for index in range(len(MOVE_INTERVALS_S))]
+    moving_databases = [f"{prefix}_moving_{index}" for index in range(len(MOVE_INTERVALS_S + SHARD_MOVE_INTERVALS_S))]
+    large_databases = (moving_databases[0], moving_databases[BUSY_SHARD_MOVING_INDEX])
     homes = {f"{prefix}_{region}_{index}": region for region in regions for index in range(len(LOCAL_CLIENT_COUNTS))}
     homes.update(zip(moving_databases, itertools.cycle(regions)))
     with connect_client(uris[regions[0]]) as client:
@@ -46,9 +50,10 @@ def create_databases(directory: Path, uris: dict[str, str], seed: int, max_slowd
             client.admin.command("createDatabase", name, region=region, schema=prefix)
         generator = random.Random(seed)
         entries = [{"_id": index, "body": generator.randbytes(1_000)} for index in range(LARGE_DATABASE_KILOBYTES)]
-        client[moving_databases[0]].entries.insert_many(entries)
+        for name in large_databases:
+            client[name].entries.insert_many(entries)
     create_feature_databases(directory, prefix, uris)
-    checksums = {moving_databases[0]: compute_checksum(entries)}
+    checksums = dict.fromkeys(large_databases, compute_checksum(entries))
     return Plan(seed, prefix, time.monotonic(), homes, moving_databases, checksums, max_slowdown)
 
 
@@ -78,10 +83,12 @@ def list_data_tasks(recording: Recording, region: str) -> list[Task]:
     fronts = [connect_client(uri) for uri in recording.list_front_uris(region)]
     indexes = itertools.count(list(recording.uris).index(region) + 1, len(recording.uris))
     local_counts = {f"{recording.plan.prefix}_{region}_{index}": n for index, n in enumerate(LOCAL_CLIENT_COUNTS)}
+    slow_databases = recording.plan.moving_databases[BUSY_MOVING_DATABASE_COUNT:]
+    slow_databases.remove(recording.plan.moving_databases[BUSY_SHARD_MOVING_INDEX])
     tasks: list[Task] = []
     for name in recording.plan.homes:
         roles: list[tuple[ClientRole, Client]] = [("mixed", region_client)] * local_counts.get(name, 1)
-        if name in recording.plan.moving_databases[BUSY_MOVING_DATABASE_COUNT:]:
+        if name in slow_databases:
             roles = [("slow", region_client)]
         elif name in local_counts or name in recording.plan.moving_databases:
             roles.extend(("write_probe", front) for front in fronts)
@@ -109,8 +116,11 @@ def list_control_tasks(recording: Recording) -> list[Task]:
         create_client("schemas").change_schema,
         partial(record_disk_stalls, recording),
     ]
-    for index, name in enumerate(recording.plan.moving_databases):
+    for index, name in enumerate(recording.plan.moving_databases[:BUSY_SHARD_MOVING_INDEX]):
         tasks.append(partial(create_client("moves", index).move_database, name, MOVE_INTERVALS_S[index]))
+    for index, name in enumerate(recording.plan.moving_databases[BUSY_SHARD_MOVING_INDEX:]):
+        move_database = create_client("moves", -1 - index).move_database
+        tasks.append(partial(move_database, name, SHARD_MOVE_INTERVALS_S[index], SHARD_MOVES_PER_REGION_MOVE))
     for index, suffix in enumerate(("expiry", "timestamps"), len(MOVE_INTERVALS_S)):
         name = f"{recording.plan.prefix}_{suffix}"
         tasks.append(partial(create_client("moves", index).move_database, name, FEATURE_MOVE_INTERVAL_S))

@@ -3,7 +3,8 @@
 //! It keeps the durable state beside the visible one. `crash` decides at random which unsynced sectors and names
 //! survive, and disconnects the files that were open. Directories are durable as soon as they are created.
 
-use crate::file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenOptions};
+use crate::file_system::{AlignedBuffer, DIRECT_IO_ALIGNMENT, File, FileSystem, OpenOptions, PendingRead};
+use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
@@ -399,6 +400,20 @@ impl MemoryFile {
     }
 }
 
+/// The result of a direct read, which some polls must precede.
+struct DelayedRead {
+    result: Option<io::Result<Bytes>>,
+    remaining_poll_count: u32,
+}
+
+impl PendingRead for DelayedRead {
+    fn poll_result(&mut self) -> Option<io::Result<Bytes>> {
+        let is_finished = self.remaining_poll_count == 0;
+        self.remaining_poll_count = self.remaining_poll_count.saturating_sub(1);
+        self.result.take_if(|_| is_finished)
+    }
+}
+
 impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.check_alignment(buffer, offset)?;
@@ -419,6 +434,16 @@ impl File for MemoryFile {
         }
         drop(disk);
         self.read_exact_at(buffer, offset).map(|()| true)
+    }
+
+    fn start_direct_read(&self, buffer: AlignedBuffer) -> Option<Box<dyn PendingRead>> {
+        let (result, remaining_poll_count) = match self.lock_disk().ok()?.random.random_range(0..16) {
+            0 => return None,
+            1 => (Some(Err(ErrorKind::WouldBlock.into())), 0),
+            number => (None, number / 6),
+        };
+        let result = result.or_else(|| Some(buffer.read_from(self)));
+        Some(Box::new(DelayedRead { result, remaining_poll_count }))
     }
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {

@@ -42,6 +42,10 @@ define_planted_bugs! {
     ExpiryOutsideSerialOrder,
     /// A request whose outcome record has expired is treated as new.
     OutcomeExpiryWithoutTrace,
+    /// A leader suspends and resumes a voter in one membership change each, without excluding it in between.
+    SingleStepSuspension,
+    /// A follower acknowledges an entry without the segment file that it names.
+    AppendWithoutSegment,
 }
 
 impl std::str::FromStr for PlantedBug {

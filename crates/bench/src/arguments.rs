@@ -2,6 +2,12 @@
 
 use clap::{Args, Subcommand, ValueEnum, builder::RangedU64ValueParser, value_parser};
 use std::path::PathBuf;
+use std::time::Duration;
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.001..=65_535.0).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or_else(|| "expected seconds from 0.001 to 65535".into())
+}
 
 fn parse_count(max_count: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(1..=max_count)
@@ -63,10 +69,24 @@ pub enum BenchCommand {
     },
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+pub enum DataShape {
+    /// 100,000 databases of 64 KB
+    Wide,
+    /// The data of wide, for stores with a small memory budget and no page cache
+    Cold,
+    /// 1,000 databases of 4 MB
+    Warm,
+}
+
 #[derive(Args)]
 pub struct LoadArguments {
+    /// Sets --databases and --database-kb
+    #[arg(long, value_enum, conflicts_with_all = ["databases", "database_kb"])]
+    pub shape: Option<DataShape>,
     /// Number of databases
     #[arg(long, default_value_t = 1000, value_parser = parse_count(100_000_000))]
+    #[arg(default_value_ifs = [("shape", "wide", "100000"), ("shape", "cold", "100000")])]
     pub databases: usize,
     /// Index of the first database; generators that share a cluster use disjoint ranges
     #[arg(long, default_value_t = 0)]
@@ -76,13 +96,14 @@ pub struct LoadArguments {
     pub prefix: String,
     /// Approximate size of each database
     #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    #[arg(default_value_ifs = [("shape", "wide", "64"), ("shape", "cold", "64")])]
     pub database_kb: u32,
     /// Define the indexes in a schema of this name, instead of sending createIndexes to each database
     #[arg(long)]
     pub schema: Option<String>,
-    /// Number of databases that are loaded concurrently
-    #[arg(long, default_value_t = 48, value_parser = parse_count(100_000))]
-    pub connections: usize,
+    /// Number of databases that are loaded concurrently [default: 32 MB of them, from 48 to 512]
+    #[arg(long, value_parser = parse_count(100_000))]
+    pub connections: Option<usize>,
 }
 
 #[derive(Args)]
@@ -130,24 +151,23 @@ pub struct RunArguments {
     /// Duration of the unmeasured load before it
     #[arg(long, default_value_t = 2)]
     pub warmup_seconds: u32,
-    /// Connections of the steady load [default: 30 ms of arrivals, or 1024; at most 80% of the databases]
+    /// Connections of the steady load [default: 30 ms of arrivals, or 1536; at most 80% of the databases]
     #[arg(long, value_parser = parse_count(1_000_000))]
     pub connections: Option<usize>,
     /// Return the connection to a pool during think time, so that one transaction uses several connections
     #[arg(long)]
     pub share_connections: bool,
-    /// Poll for replies at most this often, so that the servers rarely pay for waking a generator thread
-    // 150 lowers the server CPU per transaction by about 15% (`journal/main-job-speed.md`). It is off because drivers
-    // block on their sockets. Use it to separate the servers' own cost from that of clients on the same machine.
-    #[arg(long, default_value_t = 0)]
-    pub poll_interval_us: u16,
+    /// Poll for replies at this interval, so that the servers do not pay for waking the generator; 0 blocks on the
+    /// sockets [default: 100 if the servers run on other CPUs of this machine, otherwise 0]
+    #[arg(long)]
+    pub poll_interval_us: Option<u16>,
     /// Exponent of the Zipf distribution of databases; 0 is uniform
     #[arg(long, default_value_t = 0.8)]
     pub zipf_exponent: f64,
     /// An arrival that waits this long for a connection counts as failed
     #[arg(long, default_value_t = 1000)]
     pub queue_timeout_ms: u32,
-    /// Retry an aborted transaction at once, as older drivers do, instead of backing off
+    /// Retry an aborted or rejected transaction at once, as older drivers do, instead of backing off
     #[arg(long)]
     pub immediate_retry: bool,
     /// Processes whose CPU time is reported [default with --dir: all nodes]
@@ -258,9 +278,9 @@ pub struct EventArguments {
     /// Start of the event, from the start of the measurement
     #[arg(long, default_value_t = 3)]
     pub event_at_seconds: u16,
-    /// Duration of the event
-    #[arg(long, default_value_t = 6, value_parser = value_parser!(u16).range(1..))]
-    pub event_seconds: u16,
+    /// Duration of the event, which may be fractional
+    #[arg(long = "event-seconds", value_name = "SECONDS", default_value = "6", value_parser = parse_duration)]
+    pub event_duration: Duration,
     /// Connections that run unindexed scans of one database in a closed loop, throughout the run
     #[arg(long, default_value_t = 0)]
     pub abusive_connections: u16,
@@ -270,7 +290,8 @@ impl EventArguments {
     /// Returns the seconds of the measurement in which the fault or the burst applies.
     pub fn get_event_seconds(&self) -> Option<std::ops::Range<u32>> {
         let start = u32::from(self.event_at_seconds);
-        (self.failover.is_some() || self.burst_rate.is_some()).then(|| start..start + u32::from(self.event_seconds))
+        (self.failover.is_some() || self.burst_rate.is_some())
+            .then(|| start..start + self.event_duration.as_secs_f64().ceil() as u32)
     }
 }
 
@@ -331,5 +352,25 @@ pub struct ExpensiveArguments {
 impl ExpensiveArguments {
     pub fn scale_size(&self, size: usize) -> usize {
         (size * self.size_percent).div_ceil(100)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::FromArgMatches;
+
+    #[test]
+    fn derive_the_data_set_from_the_shape() {
+        let parse_data_set = |line: &str| {
+            let command = LoadArguments::augment_args(clap::Command::new("load"));
+            let arguments =
+                LoadArguments::from_arg_matches(&command.try_get_matches_from(line.split(' ')).ok()?).ok()?;
+            Some((arguments.databases, arguments.database_kb))
+        };
+        assert_eq!(parse_data_set("load --shape wide"), Some((100_000, 64)));
+        assert_eq!(parse_data_set("load --shape cold"), Some((100_000, 64)));
+        assert_eq!(parse_data_set("load --shape warm"), Some((1000, 4000)));
+        assert_eq!(parse_data_set("load --shape wide --databases 5"), None);
     }
 }

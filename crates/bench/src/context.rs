@@ -56,6 +56,12 @@ impl RunContext<'_> {
         self.get_time(0)..self.get_time(self.arguments.seconds)
     }
 
+    /// Returns the interval in which the fault or the burst applies, if there is one.
+    pub fn get_event_window(&self) -> Range<Instant> {
+        let start = self.get_time(self.arguments.event.event_at_seconds.into());
+        start..start + self.arguments.event.event_duration
+    }
+
     /// Returns the time at which an operation that was scheduled at `scheduled` is cancelled.
     pub fn get_drain_deadline(&self, scheduled: Instant) -> Instant {
         self.get_window().end.max(scheduled) + DRAIN_TIMEOUT

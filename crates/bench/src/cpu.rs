@@ -1,5 +1,6 @@
-//! Reads the CPU time and the memory of processes from `/proc`.
+//! Reads the CPU time and the memory of processes from `/proc`, and their CPU affinity.
 
+use rustix::thread::{CpuSet, Pid, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 
 pub const GENERATOR_ROLE: &str = "generator";
@@ -36,4 +37,39 @@ pub fn subtract_samples(mut after: Vec<ProcessUsage>, before: &[ProcessUsage]) -
         process.cpu_seconds -= earlier.map_or(0.0, |earlier| earlier.cpu_seconds);
     }
     after
+}
+
+/// Returns whether there are `servers`, given by pid and role, and none may run on a CPU of this process.
+pub fn has_separate_cpus(servers: &[(u32, String)]) -> bool {
+    let Ok(own_cpus) = sched_getaffinity(None) else { return false };
+    let is_separate = |cpus: CpuSet| !(0..CpuSet::MAX_CPU).any(|cpu| cpus.is_set(cpu) && own_cpus.is_set(cpu));
+    !servers.is_empty()
+        && servers.iter().all(|(pid, _)| sched_getaffinity(Pid::from_raw(*pid as i32)).is_ok_and(is_separate))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::thread::sched_setaffinity;
+
+    #[test]
+    fn detect_servers_on_other_cpus() {
+        let allowed_cpus = sched_getaffinity(None).unwrap();
+        let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|cpu| allowed_cpus.is_set(*cpu)));
+        let pin_thread = |cpu| {
+            let mut set = CpuSet::new();
+            set.set(cpu);
+            sched_setaffinity(None, &set).unwrap();
+        };
+        // A child inherits the affinity of the thread that starts it.
+        pin_thread(cpus[0]);
+        let mut child = std::process::Command::new("sleep").arg("60").spawn().unwrap();
+        let servers = [(child.id(), String::new())];
+        let is_separate_on_same_cpu = has_separate_cpus(&servers);
+        pin_thread(cpus[cpus.len() - 1]);
+        let results = [is_separate_on_same_cpu, has_separate_cpus(&servers), has_separate_cpus(&[])];
+        child.kill().and_then(|()| child.wait()).unwrap();
+        sched_setaffinity(None, &allowed_cpus).unwrap();
+        assert_eq!(results, [false, cpus.len() > 1, false]);
+    }
 }

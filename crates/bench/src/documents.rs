@@ -2,7 +2,8 @@
 //!
 //! Documents are rebuilt for every comparison, so the model stores no document contents.
 
-use bson::{RawDocumentBuf, raw::cstr, rawdoc};
+use bson::{RawDocumentBuf, raw::cstr};
+use hearthdb_client::build_document;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::{LogNormal, Zipf};
 use std::sync::LazyLock;
@@ -15,6 +16,7 @@ const VOCABULARY_SIZE: usize = 8000;
 const MEAN_TEXT_BYTES: f64 = 1900.0;
 const TEXT_LENGTH_SIGMA: f64 = 0.6;
 const MAX_TEXT_BYTES: usize = 32_000;
+const ENTRY_OVERHEAD_BYTES: usize = 160;
 
 /// Zipf-distributed synthetic words. Every text field is a substring.
 pub static CORPUS: LazyLock<String> = LazyLock::new(|| {
@@ -53,7 +55,8 @@ fn sample_text(mut rng: SmallRng, length: usize) -> &'static str {
 }
 
 pub fn build_profile(user_id: u64, entry_count: u32, review_count: u32) -> RawDocumentBuf {
-    rawdoc! {
+    build_document! {
+        500;
         "_id": PROFILE_ID,
         "entry_count": i64::from(entry_count),
         "review_count": i64::from(review_count),
@@ -62,7 +65,8 @@ pub fn build_profile(user_id: u64, entry_count: u32, review_count: u32) -> RawDo
 }
 
 pub fn build_habit(user_id: u64, habit_id: usize, streak: u32, weekly_total: u16) -> RawDocumentBuf {
-    rawdoc! {
+    build_document! {
+        300;
         "_id": habit_id as i64,
         "habit_id": habit_id as i64,
         "streak": i64::from(streak),
@@ -82,7 +86,8 @@ pub fn compute_amount(user_id: u64, habit_id: usize, day: u32) -> u16 {
 
 pub fn build_checkin(user_id: u64, habit_id: usize, day: u32) -> RawDocumentBuf {
     let id = compute_checkin_id(habit_id, day);
-    rawdoc! {
+    build_document! {
+        150;
         "_id": id,
         "habit_id": habit_id as i64,
         "day": i64::from(day),
@@ -103,7 +108,12 @@ pub fn get_entry_text(user_id: u64, entry_id: u32, revision: u32) -> &'static st
 }
 
 pub fn build_entry_without_text(user_id: u64, entry_id: u32, revision: u32) -> RawDocumentBuf {
-    rawdoc! {
+    start_entry(user_id, entry_id, revision, ENTRY_OVERHEAD_BYTES)
+}
+
+fn start_entry(user_id: u64, entry_id: u32, revision: u32, capacity_bytes: usize) -> RawDocumentBuf {
+    build_document! {
+        capacity_bytes;
         "_id": i64::from(entry_id),
         "entry_id": i64::from(entry_id),
         "created_at": compute_created_at(entry_id),
@@ -113,8 +123,9 @@ pub fn build_entry_without_text(user_id: u64, entry_id: u32, revision: u32) -> R
 }
 
 pub fn build_entry(user_id: u64, entry_id: u32, revision: u32) -> RawDocumentBuf {
-    let mut entry = build_entry_without_text(user_id, entry_id, revision);
-    entry.append(cstr!("text"), get_entry_text(user_id, entry_id, revision));
+    let text = get_entry_text(user_id, entry_id, revision);
+    let mut entry = start_entry(user_id, entry_id, revision, ENTRY_OVERHEAD_BYTES + text.len());
+    entry.append(cstr!("text"), text);
     entry
 }
 

@@ -12,8 +12,10 @@ use hearthdb_client::{Error, Session, retry_request};
 use rand::distr::{Alphanumeric, SampleString};
 
 const INSERT_BATCH_SIZE: usize = 1000;
+/// The load of a small database mostly waits for log syncs, so more of them are loaded at once.
+const CONCURRENT_LOAD_KB: usize = 32_000;
 
-fn build_indexes() -> [(&'static str, RawDocumentBuf); 2] {
+pub fn build_indexes() -> [(&'static str, RawDocumentBuf); 2] {
     [
         ("checkins", rawdoc! {"key": {"habit_id": 1, "day": 1}, "name": "by_habit_day", "unique": true}),
         ("entries", rawdoc! {"key": {"created_at": -1}, "name": "by_time"}),
@@ -87,7 +89,9 @@ pub fn load_databases(common: &CommonArguments, arguments: &LoadArguments) -> Re
         let result = fill_database(session, &dataset, index).await;
         result.with_context(|| format!("cannot fill {name}, which must be empty (see --prefix and --first-index)"))
     };
-    let report = run_for_each(&target, "Databases loaded", arguments.databases, arguments.connections, load_database)?;
+    let default_connection_count = (CONCURRENT_LOAD_KB / arguments.database_kb as usize).clamp(48, 512);
+    let connection_count = arguments.connections.unwrap_or(default_connection_count);
+    let report = run_for_each(&target, "Databases loaded", arguments.databases, connection_count, load_database)?;
     ModelTable::new(dataset).write_file(&target.model_file)?;
     Ok(report)
 }

@@ -42,6 +42,8 @@ pub struct Measurement {
     pub(crate) event_seconds: Option<Range<u32>>,
     pub(crate) offered_rate: Option<u64>,
     pub(crate) connection_count: usize,
+    #[serde(default)]
+    pub(crate) poll_interval_us: u16,
     pub(crate) shows_timeline: bool,
     pub(crate) series: BTreeMap<Name, Series>,
     pub(crate) durations: BTreeMap<Name, Histogram>,
@@ -62,6 +64,7 @@ impl Measurement {
         self.event_seconds = self.event_seconds.take().or(other.event_seconds);
         self.offered_rate = self.offered_rate.into_iter().chain(other.offered_rate).reduce(u64::saturating_add);
         self.connection_count += other.connection_count;
+        self.poll_interval_us = self.poll_interval_us.max(other.poll_interval_us);
         self.shows_timeline |= other.shows_timeline;
         for (name, series) in other.series {
             let total = self.series.entry(name).or_default();

@@ -106,6 +106,7 @@ struct RoleUsage {
 pub struct Report {
     offered_rate: Option<u64>,
     connections: usize,
+    poll_interval_us: u16,
     seconds: u32,
     /// Whether the p99 of the steady load is at most `LATENCY_LIMIT_MS`.
     pub p99_within_limit: bool,
@@ -137,6 +138,7 @@ impl Report {
         Self {
             offered_rate: measurement.offered_rate,
             connections: measurement.connection_count,
+            poll_interval_us: measurement.poll_interval_us,
             seconds: measurement.duration_seconds,
             p99_within_limit: series
                 .get(STEADY_SERIES)
@@ -198,6 +200,9 @@ impl fmt::Display for Report {
 
         let load = self.offered_rate.map_or("closed loop".into(), |rate| format!("{rate} arrivals/s"));
         writeln!(output, "Steady load: {load} on {} connections for {} s", self.connections, self.seconds)?;
+        if self.poll_interval_us > 0 {
+            writeln!(output, "The generator polled for replies every {} us", self.poll_interval_us)?;
+        }
         for (name, series) in &self.series {
             if !series.retries.is_empty() {
                 let (attempts, retries) = (series.attempts_per_commit, format_counts(&series.retries));

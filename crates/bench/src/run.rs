@@ -2,12 +2,12 @@
 
 use crate::arguments::{CommonArguments, RunArguments};
 use crate::context::{RunContext, ThreadContext};
-use crate::cpu::{GENERATOR_ROLE, ProcessUsage, sample_process, subtract_samples};
+use crate::cpu::{GENERATOR_ROLE, ProcessUsage, has_separate_cpus, sample_process, subtract_samples};
 use crate::measurement::Measurement;
 use crate::model_table::ModelTable;
 use crate::scenario::{abuse, expensive, failover::Failover, family, migration, slow, steady};
 use crate::target::{ClusterFile, Target};
-use crate::threads::{create_progress_bar, limit_poll_rate, run_threads};
+use crate::threads::{create_progress_bar, run_threads};
 use crate::timer::Timer;
 use crate::verify::{open_model_table, reconcile_databases};
 use anyhow::{Context, Result, ensure};
@@ -17,6 +17,9 @@ use rand_distr::Zipf;
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::Barrier;
+
+/// Delays a reply by half of this on average, which is less than a network between two machines would.
+const DEFAULT_POLL_INTERVAL_US: u16 = 100;
 
 /// Runs the workload once, updates the model file, and reconciles the counters.
 pub fn run_workload(common: &CommonArguments, arguments: &RunArguments) -> Result<Measurement> {
@@ -60,6 +63,11 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
     let ranks = ranks.with_context(|| format!("invalid --zipf-exponent {}", arguments.zipf_exponent))?;
     let run = &RunContext { target, arguments, table, steady_database_count, ranks, start: OnceLock::new() };
 
+    let poll_interval_us = match arguments.poll_interval_us {
+        Some(interval_us) => interval_us,
+        None if has_separate_cpus(&list_servers(run)?) => DEFAULT_POLL_INTERVAL_US,
+        None => 0,
+    };
     LazyLock::force(&crate::documents::CORPUS);
     let failover = arguments.event.failover.map(|fault| Failover::new(run, fault)).transpose()?;
     let journals = family::create_journals(target, &arguments.family)?;
@@ -72,8 +80,9 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
             return monitor_run(run, failover.as_ref()).await;
         }
         let client = Client::connect(&target.uri).await?;
-        let context =
-            ThreadContext { run, thread_index, client, timer: Timer::new()?, measurement: Default::default() };
+        let is_steady_thread = thread_index < target.thread_count;
+        let timer = Timer::new(Duration::from_micros(if is_steady_thread { poll_interval_us.into() } else { 0 }))?;
+        let context = ThreadContext { run, thread_index, client, timer, measurement: Default::default() };
         let mut tasks = FuturesUnordered::new();
         if let Some(expensive_thread_index) = thread_index.checked_sub(target.thread_count) {
             tasks.extend(expensive::create_tasks(&context, &tenants, expensive_thread_index).await?);
@@ -85,12 +94,7 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
             tasks.extend(slow::create_task(&context));
         }
         wait_for_start(run, &barrier).await?;
-        tokio::select! {
-            biased;
-            result = context.timer.wake_sleepers() => result?,
-            result = tasks.try_collect::<()>() => result?,
-            () = limit_poll_rate(Duration::from_micros(arguments.poll_interval_us.into())) => {}
-        }
+        context.timer.drive_tasks(tasks.try_collect::<()>()).await??;
         Ok(context.measurement.take())
     })?;
     family::verify_and_drop_journals(target, &journals)?;
@@ -101,6 +105,7 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
         event_seconds,
         offered_rate: arguments.rate.map(u64::from),
         connection_count: steady::count_connections(run),
+        poll_interval_us,
         shows_timeline: arguments.timeline,
         ..Default::default()
     };
@@ -126,16 +131,20 @@ async fn wait_for_start(run: &RunContext<'_>, barrier: &Barrier) -> Result<()> {
     Ok(())
 }
 
-fn sample_processes(run: &RunContext) -> Result<Vec<ProcessUsage>> {
-    let mut processes = Vec::from_iter(sample_process(std::process::id(), GENERATOR_ROLE));
-    match &run.target.cluster_directory {
+/// Returns the pid and the role of each server process on this machine.
+fn list_servers(run: &RunContext) -> Result<Vec<(u32, String)>> {
+    Ok(match &run.target.cluster_directory {
         Some(directory) if run.arguments.server_pids.is_empty() => {
             let nodes = ClusterFile::read_from(directory)?.nodes;
-            processes.extend(nodes.iter().filter_map(|node| sample_process(node.get_pid()?, &node.role)));
+            nodes.into_iter().filter_map(|node| Some((node.get_pid()?, node.role))).collect()
         }
-        _ => processes.extend(run.arguments.server_pids.iter().filter_map(|pid| sample_process(*pid, "server"))),
-    }
-    Ok(processes)
+        _ => run.arguments.server_pids.iter().map(|pid| (*pid, "server".into())).collect(),
+    })
+}
+
+fn sample_processes(run: &RunContext) -> Result<Vec<ProcessUsage>> {
+    let processes = [(std::process::id(), GENERATOR_ROLE.into())].into_iter().chain(list_servers(run)?);
+    Ok(processes.filter_map(|(pid, role)| sample_process(pid, &role)).collect())
 }
 
 /// Shows the progress, injects the fault, and returns a measurement that holds only the process usage.
@@ -152,8 +161,8 @@ async fn monitor_run(run: &RunContext<'_>, failover: Option<&Failover>) -> Resul
         Ok(subtract_samples(sample_processes(run)?, &before))
     };
     let inject_fault = async {
-        let Some((failover, event)) = failover.zip(run.arguments.event.get_event_seconds()) else { return Ok(()) };
-        failover.inject_fault(run.get_time(event.start)..run.get_time(event.end)).await
+        let Some(failover) = failover else { return Ok(()) };
+        failover.inject_fault(run.get_event_window()).await
     };
     let (processes, ()) = tokio::try_join!(measure_usage, inject_fault)?;
     Ok(Measurement { processes, ..Default::default() })

@@ -2,17 +2,25 @@
 
 use crate::error::{Error, Result, check_range};
 use bson::{Document, RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
-use hearthdb_client::Session;
 use hearthdb_client::reply::{build_get_more, get_integer, parse_cursor_batch};
+use hearthdb_client::{Session, build_document};
 
 const MAX_PRINTED_CHARACTERS: usize = 400;
 
 pub fn build_find_by_id(collection: &str, id: i64) -> RawDocumentBuf {
-    rawdoc! {"find": collection, "filter": {"_id": id}, "limit": 1, "singleBatch": true}
+    build_document! {96; "find": collection, "filter": build_document! {32; "_id": id}, "limit": 1, "singleBatch": true}
 }
 
 pub fn build_insert(collection: &str, documents: impl IntoIterator<Item = RawDocumentBuf>) -> RawDocumentBuf {
-    rawdoc! {"insert": collection, "documents": RawArrayBuf::from_iter(documents), "ordered": true}
+    let documents = RawArrayBuf::from_iter(documents);
+    build_document! {documents.as_bytes().len() + 64; "insert": collection, "documents": documents, "ordered": true}
+}
+
+pub fn build_update(collection: &str, id: i64, update: RawDocumentBuf) -> RawDocumentBuf {
+    let capacity_bytes = update.as_bytes().len() + 96;
+    let statement = build_document! {capacity_bytes; "q": build_document! {32; "_id": id}, "u": update};
+    let updates = RawArrayBuf::from_iter([statement]);
+    build_document! {capacity_bytes; "update": collection, "updates": updates, "ordered": true}
 }
 
 pub fn check_write_count(database: &str, reply: &RawDocument, expected: i64) -> Result<()> {
@@ -44,6 +52,9 @@ impl Statements<'_> {
         loop {
             let batch = parse_cursor_batch(&reply)?;
             batch.documents.into_iter().try_for_each(&mut visit_document)?;
+            if batch.cursor_id == 0 {
+                return Ok(());
+            }
             let Some(get_more) = build_get_more(&reply)? else { return Ok(()) };
             reply = self.session.run_statement(self.database, &get_more).await?;
         }
@@ -94,13 +105,16 @@ impl Statements<'_> {
         check_range(self.database, &quantity, Some(count), expected..=expected).map(drop)
     }
 
+    /// Checks that `command` writes one document.
+    pub async fn write_document(&mut self, command: &RawDocument) -> Result<()> {
+        check_write_count(self.database, &self.session.run_statement(self.database, command).await?, 1)
+    }
+
     pub async fn insert_document(&mut self, collection: &str, document: RawDocumentBuf) -> Result<()> {
-        let reply = self.session.run_statement(self.database, &build_insert(collection, [document])).await?;
-        check_write_count(self.database, &reply, 1)
+        self.write_document(&build_insert(collection, [document])).await
     }
 
     pub async fn update_document(&mut self, collection: &str, id: i64, update: RawDocumentBuf) -> Result<()> {
-        let command = rawdoc! {"update": collection, "updates": [{"q": {"_id": id}, "u": update}], "ordered": true};
-        check_write_count(self.database, &self.session.run_statement(self.database, &command).await?, 1)
+        self.write_document(&build_update(collection, id, update)).await
     }
 }

@@ -8,8 +8,7 @@ use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// Creates a progress bar on standard error, which is drawn only on a terminal and erased when it is dropped.
 pub fn create_progress_bar(label: &str, length: u64) -> ProgressBar {
@@ -41,17 +40,6 @@ pub fn run_threads<T: Send>(thread_count: usize, task: impl AsyncFn(usize) -> Re
         let results = threads.into_iter().map(|thread| thread.join().expect("a generator thread panicked"));
         results.filter_map(Result::transpose).collect()
     })
-}
-
-/// Blocks the thread whenever it is polled, until `interval` after the previous poll. Never completes.
-pub async fn limit_poll_rate(interval: Duration) {
-    let mut poll_time = Instant::now();
-    std::future::poll_fn(|_| {
-        std::thread::sleep(interval.saturating_sub(poll_time.elapsed()));
-        poll_time = Instant::now();
-        Poll::Pending
-    })
-    .await
 }
 
 /// Runs `task` on one session of the target.

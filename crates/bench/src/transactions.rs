@@ -5,8 +5,9 @@
 use crate::documents::{self, PROFILE_ID};
 use crate::error::Result;
 use crate::model::{DAYS_PER_WEEK, DatabaseModel, Transaction};
-use crate::statements::{Statements, build_find_by_id};
-use bson::{raw::cstr, rawdoc};
+use crate::statements::{Statements, build_find_by_id, build_insert, build_update};
+use bson::{RawDocumentBuf, raw::cstr, rawdoc};
+use hearthdb_client::build_document;
 
 const ENTRY_LIST_LENGTH: usize = 10;
 
@@ -38,17 +39,23 @@ pub fn list_reads(transaction: Transaction) -> Vec<Read> {
 }
 
 pub async fn check_read(statements: &mut Statements<'_>, model: &DatabaseModel, read: Read) -> Result<()> {
+    let (command, expected) = build_read(model, read);
+    statements.expect_documents(&command, expected).await
+}
+
+/// Returns the command of `read`, and the documents that it must return.
+pub fn build_read(model: &DatabaseModel, read: Read) -> (RawDocumentBuf, Vec<RawDocumentBuf>) {
     let build_entry_query =
         |limit: usize| rawdoc! {"find": "entries", "filter": {}, "sort": {"created_at": -1}, "limit": limit as i32};
     let newest_entry_ids = (0..model.entry_count).rev();
-    let (command, expected) = match read {
+    match read {
         Read::Profile => (build_find_by_id("profile", PROFILE_ID), vec![model.build_profile()]),
         Read::Habit { habit_id } => (build_find_by_id("habits", habit_id as i64), vec![model.build_habit(habit_id)]),
         Read::AllHabits => (rawdoc! {"find": "habits", "filter": {}}, model.build_habits().collect()),
         Read::NewestCheckins { habit_id, limit } => {
-            let command = rawdoc! {
-                "find": "checkins", "filter": {"habit_id": habit_id as i64}, "sort": {"day": -1}, "limit": limit as i32,
-            };
+            let (filter, sort) = (build_document! {32; "habit_id": habit_id as i64}, build_document! {16; "day": -1});
+            let command =
+                build_document! {96; "find": "checkins", "filter": filter, "sort": sort, "limit": limit as i32};
             let days = (0..model.streaks[habit_id]).rev().take(limit);
             (command, days.map(|day| documents::build_checkin(model.user_id, habit_id, day)).collect())
         }
@@ -63,8 +70,7 @@ pub async fn check_read(statements: &mut Statements<'_>, model: &DatabaseModel, 
             let entries = newest_entry_ids.take(DAYS_PER_WEEK).map(|entry_id| model.build_entry(entry_id));
             (build_entry_query(DAYS_PER_WEEK), entries.collect())
         }
-    };
-    statements.expect_documents(&command, expected).await
+    }
 }
 
 pub async fn send_writes(
@@ -72,32 +78,45 @@ pub async fn send_writes(
     model: &DatabaseModel,
     transaction: Transaction,
 ) -> Result<()> {
+    for command in build_writes(model, transaction) {
+        statements.write_document(&command).await?;
+    }
+    Ok(())
+}
+
+/// Returns the write commands of `transaction`. Each writes one document.
+pub fn build_writes(model: &DatabaseModel, transaction: Transaction) -> Vec<RawDocumentBuf> {
     let next_entry_count = i64::from(model.entry_count) + 1;
+    let build_new_entry = || build_insert("entries", [model.build_entry(model.entry_count)]);
+    let build_set = |collection, id, fields: RawDocumentBuf| {
+        build_update(collection, id, build_document! {fields.as_bytes().len() + 16; "$set": fields})
+    };
     match transaction {
         Transaction::CheckIn { habit_id } => {
             let day = model.streaks[habit_id];
-            statements.insert_document("checkins", documents::build_checkin(model.user_id, habit_id, day)).await?;
-            let update = rawdoc! {"$set": {"streak": i64::from(day) + 1, "last_day": i64::from(day)}};
-            statements.update_document("habits", habit_id as i64, update).await
+            let checkin = documents::build_checkin(model.user_id, habit_id, day);
+            let fields = build_document! {48; "streak": i64::from(day) + 1, "last_day": i64::from(day)};
+            vec![build_insert("checkins", [checkin]), build_set("habits", habit_id as i64, fields)]
         }
         Transaction::WriteEntry => {
-            statements.insert_document("entries", model.build_entry(model.entry_count)).await?;
-            statements.update_document("profile", PROFILE_ID, rawdoc! {"$set": {"entry_count": next_entry_count}}).await
+            let fields = build_document! {32; "entry_count": next_entry_count};
+            vec![build_new_entry(), build_set("profile", PROFILE_ID, fields)]
         }
-        Transaction::OpenApp => Ok(()),
+        Transaction::OpenApp => Vec::new(),
         Transaction::EditEntry { entry_id } => {
             let revision = model.get_revision(entry_id) + 1;
             let text = documents::get_entry_text(model.user_id, entry_id, revision);
-            let update = rawdoc! {"$set": {"text": text, "revision": i64::from(revision)}};
-            statements.update_document("entries", entry_id.into(), update).await
+            let fields = build_document! {text.len() + 48; "text": text, "revision": i64::from(revision)};
+            vec![build_set("entries", entry_id.into(), fields)]
         }
         Transaction::WeeklyReview { habit_id } => {
-            statements.insert_document("entries", model.build_entry(model.entry_count)).await?;
-            let review_count = i64::from(model.review_count) + 1;
-            let update = rawdoc! {"$set": {"entry_count": next_entry_count, "review_count": review_count}};
-            statements.update_document("profile", PROFILE_ID, update).await?;
-            let update = rawdoc! {"$set": {"weekly_total": i64::from(model.compute_weekly_total(habit_id))}};
-            statements.update_document("habits", habit_id as i64, update).await
+            let counts = rawdoc! {"entry_count": next_entry_count, "review_count": i64::from(model.review_count) + 1};
+            let total = rawdoc! {"weekly_total": i64::from(model.compute_weekly_total(habit_id))};
+            vec![
+                build_new_entry(),
+                build_set("profile", PROFILE_ID, counts),
+                build_set("habits", habit_id as i64, total),
+            ]
         }
     }
 }

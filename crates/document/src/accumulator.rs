@@ -97,6 +97,10 @@ impl<'a> Accumulator<'a> {
         self.input.is_constant() && self.sort.fields.is_empty()
     }
 
+    pub fn is_first(&self) -> bool {
+        self.function == Function::First
+    }
+
     pub fn create_state<'s>(&self, group_key: Value<'_>, scope: &'s Scope<'s>) -> Result<AccumulatorState<'s>> {
         let limit = self.limit.evaluate(group_key.as_document().unwrap_or_default(), scope)?;
         AccumulatorState::new(self.function, limit.as_value(), scope)

@@ -81,7 +81,7 @@ pub fn follow_path<'a, 'p>(mut document: Document<'a>, mut path: &'p [u8]) -> (V
 }
 
 /// Returns the value at `path`, which is `Missing` if the path leads through an array.
-pub(crate) fn get_nested_field<'a>(document: Document<'a>, path: &[u8]) -> Value<'a> {
+pub fn get_nested_field<'a>(document: Document<'a>, path: &[u8]) -> Value<'a> {
     match follow_path(document, path) {
         (value, None) => value,
         _ => Value::Missing,

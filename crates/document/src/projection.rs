@@ -200,6 +200,11 @@ impl Action<'_> {
 }
 
 impl<'a> Projection<'a> {
+    /// Returns whether the top-level field `name` is the same in the output as in the input.
+    pub(crate) fn keeps_field(&self, name: &[u8]) -> bool {
+        self.root.find_action(name).map_or(self.mode != Mode::Include, |action| matches!(action, Action::Include))
+    }
+
     /// Returns `None` for an empty specification, which keeps all fields.
     pub fn parse_find(specification: Document<'a>, scope: &Scope<'_>) -> Result<Option<Self>> {
         (!specification.is_empty()).then(|| Parser::parse(specification.iter(), true, None, scope)).transpose()

@@ -245,6 +245,20 @@ impl Document<'_> {
 
 /// A finished document is accounted for by its length, so it must not keep much more capacity.
 #[inline]
-pub(crate) fn trim_capacity(bytes: Vec<u8>) -> Vec<u8> {
-    if bytes.capacity() > 2 * bytes.len() { bytes.as_slice().to_vec() } else { bytes }
+pub fn trim_capacity(mut bytes: Vec<u8>) -> Vec<u8> {
+    const MAX_IGNORED_BYTES: usize = 128;
+    if bytes.capacity() - bytes.len() > MAX_IGNORED_BYTES.max(bytes.len() / 8) {
+        bytes.shrink_to_fit();
+    }
+    bytes
+}
+
+/// Above this size, `copy_or_share` shares.
+pub const MAX_COPIED_BYTES: usize = 4096;
+
+/// Like `clone`, for a value that is in the CPU cache now and will not be when the result is dropped. Sharing would
+/// allocate a reference count, and dropping it would then wait for memory.
+#[inline]
+pub fn copy_or_share(bytes: &bytes::Bytes) -> bytes::Bytes {
+    if bytes.len() <= MAX_COPIED_BYTES { bytes::Bytes::copy_from_slice(bytes) } else { bytes.clone() }
 }

@@ -1,5 +1,6 @@
 //! Errors together with the labels that tell a driver what it may retry. `docs/errors.md` lists them.
 
+use crate::admission::REJECTION_BACKOFF;
 use hearthdb_document::{CommandError, ErrorCode};
 
 pub const TRANSIENT_TRANSACTION_ERROR: &str = "TransientTransactionError";
@@ -7,8 +8,6 @@ pub const RETRYABLE_WRITE_ERROR: &str = "RetryableWriteError";
 const NO_WRITES_PERFORMED: &str = "NoWritesPerformed";
 const SYSTEM_OVERLOADED_ERROR: &str = "SystemOverloadedError";
 const RETRYABLE_ERROR: &str = "RetryableError";
-/// A refusal costs as much CPU as a statement, so retries must be rare. A driver waits up to four times this long.
-const OVERLOAD_BASE_BACKOFF_MS: i64 = 400;
 
 /// The properties of a request that select its error labels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +91,7 @@ impl Failure {
     /// The request was shed before it ran.
     pub fn for_overload(kind: RequestKind, cause: &str) -> Self {
         let error = CommandError::new(ErrorCode::IngressRequestRateLimitExceeded, cause)
-            .with_extra_fields(bson::rawdoc! { "baseBackoffMS": OVERLOAD_BASE_BACKOFF_MS });
+            .with_extra_fields(bson::rawdoc! { "baseBackoffMS": REJECTION_BACKOFF.as_millis() as i64 });
         Self::from(error).with_labels(match kind {
             RequestKind::Write | RequestKind::RetryableWrite => {
                 &[SYSTEM_OVERLOADED_ERROR, RETRYABLE_ERROR, NO_WRITES_PERFORMED]

@@ -5,14 +5,36 @@ use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
-/// One reply in this many is recorded in the latency histogram.
+/// One reply in this many is recorded in the latency histograms.
 const LATENCY_SAMPLE_INTERVAL: u64 = 17;
 
+/// Adds to a counter once per flush, because all workers share its cache line.
+pub struct LocalCounter {
+    shared: Counter,
+    pending_count: u64,
+}
+
+impl LocalCounter {
+    fn new(shared: Counter) -> Self {
+        Self { shared, pending_count: 0 }
+    }
+
+    pub fn increment(&mut self, count: u64) {
+        self.pending_count += count;
+    }
+
+    fn publish_count(&mut self) {
+        if self.pending_count > 0 {
+            self.shared.increment(std::mem::take(&mut self.pending_count));
+        }
+    }
+}
+
 pub struct FrontMetrics {
-    pub requests: Counter,
+    pub requests: LocalCounter,
     pub remote_requests: Counter,
     pub redirects: Counter,
-    pub commits: Counter,
+    pub commits: LocalCounter,
     pub connections: Gauge,
     pub sessions: Gauge,
     pub cursors: Gauge,
@@ -26,15 +48,19 @@ pub struct FrontMetrics {
     failures: FxHashMap<ErrorCode, Counter>,
     latency: Histogram,
     reply_count: u64,
+    front_wait: Histogram,
+    statement_round_trip: Histogram,
+    commit_round_trip: Histogram,
+    response_count: u64,
 }
 
 impl FrontMetrics {
     pub fn new() -> Self {
         Self {
-            requests: counter!("hearthdb_front_requests_total"),
+            requests: LocalCounter::new(counter!("hearthdb_front_requests_total")),
             remote_requests: counter!("hearthdb_front_remote_requests_total"),
             redirects: counter!("hearthdb_front_redirects_total"),
-            commits: counter!("hearthdb_front_commits_total"),
+            commits: LocalCounter::new(counter!("hearthdb_front_commits_total")),
             connections: gauge!("hearthdb_front_connections"),
             sessions: gauge!("hearthdb_front_sessions"),
             cursors: gauge!("hearthdb_front_cursors"),
@@ -47,6 +73,10 @@ impl FrontMetrics {
             failures: FxHashMap::default(),
             latency: histogram!("hearthdb_front_request_duration_seconds"),
             reply_count: 0,
+            front_wait: histogram!("hearthdb_request_stage_seconds", "stage" => "front_wait"),
+            statement_round_trip: histogram!("hearthdb_request_stage_seconds", "stage" => "statement_round_trip"),
+            commit_round_trip: histogram!("hearthdb_request_stage_seconds", "stage" => "commit_round_trip"),
+            response_count: 0,
         }
     }
 
@@ -58,6 +88,21 @@ impl FrontMetrics {
     pub fn record_failure(&mut self, code: ErrorCode) {
         let register_counter = || counter!("hearthdb_front_failures_total", "code" => code.get_name());
         self.failures.entry(code).or_insert_with(register_counter).increment(1);
+    }
+
+    pub fn publish_counts(&mut self) {
+        self.requests.publish_count();
+        self.commits.publish_count();
+    }
+
+    /// `wait` runs from a request's arrival to its first transmission to a store, and `round_trip` from there to the
+    /// response. A commit is any request that waits for the log.
+    pub fn record_stages(&mut self, wait: Duration, round_trip: Duration, is_commit: bool) {
+        self.response_count += 1;
+        if self.response_count.is_multiple_of(LATENCY_SAMPLE_INTERVAL) {
+            self.front_wait.record(wait);
+            if is_commit { &self.commit_round_trip } else { &self.statement_round_trip }.record(round_trip);
+        }
     }
 
     pub fn record_latency(&mut self, latency: Duration) {

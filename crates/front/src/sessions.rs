@@ -6,6 +6,7 @@
 //! - A transaction has one statement in flight. Further ones, and the commit, wait in the order of their arrival.
 //! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
 
+mod session_cache;
 mod statement_queue;
 
 pub use statement_queue::{Ticket, Wait};
@@ -19,6 +20,7 @@ use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
+use session_cache::{Key, Partition, SessionCache, SharedSession};
 use sha2::{Digest, Sha256};
 use statement_queue::StatementQueue;
 use std::collections::BTreeMap;
@@ -30,7 +32,7 @@ const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Sessions of the smaller consumers may exceed `max_sessions` by one part in this many.
 const SESSION_OVERDRAFT_DIVISOR: usize = 8;
 
-pub type SessionMap = ShardedMap<(UserId, SessionId), Session>;
+pub type SessionMap = ShardedMap<Key, Arc<SharedSession>>;
 
 /// A transaction's state on the leader of its database's shard.
 #[derive(Clone, Debug)]
@@ -90,6 +92,15 @@ pub struct Session {
 }
 
 impl Session {
+    fn new(now: Instant, user: UserId, request: SessionNumber) -> Self {
+        let id = derive_transaction_id(user, request);
+        Self { id, last_use_time: now, transaction: None, queue: StatementQueue::default() }
+    }
+
+    fn is_in_transaction(&self) -> bool {
+        self.transaction.as_ref().is_some_and(Transaction::is_in_progress)
+    }
+
     /// Returns `None` if the request may use the transaction now, or must fail because it is not open.
     fn poll_queue(&mut self, now: Instant, ticket: Option<Ticket>) -> Option<Wait> {
         let Some(transaction) = self.transaction.as_ref().filter(|transaction| transaction.is_open()) else {
@@ -135,6 +146,7 @@ pub enum EndAction {
 /// One worker's access to the shared sessions.
 pub struct SessionTable {
     entries: Arc<SessionMap>,
+    cache: SessionCache,
     max_sessions: usize,
     max_transaction_duration: Duration,
     /// Transactions whose snapshots the worker must release.
@@ -144,7 +156,17 @@ pub struct SessionTable {
 impl SessionTable {
     pub fn new(entries: Arc<SessionMap>, settings: &FrontSettings) -> Self {
         let max_transaction_duration = Duration::from_millis(settings.limits.max_transaction_duration_ms);
-        Self { entries, max_sessions: settings.options.max_sessions, max_transaction_duration, releases: Vec::new() }
+        Self {
+            entries,
+            cache: SessionCache::new(),
+            max_sessions: settings.options.max_sessions,
+            max_transaction_duration,
+            releases: Vec::new(),
+        }
+    }
+
+    pub fn prefetch_session(&self, user: UserId, session: SessionId) {
+        self.cache.prefetch_session(&(user, session));
     }
 
     /// Starts a transaction on `database_name`, or a retryable write if that is `None`. Returns `None` if another
@@ -157,26 +179,25 @@ impl SessionTable {
         database_name: Option<Arc<str>>,
     ) -> Result<Option<TransactionId>, Failure> {
         let key = (user.id, request.session);
-        self.entries.update_partition(&key, |entries| {
-            if let Some(excess_count) = self.entries.get_entry_count().checked_sub(self.max_sessions)
-                && !entries.contains_key(&key)
-            {
+        let add_session = |entries: &mut Partition| {
+            if entries.contains_key(&key) {
+                return Ok(());
+            }
+            if let Some(excess_count) = self.entries.get_entry_count().checked_sub(self.max_sessions) {
                 let is_overdrawn = excess_count > self.max_sessions / SESSION_OVERDRAFT_DIVISOR;
                 let previous_count = entries.len();
-                entries.retain(|_, session| session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
+                entries.retain(|_, shared| shared.retain_session(|session| session.is_in_transaction()));
                 if entries.len() == previous_count
-                    && is_over_share(entries, (user.id, database_name.as_deref()), is_overdrawn)
+                    && is_over_share(entries, (user.id, database_name.clone()), is_overdrawn)
                 {
                     let message = format!("the front has reached max_sessions of {}", self.max_sessions);
                     return Err(Failure::new(ErrorCode::TooManyLogicalSessions, message));
                 }
             }
-            let session = entries.entry(key).or_insert_with(|| Session {
-                id: derive_transaction_id(user.id, request),
-                last_use_time: now,
-                transaction: None,
-                queue: StatementQueue::default(),
-            });
+            entries.insert(key, SharedSession::new(key, Session::new(now, user.id, request)));
+            Ok(())
+        };
+        self.cache.update_session(&self.entries, &key, add_session, |session| {
             check_number(session, request)?;
             if request.number == session.id.number && session.transaction.is_some() {
                 if database_name.is_some() && session.is_starting_transaction() {
@@ -189,7 +210,7 @@ impl SessionTable {
             session.queue.clear_tickets();
             session.id.number = request.number;
             session.last_use_time = now;
-            session.transaction = database_name.map(|database_name| Transaction {
+            session.transaction = database_name.clone().map(|database_name| Transaction {
                 phase: Phase::Executing,
                 database_name,
                 store: None,
@@ -276,6 +297,10 @@ impl SessionTable {
                 return None;
             }
             match (transaction.phase, is_commit) {
+                // The user may have lost its role on the database, which `EndAction::Recover` checks again.
+                (Phase::Committed | Phase::Committing, _) if transaction.revocation_count != user.revocation_count => {
+                    return None;
+                }
                 (Phase::Committed, true) => return Some(Ok(EndAction::ReplyOk)),
                 (Phase::Committing, false) => return None,
                 (Phase::Committing, true) | (Phase::Executing | Phase::Idle, false) => {}
@@ -320,7 +345,7 @@ impl SessionTable {
     pub fn abort_session(&mut self, user: UserId, session: SessionId) {
         let key = (user, session);
         self.entries.update_partition(&key, |entries| {
-            entries.entry(key).and_modify(|session| session.abort_transaction(&mut self.releases));
+            entries.get(&key).inspect(|shared| shared.lock_session().abort_transaction(&mut self.releases));
         });
     }
 
@@ -329,16 +354,16 @@ impl SessionTable {
         let range = user.map_or((Bound::Unbounded, Bound::Unbounded), |user| {
             (Bound::Included((user, SessionId::MIN)), Bound::Included((user, SessionId::MAX)))
         });
-        self.entries.retain_entries(range, |_, session| {
-            session.abort_transaction(&mut self.releases);
+        self.entries.retain_entries(range, |_, shared| {
+            shared.lock_session().abort_transaction(&mut self.releases);
             true
         });
     }
 
     pub fn count_transactions_in_progress(&self) -> usize {
         let mut transaction_count = 0;
-        self.entries.retain_entries(.., |_, session| {
-            transaction_count += usize::from(session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
+        self.entries.retain_entries(.., |_, shared| {
+            transaction_count += usize::from(shared.lock_session().is_in_transaction());
             true
         });
         transaction_count
@@ -348,14 +373,15 @@ impl SessionTable {
     pub fn sweep_sessions(&mut self, now: Instant) {
         // A client that returns within twice the limit gets the error from `check_usable`, which names the limit.
         let abandoned_age = self.max_transaction_duration.saturating_mul(2);
-        self.entries.sweep_next_partition(|_, session| {
+        let mut sweep_session = |session: &mut Session| {
             let age = now - session.last_use_time;
             if age > abandoned_age {
                 session.abort_transaction(&mut self.releases);
                 session.transaction.take_if(|transaction| transaction.is_in_progress());
             }
             age <= abandoned_age.max(Duration::from_mins(SESSION_TIMEOUT_MINUTES))
-        });
+        };
+        self.entries.sweep_next_partition(|_, shared| shared.retain_session(&mut sweep_session));
     }
 
     /// Runs `update` if the session exists and is at `request.number`.
@@ -366,11 +392,15 @@ impl SessionTable {
         update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
     ) -> Result<Option<R>, Failure> {
         let key = (user, request.session);
-        self.entries.update_partition(&key, |entries| {
-            let Some(session) = entries.get_mut(&key) else { return Ok(None) };
-            check_number(session, request)?;
-            Ok(if session.id.number == request.number { update(session, &mut self.releases) } else { None })
-        })
+        self.cache.update_session(
+            &self.entries,
+            &key,
+            |_| Ok(()),
+            |session| {
+                check_number(session, request)?;
+                Ok(if session.id.number == request.number { update(session, &mut self.releases) } else { None })
+            },
+        )
     }
 }
 
@@ -392,16 +422,12 @@ pub fn build_committed_failure() -> Failure {
 
 /// Decides whom to reject at `max_sessions`. `partition` holds only transactions, and is a sample of all of them.
 /// `owner` is a user and a database. If `is_overdrawn`, a user's databases also count together.
-fn is_over_share(
-    partition: &BTreeMap<(UserId, SessionId), Session>,
-    owner: (UserId, Option<&str>),
-    is_overdrawn: bool,
-) -> bool {
-    let owners = partition.iter().map(|((user, _), session)| {
-        (*user, session.transaction.as_ref().map(|transaction| &*transaction.database_name))
+fn is_over_share(partition: &Partition, owner: (UserId, Option<Arc<str>>), is_overdrawn: bool) -> bool {
+    let owners = partition.iter().map(|((user, _), shared)| {
+        (*user, shared.lock_session().transaction.as_ref().map(|transaction| transaction.database_name.clone()))
     });
-    has_average_count(owners.clone(), &owner)
-        || (is_overdrawn && has_average_count(owners.map(|(user, _)| user), &owner.0))
+    has_average_count(owners, &owner)
+        || (is_overdrawn && has_average_count(partition.keys().map(|(user, _)| *user), &owner.0))
 }
 
 /// Returns whether `owner` occurs in `owners` at least as often as the average owner.

@@ -32,7 +32,7 @@ pub struct FrontOptions {
     pub request_timeout_ms: u64,
     /// A request that takes at least this long is logged. 0 disables the log.
     pub slow_request_threshold_ms: u64,
-    /// New transactions are limited while an event loop's queue delay exceeds this. 0 disables admission control.
+    /// New transactions are queued while an event loop's queue delay exceeds this. 0 disables admission control.
     pub overload_target_delay_ms: u64,
     /// The lower target for databases with concurrent requests, which applies beside other databases. 0 disables it.
     pub fairness_target_delay_us: u64,
@@ -54,7 +54,7 @@ impl Default for FrontOptions {
             message_timeout_ms: 60_000,
             request_timeout_ms: 30_000,
             slow_request_threshold_ms: 100,
-            overload_target_delay_ms: 3,
+            overload_target_delay_ms: 10,
             fairness_target_delay_us: 500,
             scram_iteration_count: 15_000,
             enable_test_commands: false,

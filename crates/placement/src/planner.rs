@@ -5,12 +5,12 @@
 
 use crate::balancer::{Balancer, Eligibility, ShardClass};
 use crate::liveness::{LeaderReport, Liveness};
-use crate::settings::{MAX_SHARD_COUNT, PlacementSettings};
+use crate::settings::{MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MIN_REPLICA_COUNT, PlacementSettings};
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::placement::{ReplicaState, ShardReport};
 use hearthdb_protocol::region_map::{NodeList, ShardRecord};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Bound the time of one round, during which the thread serves nothing else.
 const MAX_BALANCED_SHARDS_PER_ROUND: usize = 64;
@@ -44,6 +44,7 @@ impl Planner<'_> {
         let live_stores = self.state.stores.keys().filter_map(|node| self.liveness.get_live_store(*node));
         let config = RegionConfig {
             replica_count: self.settings.get_initial_replica_count(configured_stores.len()),
+            is_replica_count_fixed: false,
             worker_count: live_stores.map(|store| store.worker_count).min()?,
             min_shard_count: 1,
         };
@@ -59,6 +60,12 @@ impl Planner<'_> {
         if !adopted_shards.is_empty() {
             return adopted_shards;
         }
+        if let Some(worker_count) = self.find_common_worker_count().filter(|count| *count > config.worker_count) {
+            return vec![Record::Config(RegionConfig { worker_count, ..config })];
+        }
+        if let Some(replica_count) = self.select_replica_count(config).filter(|count| *count != config.replica_count) {
+            return vec![Record::Config(RegionConfig { replica_count, ..config })];
+        }
         let stores = self.state.stores.iter().map(|(node, store)| (&store.node, self.get_eligibility(*node, config)));
         let mut balancer = Balancer::new(stores, config.replica_count, self.settings.max_copies_per_store);
         let mut shards: Vec<_> = self.state.iterate_shards().collect();
@@ -67,6 +74,8 @@ impl Planner<'_> {
         }
         let first_index = (round_index * MAX_BALANCED_SHARDS_PER_ROUND) % shards.len().max(1);
         shards.rotate_left(first_index);
+        // Every database depends on the directory, and every repair on the placement shard, so they get copies first.
+        shards.sort_by_key(|(shard, entry)| shard.is_data() || !balancer.needs_repair(&entry.record.target));
 
         let mut records = self.plan_new_shards(config, &mut balancer).unwrap_or_default();
         let mut repaired_count = 0;
@@ -105,6 +114,42 @@ impl Planner<'_> {
             }
         }
         records
+    }
+
+    /// Returns the count that the region's stores and zones call for, if any. A failure never lowers it.
+    fn select_replica_count(&self, config: RegionConfig) -> Option<u32> {
+        if !self.settings.is_replica_count_automatic(config) {
+            return None;
+        }
+        let stores = &self.state.stores;
+        let remaining_stores = || stores.iter().filter(|(_, store)| !store.is_decommissioned);
+        if remaining_stores().count() < MAX_REPLICA_COUNT as usize {
+            return (remaining_stores().count() < stores.len()).then_some(MIN_REPLICA_COUNT);
+        }
+        // Three replicas in three zones survive the loss of a zone. Five do not if one zone holds three of them.
+        let can_spread_replicas = |is_usable: &dyn Fn(NodeId) -> bool| {
+            let mut zone_counts = BTreeMap::<&str, u32>::new();
+            for (node, store) in remaining_stores() {
+                *zone_counts.entry(&store.node.zone).or_default() += u32::from(is_usable(*node));
+            }
+            let has_zone_tolerance = zone_counts.len() >= MIN_REPLICA_COUNT as usize;
+            let max_per_zone = if has_zone_tolerance { MAX_REPLICA_COUNT / 2 } else { MAX_REPLICA_COUNT };
+            zone_counts.values().map(|count| max_per_zone.min(*count)).sum::<u32>() >= MAX_REPLICA_COUNT
+        };
+        if !can_spread_replicas(&|_| true) {
+            return Some(MIN_REPLICA_COUNT);
+        }
+        can_spread_replicas(&|node| self.get_eligibility(node, config) == Eligibility::Accepting)
+            .then_some(MAX_REPLICA_COUNT)
+    }
+
+    /// Returns the threads that every store runs, or `None` while one is down: it may return with fewer. A store that
+    /// has been decommissioned does not count.
+    fn find_common_worker_count(&self) -> Option<u8> {
+        let has_replica = |node| self.state.iterate_shards().any(|(_, entry)| entry.record.list_nodes().contains(node));
+        let stores = self.state.stores.iter().filter(|(node, store)| !store.is_decommissioned || has_replica(*node));
+        // `None` is the smallest value.
+        stores.map(|(node, _)| Some(self.liveness.get_live_store(*node)?.worker_count)).min()?
     }
 
     /// Returns a record for each shard that has a leader although a quorum override has lost its creation.
@@ -191,8 +236,15 @@ impl Planner<'_> {
             .max(ShardId::FIRST_DATA_INDEX)
             .max(self.min_new_shard_index);
         let generation = self.state.shards.values().map(|entry| entry.generation).max()? + 1;
-        let data_shards = (first_index..first_index + self.count_missing_shards(config, store_count)).map(|index| {
-            let worker = ((index - ShardId::FIRST_DATA_INDEX) % u32::from(config.worker_count)) as u8;
+        let mut shard_counts = vec![0; config.worker_count.into()];
+        for (shard, _) in self.state.iterate_shards().filter(|(shard, _)| shard.is_data()) {
+            // After a quorum override, `config` may predate a thread that has shards.
+            shard_counts.get_mut(usize::from(shard.worker)).into_iter().for_each(|count| *count += 1);
+        }
+        let missing_count = self.count_missing_shards(config, store_count, &shard_counts);
+        let data_shards = (first_index..first_index + missing_count).map(|index| {
+            let (count, worker) = shard_counts.iter_mut().zip(0..=u8::MAX).min().expect("a store has a thread");
+            *count += 1;
             (ShardId { region: self.region, index, worker }, generation)
         });
         let directory = ShardId::for_directory(self.region);
@@ -209,13 +261,18 @@ impl Planner<'_> {
             .collect()
     }
 
-    fn count_missing_shards(&self, config: RegionConfig, store_count: usize) -> u32 {
+    /// `shard_counts` has the data shards of each thread.
+    fn count_missing_shards(&self, config: RegionConfig, store_count: usize, shard_counts: &[u32]) -> u32 {
         let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
         let total_bytes: u64 = data_shards.clone().map(|(shard, _)| self.liveness.get_shard_size_bytes(shard)).sum();
         let thread_count = store_count as u64 * u64::from(config.worker_count);
         // Growth adds one shard per thread, so that new databases keep spreading over all threads.
         let count_for_size = (2 * total_bytes / self.settings.max_shard_bytes).next_multiple_of(thread_count);
+        // A thread that the region has gained gets as many shards as the others.
+        let max_count = shard_counts.iter().copied().max().unwrap_or(0);
+        let is_uneven = shard_counts.iter().any(|count| count + 1 < max_count);
         let required_count = count_for_size
+            .max(if is_uneven { u64::from(max_count) * u64::from(config.worker_count) } else { 0 })
             .max(thread_count * u64::from(self.settings.shards_per_store_thread))
             .max(config.min_shard_count.max(self.settings.min_shard_count).into())
             .min(MAX_SHARD_COUNT.into());

@@ -7,7 +7,7 @@
 
 use crate::liveness::{HEARTBEAT_INTERVAL, Liveness};
 use crate::planner::Planner;
-use crate::settings::{PlacementSettings, check_replica_count, check_shard_count};
+use crate::settings::{MIN_REPLICA_COUNT, PlacementSettings, check_replica_count, check_shard_count};
 use crate::state::{KEYSPACE, Record, RegionConfig, RegionState, read_records};
 use crate::status::describe_region;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
@@ -153,7 +153,8 @@ impl PlacementService {
             (PlacementRequest::SetReplicaCount { replica_count }, Some(config)) => {
                 let result =
                     check_replica_count(replica_count).and_then(|()| self.check_store_count(replica_count, None));
-                let record = result.map(|()| Record::Config(RegionConfig { replica_count, ..config }));
+                let record = result
+                    .map(|()| Record::Config(RegionConfig { replica_count, is_replica_count_fixed: true, ..config }));
                 return self.commit_change(context, caller, record);
             }
             (PlacementRequest::SetMinShardCount { shard_count }, Some(config)) => {
@@ -227,7 +228,8 @@ impl PlacementService {
         let node = NodeId::from_name(name);
         let store = self.state.stores.get(&node).ok_or_else(|| format!("the region has no store named {name:?}"))?;
         if is_decommissioned {
-            self.check_store_count(config.replica_count, Some(node))?;
+            let is_automatic = self.settings.is_replica_count_automatic(config);
+            self.check_store_count(if is_automatic { MIN_REPLICA_COUNT } else { config.replica_count }, Some(node))?;
         }
         Ok(Record::Store(StoreRecord { node: store.node.clone(), is_decommissioned }))
     }

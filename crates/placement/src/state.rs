@@ -13,7 +13,9 @@ pub(crate) const KEYSPACE: KeyspaceId = KeyspaceId(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RegionConfig {
     pub replica_count: u32,
-    /// The store threads over which data shards are spread. Fixed when the region is founded.
+    /// An operator has chosen `replica_count`, so it does not follow the number of stores.
+    pub is_replica_count_fixed: bool,
+    /// The store threads over which data shards are spread. It grows once all stores run more.
     pub worker_count: u8,
     pub min_shard_count: u32,
 }

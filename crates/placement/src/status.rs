@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 struct StoreCounts {
     replica_count: u32,
     leader_count: u32,
+    lag_bytes: u64,
 }
 
 pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness) -> RegionStatus {
@@ -19,21 +20,45 @@ pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness) -> Regio
         let mut nodes = entry.record.list_nodes();
         if let Some(known) = liveness.get_leader_report(shard) {
             counts.entry(known.leader).or_default().leader_count += 1;
+            for replica in &known.report.replicas {
+                counts.entry(replica.node).or_default().lag_bytes += replica.lag_bytes;
+            }
             let members = known.report.replicas.iter().map(|replica| replica.node);
             nodes = ShardRecord { voters: members.collect(), ..entry.record.clone() }.list_nodes();
         }
         nodes.iter().for_each(|node| counts.entry(*node).or_default().replica_count += 1);
     }
     let get_counts = |node| counts.get(node).copied().unwrap_or_default();
+    let tolerances = state.iterate_shards().map(|(shard, _)| count_tolerated_failures(shard, state, liveness));
+    let (store_counts, zone_counts): (Vec<_>, Vec<_>) = tolerances.unzip();
     RegionStatus {
         replica_count: state.config.map_or(0, |config| config.replica_count),
+        tolerated_store_failures: store_counts.into_iter().min().unwrap_or(0),
+        tolerated_zone_failures: zone_counts.into_iter().min().unwrap_or(0),
         stores: state.stores.iter().map(|(node, store)| describe_store(store, get_counts(node), liveness)).collect(),
         shards: state.iterate_shards().map(|(id, entry)| describe_shard(id, &entry.record, state, liveness)).collect(),
     }
 }
 
+/// Returns how many more stores, and how many zones, can fail while a majority of the shard's voters stays healthy.
+fn count_tolerated_failures(shard: ShardId, state: &RegionState, liveness: &Liveness) -> (u32, u32) {
+    let Some(LeaderReport { report, .. }) = liveness.get_leader_report(shard) else { return (0, 0) };
+    let mut healthy_counts = FxHashMap::<_, u32>::default();
+    for replica in report.replicas.iter().filter(|replica| replica.state == ReplicaState::Healthy) {
+        *healthy_counts.entry(state.stores.get(&replica.node).map(|store| &store.node.zone)).or_default() += 1;
+    }
+    let mut healthy_counts = Vec::from_iter(healthy_counts.into_values());
+    healthy_counts.sort_unstable();
+    let majority_count = report.list_voters().len() as u32 / 2 + 1;
+    let spare_count = healthy_counts.iter().sum::<u32>().saturating_sub(majority_count);
+    let remaining_counts = healthy_counts.iter().rev().scan(spare_count, |remaining_count, zone_count| {
+        remaining_count.checked_sub(*zone_count).inspect(|count| *remaining_count = *count)
+    });
+    (spare_count, remaining_counts.count() as u32)
+}
+
 fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness) -> StoreStatus {
-    let StoreCounts { replica_count, leader_count } = counts;
+    let StoreCounts { replica_count, leader_count, lag_bytes } = counts;
     let health = liveness.get_live_store(store.node.get_id());
     let state = match health {
         _ if store.is_decommissioned && replica_count == 0 => StoreState::Decommissioned,
@@ -48,7 +73,7 @@ fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness)
         health.filter(|health| health.is_disk_full).map(|_| "free disk space".to_owned())
     };
     let (node, zone) = (store.node.name.clone(), store.node.zone.clone());
-    StoreStatus { node, zone, state, replica_count, leader_count, waiting_for }
+    StoreStatus { node, zone, state, replica_count, leader_count, lag_bytes, waiting_for }
 }
 
 fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, liveness: &Liveness) -> ShardStatus {
@@ -62,6 +87,8 @@ fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, livene
         node: get_name(state, replica.node),
         state: replica.state,
         lag_entries: replica.lag_entries,
+        lag_bytes: replica.lag_bytes,
+        is_suspended: replica.is_suspended,
     });
     ShardStatus {
         id,
@@ -77,7 +104,13 @@ fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, livene
 pub fn describe_leaderless_shard(id: ShardId, voters: impl Iterator<Item = (String, bool)>) -> ShardStatus {
     let get_state = |is_reachable| if is_reachable { ReplicaState::Recovering } else { ReplicaState::Down };
     let replicas: Vec<_> = voters
-        .map(|(node, is_reachable)| ReplicaStatus { node, state: get_state(is_reachable), lag_entries: 0 })
+        .map(|(node, is_reachable)| ReplicaStatus {
+            node,
+            state: get_state(is_reachable),
+            lag_entries: 0,
+            lag_bytes: 0,
+            is_suspended: false,
+        })
         .collect();
     let down_names: Vec<_> =
         replicas.iter().filter(|replica| replica.state == ReplicaState::Down).map(|replica| &*replica.node).collect();
@@ -93,7 +126,7 @@ fn explain_wait(record: &ShardRecord, known: &LeaderReport, state: &RegionState)
     let unhealthy_target = record.target.iter().find_map(|node| {
         let action = match replicas.iter().find(|replica| replica.node == *node).map(|replica| replica.state) {
             Some(ReplicaState::Healthy) => return None,
-            Some(ReplicaState::Recovering) => "catch up",
+            Some(ReplicaState::Lagging | ReplicaState::Recovering) => "catch up",
             Some(ReplicaState::Down) => "return or be replaced",
             Some(ReplicaState::Learner) | None => "receive a copy",
         };

@@ -12,7 +12,7 @@ use crate::data::Home;
 use crate::lifecycle::{DatabaseStatus, MoveId};
 use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
-use hearthdb_base::{DatabaseId, ShardId};
+use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -106,6 +106,8 @@ pub enum Command {
     DropDatabase { name: String },
     /// Replies `Database`, or `MovePending` if `should_wait` is false and the database has to move.
     MoveDatabase { name: String, to_region: String, should_wait: bool },
+    /// Moves the database to another data shard of its region, and replies like a `MoveDatabase` that waits.
+    MoveToShard { name: String, region: RegionId, shard_index: u32 },
     /// Cancels the database's queued and undecided moves, and replies `Database` with the home at which it stays.
     CancelMove { name: String },
     /// Replies `Database`, whose name is the `StagedName`.

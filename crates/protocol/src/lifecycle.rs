@@ -75,6 +75,10 @@ pub enum LifecycleOperation {
     /// Lists the unused copies in one page of the shard's records, which starts at the request's database id.
     /// Answered with `UnusedCopies`.
     ListUnusedCopies,
+    /// Answered with `Done` if the shard still has the copy that served `epoch` before a move, or else with `NotHere`.
+    FindRetiredCopy {
+        epoch: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
 use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
-use crate::store::StoreMessage;
+use crate::store::{SegmentMessage, StoreMessage};
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -106,6 +106,7 @@ impl Message {
             Self::Request { request: Request::Transfer(request), .. } if request.is_bulk() => Channel::Bulk,
             Self::Replication(message) if message.is_bulk => Channel::Bulk,
             Self::Store(StoreMessage::SnapshotChunk(_)) => Channel::Bulk,
+            Self::Store(StoreMessage::Segment { message: SegmentMessage::Piece(_), .. }) => Channel::Bulk,
             _ => Channel::Interactive,
         }
     }

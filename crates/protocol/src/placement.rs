@@ -90,6 +90,9 @@ pub struct ReplicaReport {
     pub state: ReplicaState,
     /// Committed log entries that the replica lacks.
     pub lag_entries: u64,
+    pub lag_bytes: u64,
+    /// The other voters can restart, one at a time, without this one.
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +100,9 @@ pub struct ReplicaReport {
 pub enum ReplicaState {
     /// A voter that counts towards a majority.
     Healthy,
-    /// A voter that has not caught up since its restart.
+    /// A voter that counts towards a majority, but is so far behind that commits would pause if they needed it.
+    Lagging,
+    /// A voter that has not caught up since its restart or its suspension.
     Recovering,
     /// Receives the shard's data and does not vote.
     Learner,
@@ -118,10 +123,14 @@ pub enum StoreState {
 }
 
 /// The status types serialize to the fields of the `describeRegion` reply.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct RegionStatus {
     pub replica_count: u32,
+    /// Any this many more stores can fail now without stopping a shard.
+    pub tolerated_store_failures: u32,
+    /// Likewise for whole zones, instead of those stores.
+    pub tolerated_zone_failures: u32,
     pub stores: Vec<StoreStatus>,
     pub shards: Vec<ShardStatus>,
 }
@@ -134,6 +143,8 @@ pub struct StoreStatus {
     pub state: StoreState,
     pub replica_count: u32,
     pub leader_count: u32,
+    /// The size of the committed log entries that the store's replicas lack.
+    pub lag_bytes: u64,
     pub waiting_for: Option<String>,
 }
 
@@ -154,4 +165,6 @@ pub struct ReplicaStatus {
     pub node: String,
     pub state: ReplicaState,
     pub lag_entries: u64,
+    pub lag_bytes: u64,
+    pub is_suspended: bool,
 }

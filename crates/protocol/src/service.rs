@@ -8,11 +8,13 @@
 //!   therefore validate a write against its own proposals that are still being replicated.
 //! - `handle_applied` is called before any other handler can observe the applied proposals in a snapshot.
 
+use crate::bandwidth::BandwidthBudget;
 use crate::message::{CallId, Request, Response};
 use crate::topology::Topology;
 use crate::worker::Environment;
+use bytes::Bytes;
 use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, ShardId, WorkClock};
-use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
+use hearthdb_storage::{Engine, KeyspaceId, MoveSizes, Snapshot, WriteBatch};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +37,9 @@ pub enum CallError {
     OutcomeUnknown,
 }
 
+/// The log entry that names a replicated segment, or `None` if a chunk is malformed or too few replicas stored it.
+pub type SegmentResult = Option<Bytes>;
+
 /// Whether the replica can accept more writes. Writes that free space or finish an operation are always accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WritePressure {
@@ -44,6 +49,19 @@ pub enum WritePressure {
     /// Their backlog is at its bound: new writes must wait or be rejected.
     Overloaded,
     DiskFull,
+}
+
+/// Prefetching follows one level of pointers per step. Each step runs for a whole batch before the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PrefetchStep {
+    First,
+    Second,
+    Third,
+    Fourth,
+}
+
+impl PrefetchStep {
+    pub const ALL: [Self; 4] = [Self::First, Self::Second, Self::Third, Self::Fourth];
 }
 
 pub trait LeaderContext: Environment {
@@ -58,9 +76,25 @@ pub trait LeaderContext: Environment {
     /// Returns the log entry under construction. What one call adds is atomic, and may share the entry with other calls.
     fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch);
 
+    fn get_move_sizes(&self) -> MoveSizes;
+
+    fn get_bandwidth_budget(&self) -> &BandwidthBudget;
+
+    /// Stores consecutive chunks of an export as one segment file on the shard's live replicas. `handle_job` follows with
+    /// a `SegmentResult`.
+    fn replicate_segment(&mut self, keyspace: KeyspaceId, chunks: Vec<Bytes>) -> JobId;
+
+    /// Proposes the entry of a `SegmentResult`, which ingests the chunks. Call it only from that `handle_job`.
+    fn propose_segment(&mut self, entry: Bytes) -> ProposalId;
+
     /// Returns the quorum overrides in the shard's history, oldest first.
     fn list_quorum_overrides(&self) -> &[crate::replication::QuorumOverride] {
         &[]
+    }
+
+    /// See `Context::get_queue_delay`.
+    fn get_queue_delay(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Returns `None` where work takes no real time.
@@ -92,6 +126,9 @@ pub trait LeaderContext: Environment {
 
 pub trait ShardService {
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request);
+
+    /// Starts to load into the CPU cache what `handle_request` will use. It has no other effect.
+    fn prefetch_request(&self, _engine: &dyn Engine, _shard: ShardId, _request: &Request, _step: PrefetchStep) {}
 
     /// All proposals up to and including `proposal` are on a quorum's disks and applied here.
     fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId);

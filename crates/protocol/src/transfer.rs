@@ -17,27 +17,35 @@ pub struct AttemptId {
 pub struct TransferRequest {
     pub database: DatabaseId,
     pub attempt: AttemptId,
-    /// The target stores the parts of an attempt in order. Part 0 allocates the copy.
+    /// The target stores the parts of an attempt in order. Part 0 has only the header, and allocates the copy.
     pub part_index: u32,
     pub part: TransferPart,
 }
 
 impl TransferRequest {
     pub fn is_bulk(&self) -> bool {
-        self.part.seal.is_none()
+        self.part.seal.is_none() && self.part.header.is_none()
     }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransferPart {
-    /// The database's name, in part 0.
-    pub name: Option<String>,
+    pub header: Option<Box<TransferHeader>>,
     /// The next chunk of the source's snapshot.
     pub chunk: Option<Bytes>,
+    pub is_last_chunk: bool,
     /// Keys written since that snapshot; `None` deletes.
     pub changes: Vec<(Bytes, Option<Bytes>)>,
     /// Present in the last part, which the source sends after it has frozen writes.
     pub seal: Option<Box<TransferSeal>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferHeader {
+    /// The database's name.
+    pub name: String,
+    /// A guess at the total size of the chunks.
+    pub estimated_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,8 +58,11 @@ pub struct TransferSeal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferResponse {
-    /// The part is on a quorum of the target's disks. For the last part this means "prepared".
+    /// The target's leader has the part. From the last chunk on, it and all earlier parts are on a quorum of the
+    /// target's disks. For the header this means "send the chunks", and for the seal "prepared".
     Stored,
+    /// Answers the header: earlier copies fill the target's window. Send it again at once to stay in the queue.
+    Queued,
     /// The target has no capacity now; send the part again later.
     Busy,
     /// The attempt is superseded, cancelled or damaged.

@@ -12,6 +12,9 @@ use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+/// The state of more requests would evict itself from the CPU cache before it is used.
+pub const MAX_PREFETCHED_EVENT_COUNT: usize = 16;
+
 /// Identifies a client connection. Never reused by a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -54,6 +57,10 @@ pub enum WorkerStatus {
 
 pub trait Worker {
     fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>);
+
+    /// Announces the next calls of `handle_event`, at most `MAX_PREFETCHED_EVENT_COUNT`, so that the CPU cache misses
+    /// of those events can overlap. It has no other effect, and a driver need not call it.
+    fn prefetch_events(&self, _events: &[Event<'_>]) {}
 
     /// Handles expired timers and sends batched work. Returns the time by which it must be called again.
     fn flush(&mut self, context: &mut dyn Context) -> Instant;

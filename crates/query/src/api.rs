@@ -1,9 +1,17 @@
 //! The types that the transaction layer exchanges with this crate.
 
 use bytes::Bytes;
-use hearthdb_document::{CommandError, OwnedValue, Writer};
+use hearthdb_document::{CommandError, OwnedValue, Writer, trim_capacity};
 
+use crate::metadata::Metadata;
 use crate::{Cursor, ExpiryForecast};
+
+/// Refers to an entry of a `QueryCache`, and does not keep it alive. The default refers to none.
+#[derive(Clone, Default)]
+pub struct KnownDefinitions(pub(crate) std::sync::Weak<Metadata>);
+
+/// Cursors and transactions keep replies, and are charged for their lengths.
+const MIN_TRIMMED_REPLY_BYTES: usize = 32 << 10;
 
 /// The caller stopped the statement, and remembers why. It must discard the statement's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +21,12 @@ pub struct Interrupt;
 /// except `00 03`.
 pub trait KeyValueAccess {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt>;
+
+    /// Returns where statements remember the parsed value of `METADATA_KEY`, if the caller can tell that the row is
+    /// the same for all that use it. The call counts as a read of that row.
+    fn get_known_definitions(&mut self) -> Option<&mut KnownDefinitions> {
+        None
+    }
 
     /// Appends up to `limit` rows of `start..end` to `rows`. Fewer than `limit` means that the range is exhausted.
     fn scan(
@@ -154,7 +168,9 @@ impl StatementOutput {
     #[inline]
     pub(crate) fn from_reply(mut reply: Writer) -> Self {
         reply.append("ok", 1.0);
-        Self { reply: reply.into_bytes(), keeps_writes: true, ..Self::default() }
+        let reply = reply.into_bytes();
+        let reply = if reply.len() >= MIN_TRIMMED_REPLY_BYTES { trim_capacity(reply) } else { reply };
+        Self { reply, keeps_writes: true, ..Self::default() }
     }
 
     pub(crate) fn from_fields(fields: &OwnedValue) -> Self {

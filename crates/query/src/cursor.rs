@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearthdb_document::{Document, IndexName, MemoryReservation, Result, Writer};
+use hearthdb_document::{Document, IndexName, MAX_COPIED_BYTES, MemoryReservation, Result, Writer};
 
 use crate::scan::Scan;
 use crate::statement::Statement;
@@ -82,7 +82,7 @@ impl Cursor {
         }
         let command = Document::new(&self.state.command);
         statement.keyspace.check_input_size(&self.state.command)?;
-        statement.environment.prepare_copy(self.state.scan.as_ref().map_or(0, Scan::get_range_bytes))?;
+        statement.environment.prepare_copy(self.state.scan.as_ref().map_or(0, |scan| scan.plan.get_range_bytes()))?;
         statement.variable_seed.set(self.state.variable_seed);
         let scan = self.state.scan.clone().map_or(Ok(None), |scan| resume_scan(command, scan, &mut batch))?;
         Ok(batch.finish(&self.state.collection_name, command, scan))
@@ -109,7 +109,8 @@ pub(crate) struct Batch<'s, 'a> {
 impl<'s, 'a> Batch<'s, 'a> {
     #[inline]
     pub fn new(statement: &'s Statement<'a>, array_name: &str, max_count: usize) -> Self {
-        let mut reply = Writer::with_capacity(1024);
+        // A reply that fits is copied if it must be kept, so the same buffer serves the next statement.
+        let mut reply = Writer::with_capacity(MAX_COPIED_BYTES);
         let (cursor_start, array_start) = (reply.begin_document("cursor"), reply.begin_array(array_name));
         Self {
             statement,

@@ -22,7 +22,16 @@ pub struct ExpiryForecast {
 }
 
 impl ExpiryForecast {
-    pub(crate) const NEVER: Self = Self { time_ms: None, index_ranges: Vec::new() };
+    /// That of a database without a TTL index.
+    pub const NEVER: Self = Self { time_ms: None, index_ranges: Vec::new() };
+
+    pub fn has_ttl_index(&self) -> bool {
+        !self.index_ranges.is_empty()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.index_ranges.capacity() * size_of::<KeyRange>()
+    }
 
     pub fn is_due(&self, now_ms: i64) -> bool {
         self.time_ms.is_some_and(|time_ms| time_ms <= now_ms)
@@ -87,6 +96,7 @@ impl Statement<'_> {
             })?;
             let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms));
             forecast.time_ms = forecast.time_ms.into_iter().chain(expiry_ms).min();
+            forecast.index_ranges.reserve_exact(1);
             forecast.index_ranges.push(build_date_range(index, oldest_date_ms.unwrap_or(i64::MAX)));
         }
         Ok(forecast)

@@ -14,16 +14,18 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
 use hearthdb_document::{CommandError, ErrorCode, MAX_NONBLOCKING_INPUT_BYTES, ResourceMeter, Result};
 
-use crate::metadata::{END_POSITION, Position};
+use crate::metadata::{END_POSITION, Metadata, Position};
 use crate::{Interrupt, KeyValueAccess};
 
 pub(crate) const TIMESTAMP_KEY: &[u8] = &[0x00, 0x03];
-pub(crate) const METADATA_KEY: &[u8] = &[0x01];
+/// The key of the definitions of all collections and indexes.
+pub const METADATA_KEY: &[u8] = &[0x01];
 pub(crate) const MAX_KEY_BYTES: usize = 16 << 10;
 pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;
 
@@ -123,6 +125,19 @@ impl<'a> Keyspace<'a> {
             }
             result
         })
+    }
+
+    /// Returns the definitions that the caller remembers, or else passes their row to `parse`.
+    #[inline]
+    pub fn read_metadata(&self, parse: impl FnOnce(&[u8]) -> Result<Arc<Metadata>>) -> Result<Arc<Metadata>> {
+        if let Some(metadata) = self.access.borrow_mut().get_known_definitions().and_then(|known| known.0.upgrade()) {
+            return Ok(metadata);
+        }
+        let metadata = parse(&self.get(METADATA_KEY)?.unwrap_or_default())?;
+        if let Some(known) = self.access.borrow_mut().get_known_definitions() {
+            known.0 = Arc::downgrade(&metadata);
+        }
+        Ok(metadata)
     }
 
     /// Precedes the first pass over a command or a row.

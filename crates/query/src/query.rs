@@ -7,7 +7,7 @@ use hearthdb_document::{
 
 use crate::description::PlanSummary;
 use crate::metadata::Collection;
-use crate::planner::{Hint, Plan, plan_selection};
+use crate::planner::{Hint, Plan, choose_plan, plan_selection};
 use crate::scan::Scan;
 use crate::statement::Statement;
 
@@ -139,13 +139,20 @@ impl<'s, 'a> Source<'s, 'a> {
 
     #[inline(always)]
     fn plan_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
-        let plan = match self.collection {
-            Some(collection) => {
-                self.scope.environment.run_scoped(|| plan_selection(collection, selection, self.hint, &self.scope))?
-            }
-            None => Plan::default(),
-        };
+        let mut alternatives = Vec::new();
+        let mut plan = self.plan_from_estimates(selection, &mut alternatives)?;
+        if !alternatives.is_empty() {
+            alternatives.insert(0, plan);
+            plan = choose_plan(self, selection, alternatives)?;
+        }
         Ok(Scan::new(plan, selection))
+    }
+
+    #[inline(always)]
+    fn plan_from_estimates(&self, selection: &Selection<'_>, alternatives: &mut Vec<Plan>) -> Result<Plan> {
+        let Some(collection) = self.collection else { return Ok(Plan::default()) };
+        let scope = &self.scope;
+        scope.environment.run_scoped(|| plan_selection(collection, selection, self.hint, scope, alternatives))
     }
 
     pub fn read_documents(&self, selection: &Selection<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
@@ -166,8 +173,8 @@ impl CollectionReader for Statement<'_> {
     }
 
     fn needs_full_scan(&self, collection_name: &str, selection: &Selection<'_>, scope: &Scope<'_>) -> Result<bool> {
-        let scan = Source::without_hint(self, self.get_metadata().find_collection(collection_name), scope)
-            .plan_scan(selection)?;
-        Ok(scan.plan.is_collection_scan)
+        let plan = Source::without_hint(self, self.get_metadata().find_collection(collection_name), scope)
+            .plan_from_estimates(selection, &mut Vec::new())?;
+        Ok(plan.is_collection_scan)
     }
 }

@@ -1,14 +1,18 @@
 //! Executes a plan: reads its ranges, fetches and filters the documents, then sorts, skips and limits them.
 
 use bytes::Bytes;
-use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, Sorter};
+use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
+use hearthdb_document::path::get_nested_field;
+use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Scope, Selection, Sorter, Value};
 
-use crate::keyspace::KeyRange;
+use crate::metadata::Index;
 use crate::planner::{Order, Plan};
 use crate::query::Source;
 
 /// The memory that one visited document's key takes, besides its bytes.
 const VISITED_KEY_OVERHEAD_BYTES: usize = 64;
+/// Reading this many index entries costs about as much as seeking past them.
+const MAX_OMITTED_ROW_COUNT: usize = 8;
 
 /// The progress of a selection. It borrows nothing, so a cursor can keep it and resume it later.
 #[derive(Clone, Debug)]
@@ -19,6 +23,8 @@ pub(crate) struct Scan {
     pub needs_documents: bool,
     pub examined_key_count: usize,
     pub examined_document_count: usize,
+    /// Unless it is 0, only the first document with the same values in this many fields of the index is needed.
+    distinct_field_count: usize,
     remaining_skip: usize,
     remaining_limit: usize,
     /// The keys of the visited documents, if the plan has duplicates. Clones share this set's structure.
@@ -34,6 +40,7 @@ impl Scan {
             needs_documents: true,
             examined_key_count: 0,
             examined_document_count: 0,
+            distinct_field_count: 0,
             remaining_skip: selection.skip,
             remaining_limit: selection.limit,
             visited_keys: None,
@@ -51,12 +58,26 @@ impl Scan {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.visited_bytes + self.get_range_bytes()
+        size_of::<Self>() + self.visited_bytes + self.plan.get_range_bytes()
     }
 
-    #[inline]
-    pub fn get_range_bytes(&self) -> usize {
-        self.plan.ranges.iter().map(|range| size_of::<KeyRange>() + range.get_key_bytes()).sum()
+    /// Lets the scan omit the documents that have the same value at `path` as one that it has yielded. Null and a missing
+    /// field count as the same.
+    pub fn allow_omitting_repetitions(&mut self, source: &Source<'_, '_>, path: &[u8]) {
+        let is_plain = self.is_resumable()
+            && !self.plan.has_duplicates
+            && (self.remaining_skip, self.remaining_limit) == (0, usize::MAX);
+        let index = self.find_current_index(source).filter(|index| {
+            is_plain
+                && index.multikey_fields | index.ambiguous_fields == 0
+                && index.collation.as_deref() == source.scope.collation
+        });
+        let position = index.and_then(|index| index.pattern.fields.iter().position(|field| field.path == path));
+        self.distinct_field_count = position.map_or(0, |position| position + 1);
+    }
+
+    fn find_current_index<'s>(&self, source: &Source<'s, '_>) -> Option<&'s Index<'s>> {
+        source.collection?.find_index_of_key(&self.plan.ranges.last()?.start)
     }
 
     /// Pushes the selected documents into `sink`, which is expected to accept `expected_count` of them.
@@ -69,7 +90,7 @@ impl Scan {
     ) -> Result<()> {
         let memory = &mut source.scope.environment.create_reservation();
         if self.plan.ranges.spilled() || self.visited_bytes > 0 {
-            memory.grow(self.get_range_bytes() + self.visited_bytes)?;
+            memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
         }
         if !self.is_resumable() {
             return self.run_with_sort(source, selection, memory, sink);
@@ -125,6 +146,8 @@ impl Scan {
         memory: &mut MemoryReservation<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<bool> {
+        let distinct_index = (self.distinct_field_count > 0).then(|| self.find_current_index(source)).flatten();
+        let (mut omitted_prefix, mut omitted_count) = (None::<KeyBuffer>, 0);
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
         };
@@ -132,10 +155,15 @@ impl Scan {
         scope.environment.charge_work(20)?;
         let is_primary = range.start.starts_with(&collection.get_primary_index().prefix);
         let expected_count = self.remaining_skip.saturating_add(self.remaining_limit.min(expected_count));
+        let expected_count = if distinct_index.is_some() { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
         let mut accepts_more = true;
         let has_more_rows =
             statement.keyspace.visit_rows(range, self.plan.is_reverse, expected_count, |key, value| {
                 scope.environment.charge_work(10)?;
+                if omitted_prefix.as_ref().is_some_and(|prefix| key.starts_with(prefix)) {
+                    omitted_count += 1;
+                    return Ok(omitted_count < MAX_OMITTED_ROW_COUNT);
+                }
                 if self.plan.has_duplicates {
                     let document_key = Bytes::copy_from_slice(if is_primary { key } else { &value });
                     let size_bytes = VISITED_KEY_OVERHEAD_BYTES + document_key.len();
@@ -166,12 +194,42 @@ impl Scan {
                     return Ok(true);
                 }
                 self.remaining_limit -= 1;
+                if let Some(index) = distinct_index {
+                    let prefix = build_key_prefix(index, self.distinct_field_count, Document::new(&document), scope)?;
+                    (omitted_prefix, omitted_count) = (key.starts_with(&prefix).then_some(prefix), 0);
+                }
                 accepts_more = sink(document)?;
                 Ok(accepts_more && self.remaining_limit > 0)
             })?;
         if !has_more_rows {
             self.plan.ranges.pop();
+        } else if let Some(mut prefix) = omitted_prefix {
+            if self.plan.is_reverse {
+                range.end = Some(prefix);
+            } else {
+                advance_past_prefix(&mut prefix);
+                range.start = prefix;
+            }
+            // `start` may now be a key of another index.
+            if range.end.as_ref().is_some_and(|end| range.start >= *end) {
+                self.plan.ranges.pop();
+            }
         }
         Ok(accepts_more)
     }
+}
+
+/// Encodes the first `field_count` fields of the key that `document` has in `index`, which is not multikey.
+fn build_key_prefix(
+    index: &Index<'_>,
+    field_count: usize,
+    document: Document<'_>,
+    scope: &Scope<'_>,
+) -> Result<KeyBuffer> {
+    let mut prefix = index.prefix.clone();
+    for field in &index.pattern.fields[..field_count] {
+        let value = get_nested_field(document, field.path).replace_missing(Value::Null);
+        scope.append_key(&mut prefix, value, field.is_descending)?;
+    }
+    Ok(prefix)
 }

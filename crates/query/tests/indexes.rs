@@ -113,6 +113,132 @@ fn skip_repeated_values_in_distinct() {
 }
 
 #[test]
+fn choose_between_indexes_by_the_data() {
+    let mut database = Database::default();
+    database.run_command("{createIndexes: 'orders', indexes: [{key: {state: 1}}, {key: {time: 1}}, {key: {shop: 1}}]}");
+    let documents = (0..5000).map(|id| doc! { "_id": id, "state": i32::from(id >= 5), "time": id, "shop": id % 500 });
+    database.send_command(&doc! { "insert": "orders", "documents": documents.collect::<Vec<_>>() });
+    for (options, result_count) in [
+        ("filter: {state: 1, shop: 7}", 10),
+        ("filter: {state: 0, time: {$gt: 1}}", 3),
+        ("filter: {state: {$ne: 1}}", 5),
+        ("filter: {state: {$nin: [1.0, 2, null]}, shop: {$ne: 0}}", 4),
+        ("filter: {state: {$exists: false}}", 0),
+        ("filter: {state: 1, time: {$lt: 40}}", 35),
+        ("filter: {state: 1, time: {$gt: 4990}}, limit: 1", 1),
+        ("filter: {state: 1}, sort: {time: -1}, limit: 10", 10),
+        ("filter: {state: 0}, sort: {time: -1}, limit: 10", 5),
+        ("filter: {time: {$gt: 2}}, sort: {_id: -1}, skip: 5, limit: 5", 5),
+    ] {
+        let reply = database.run_command(&format!("{{find: 'orders', {options}}}"));
+        assert_eq!(reply.get_array("results").unwrap().len(), result_count, "{options}");
+        assert!(database.keyspace.read_count < 500, "{options}: read_count={}", database.keyspace.read_count);
+    }
+}
+
+#[test]
+fn match_collection_scans_with_negated_conditions() {
+    let values = ["null", "1", "1.0", "'a'", "'A'", "{b: 1}", "{$undefined: true}", "{$minKey: 1}", "[]", "[1, null]"];
+    for (value_count, index) in [6, 8, 10].into_iter().flat_map(|count| {
+        [
+            "key: {a: 1}",
+            "key: {a: -1}, sparse: true",
+            "key: {c: 1, a: -1}",
+            "key: {a: 1}, collation: {locale: 'en', strength: 1}",
+        ]
+        .map(|index| (count, index))
+    }) {
+        let mut database = Database::default();
+        database.run_command(&format!("{{createIndexes: 'items', indexes: [{{{index}}}]}}"));
+        let documents = values[..value_count].iter().map(|value| format!("{{a: {value}, c: 1}}, ")).collect::<String>();
+        database.run_command(&format!("{{insert: 'items', documents: [{documents} {{c: 1}}]}}"));
+        // These make the index win its trial against the collection scan.
+        database.send_command(&doc! { "insert": "items", "documents": vec![doc! { "a": 7, "c": 1 }; 300] });
+        let conditions =
+            values.iter().filter(|value| !value.contains("undefined")).map(|value| format!("{{$nin: [7, {value}]}}"));
+        for condition in conditions.chain(["{$ne: 7}".to_owned(), "{$exists: false}".to_owned()]) {
+            let [actual, expected] = ["{}", "{$natural: 1}"].map(|hint| {
+                let options = format!("filter: {{c: 1, a: {condition}}}, sort: {{absent: 1, _id: 1}}, hint: {hint}");
+                database.run_command(&format!("{{find: 'items', {options}}}"))
+            });
+            assert_eq!(actual, expected, "{index}: {condition}");
+        }
+    }
+}
+
+#[test]
+fn move_conditions_before_the_stages_that_keep_their_fields() {
+    let mut database = create_checkins();
+    let condition = "{$match: {habit: {$in: [3, 20]}, day: {$not: {$gt: 4}}}}";
+    for (stages, is_movable) in [
+        ("{$set: {x: '$day'}}, {$unset: 'note'}, {$sort: {score: 1, _id: 1}}, {$unwind: '$tags'}", true),
+        ("{$project: {habit: 1, day: 1}}", true),
+        ("{$lookup: {from: 'checkins', localField: 'day', foreignField: '_id', as: 'x'}}", true),
+        ("{$set: {habit: '$day'}}", false),
+        ("{$set: {'habit.x': 1}}", false),
+        ("{$unset: 'habit'}", false),
+        ("{$project: {day: 1}}", false),
+        ("{$unwind: {path: '$tags', includeArrayIndex: 'habit'}}", false),
+        ("{$lookup: {from: 'checkins', localField: 'day', foreignField: '_id', as: 'habit'}}", false),
+        ("{$sort: {_id: 1}}, {$skip: 302}", false),
+        ("{$set: {x: 1}}, {$limit: 302}", false),
+    ] {
+        // No condition moves past `$replaceWith`.
+        let [expected, actual] = ["{$replaceWith: '$$ROOT'},", ""].map(|barrier| {
+            database.run_command(&format!("{{aggregate: 'checkins', pipeline: [{stages}, {barrier} {condition}]}}"))
+        });
+        assert_eq!(actual, expected, "{stages}");
+        assert!(!is_movable || database.keyspace.read_count < 400, "{stages}: {}", database.keyspace.read_count);
+    }
+}
+
+#[test]
+fn read_only_the_first_document_of_each_group() {
+    let build_pipeline = |filter: &str, sort: &str, path: &str| {
+        let group = format!("{{$group: {{_id: '${path}', first: {{$first: '$_id'}}}}}}");
+        format!("{{aggregate: 'items', pipeline: [{{$match: {filter}}}, {{$sort: {sort}}}, {group}]}}")
+    };
+    let (mut indexed, mut unindexed) = (Database::default(), Database::default());
+    indexed.run_command("{createIndexes: 'items', indexes: [{key: {'a.b': 1, c: -1, d: 1}}]}");
+    let documents = Vec::from_iter((0..3000).map(|id| match id % 7 {
+        0 => doc! { "_id": id, "c": id % 3, "d": id },
+        1 => doc! { "_id": id, "a": { "b": null }, "c": id % 3, "d": id },
+        2 => doc! { "_id": id, "a": { "b": 3.0 }, "c": id % 3, "d": id },
+        value => doc! { "_id": id, "a": { "b": if id < 10 { -id } else { value } }, "c": id % 3, "d": id },
+    }));
+    for database in [&mut indexed, &mut unindexed] {
+        database.send_command(&doc! { "insert": "items", "documents": &documents });
+    }
+    for filter in ["{}", "{'a.b': {$in: [3, 5]}}", "{'a.b': {$gte: 4, $lt: 6}}", "{_id: {$mod: [2, 0]}}"] {
+        for sort in ["{'a.b': 1, c: -1, d: 1}", "{'a.b': -1, c: 1, d: -1}"] {
+            for path in ["a.b", "c"] {
+                let command = build_pipeline(filter, sort, path);
+                assert_eq!(indexed.run_command(&command), unindexed.run_command(&command), "{command}");
+                assert!(indexed.keyspace.read_count < 600, "{command}: read_count={}", indexed.keyspace.read_count);
+            }
+        }
+    }
+}
+
+#[test]
+fn match_patterns_with_a_leading_literal_like_those_without() {
+    let mut database = Database::default();
+    let texts = ["", "a", "ab", "abb", "xaby", "a.b", "a\nb", "b\nab", "AB", "aé", "a b", "a]}"];
+    let documents = Vec::from_iter(texts.map(|text| doc! { "_id": text }));
+    database.send_command(&doc! { "insert": "items", "documents": documents });
+    let patterns = r"ab ab? ab* ab+ ab{0} ab$ a.b a\.b a\Q.\Eb a\Qb\E? ab(?#)? a(?i)B aé aé? a\nb a]} ^ab ab|y";
+    for pattern in patterns.split(' ') {
+        for options in ["", "i", "m", "s", "x"] {
+            let [actual, expected] = [pattern.to_owned(), format!("(?:{pattern})")].map(|pattern| {
+                let filter = doc! { "_id": { "$regex": pattern, "$options": options } };
+                database.run_to_completion(&doc! { "find": "items", "filter": filter })
+            });
+            assert_eq!(actual, expected, "pattern={pattern:?} options={options:?}");
+        }
+    }
+}
+
+#[test]
 fn write_only_the_changed_rows() {
     let mut database = create_checkins();
     for (command, write_count) in [

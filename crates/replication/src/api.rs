@@ -59,8 +59,9 @@ pub enum WaitReason {
     Snapshot,
     /// A quorum may be reachable, but has not elected a leader yet.
     Election,
-    /// The recovered voters are no majority, so every voter must answer and most must have data.
-    Quorum { unreachable: Vec<NodeId>, recovering: Vec<NodeId>, empty: Vec<NodeId> },
+    /// The active and recovered voters are no majority, so every voter that is not suspended must answer and most must
+    /// have data. `suspended` includes the voters that are only excluded.
+    Quorum { unreachable: Vec<NodeId>, recovering: Vec<NodeId>, empty: Vec<NodeId>, suspended: Vec<NodeId> },
 }
 
 impl WaitReason {
@@ -70,11 +71,13 @@ impl WaitReason {
         match self {
             Self::Snapshot => "the replica has no data and waits for a snapshot from a leader".to_owned(),
             Self::Election => "a leader election is in progress".to_owned(),
-            Self::Quorum { unreachable, recovering, empty } => format!(
-                "a quorum needs a majority of recovered voters, or all voters: unreachable=[{}] recovering=[{}] empty=[{}]",
+            Self::Quorum { unreachable, recovering, empty, suspended } => format!(
+                "a quorum needs a majority of recovered voters, or all voters: unreachable=[{}] recovering=[{}] \
+                 empty=[{}] suspended=[{}]",
                 join_names(unreachable),
                 join_names(recovering),
-                join_names(empty)
+                join_names(empty),
+                join_names(suspended)
             ),
         }
     }
@@ -87,7 +90,9 @@ pub struct FollowerStatus {
     /// `None` if the replica has not answered recently.
     pub state: Option<ReplicaState>,
     pub match_index: u64,
-    /// Reachable, recovered and receiving new entries as they are proposed: it can be promoted or take over.
+    /// The size of the committed entries that the replica lacks, as far as the leader's log retains them.
+    pub lag_bytes: u64,
+    /// Reachable, recovered, not suspended and receiving new entries as they are proposed: it can be promoted or take over.
     pub is_caught_up: bool,
 }
 
@@ -102,6 +107,10 @@ pub struct GroupStatus {
     pub last_index: u64,
     pub commit_index: u64,
     pub applied_index: u64,
+    /// Every replica holds the entries up to this index, as last reported by a leader. It may decrease.
+    pub replicated_index: u64,
+    /// The size of the committed entries that this replica has not received or not applied.
+    pub lag_bytes: u64,
     /// Empty unless this replica leads.
     pub followers: Vec<FollowerStatus>,
     pub wait_reason: Option<WaitReason>,

@@ -14,7 +14,7 @@ pub struct ReplicationConfig {
     pub campaign_stagger: Duration,
     /// The entry bytes in one append message. A larger entry travels alone.
     pub max_append_bytes: usize,
-    /// The unacknowledged entry bytes per follower and group.
+    /// The unacknowledged entry bytes per follower and group. Catch-up has half of this per follower, for all groups.
     pub max_in_flight_bytes: u64,
     /// The bytes of unapplied entries per group at which a leader reports overload and a follower refuses appends.
     pub max_backlog_bytes: u64,
@@ -25,6 +25,8 @@ pub struct ReplicationConfig {
     pub checkpoint_log_bytes: u64,
     /// The log size up to which entries are retained for lagging replicas. Beyond it, those replicas get a snapshot.
     pub max_retained_log_bytes: u64,
+    /// The bytes of applied entries that all groups together keep in memory for lagging replicas.
+    pub max_retained_memory_bytes: u64,
     /// Entries leave the log's files after this long, even if a replica lacks them. That replica then gets a snapshot.
     pub max_log_age: Duration,
     /// The longest interval by which a busy worker spaces its log writes so that more entries share one sync.
@@ -44,8 +46,9 @@ impl ReplicationConfig {
             max_backlog_bytes: 64 << 20,
             min_segment_bytes: 256 << 10,
             max_segment_bytes: 16 << 20,
-            checkpoint_log_bytes: 256 << 20,
+            checkpoint_log_bytes: 768 << 20,
             max_retained_log_bytes: 1 << 30,
+            max_retained_memory_bytes: 64 << 20,
             max_log_age: Duration::from_secs(210),
             max_sync_interval: Duration::from_millis(2),
         }

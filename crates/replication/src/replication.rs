@@ -1,16 +1,18 @@
 //! The entry point: routes the worker's calls to the groups, and runs their timers.
 
-use crate::catch_up::CatchUpReader;
+use crate::catch_up::{CatchUpSender, divide_memory};
 use crate::group::{Group, Groups};
 use crate::host::Host;
 use crate::restore::restore_groups;
+use crate::succession::assign_successors;
 use crate::truncation::truncate_log;
 use crate::{CommittedEntry, GroupStatus, LeaderError, MembershipChange, ReplicationConfig, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
+use hearthdb_protocol::bandwidth::{BandwidthBudget, TrafficClass};
 use hearthdb_protocol::probe::{ProbeAnswer, TermClaim};
-use hearthdb_protocol::replication::{LogPosition, ReplicationMessage, SnapshotMetadata};
+use hearthdb_protocol::replication::{LogPosition, MessageBody, ReplicationMessage, SnapshotMetadata};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_protocol::worker::Context;
 use std::io;
@@ -24,8 +26,10 @@ pub struct Replication {
     pub(crate) host: Host,
     /// Includes replicas without data and tombstones.
     pub(crate) groups: Groups,
-    catch_up_reader: CatchUpReader,
+    catch_up_sender: CatchUpSender,
     heartbeat_time: Instant,
+    has_unsent_proposal: bool,
+    next_proposal_time: Instant,
 }
 
 impl Replication {
@@ -40,11 +44,27 @@ impl Replication {
         applied_indexes: &[(ShardId, u64)],
     ) -> io::Result<Self> {
         let (host, groups) = restore_groups(context, config, file_system, applied_indexes)?;
-        Ok(Self { heartbeat_time: host.now, host, groups, catch_up_reader: CatchUpReader::default() })
+        Ok(Self {
+            heartbeat_time: host.now,
+            has_unsent_proposal: false,
+            next_proposal_time: host.now,
+            host,
+            groups,
+            catch_up_sender: CatchUpSender::default(),
+        })
+    }
+
+    /// Makes catch-up share `bandwidth` with the worker's other bulk transfers. Until then it is unlimited.
+    pub fn set_bandwidth_budget(&mut self, bandwidth: BandwidthBudget) {
+        self.host.bandwidth = bandwidth;
     }
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
         self.host.update_time(context.get_time());
+        self.host.peers.record_message(from, self.host.now);
+        if batch.is_bulk && batch.messages.iter().any(|message| matches!(message.body, MessageBody::Append(_))) {
+            self.host.bandwidth.record_demand(TrafficClass::CatchUp, context.get_time());
+        }
         for message in batch.messages {
             self.update_group(message.shard, |group, host| {
                 group.handle_message(host, from, message.term, message.body)
@@ -54,18 +74,19 @@ impl Replication {
 
     pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
         self.host.update_time(context.get_time());
+        self.host.peers.record_disconnection(node, self.host.now, self.host.config.election_timeout);
         self.groups.values_mut().for_each(|group| group.handle_peer_disconnected(&mut self.host, node));
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
-        self.host.log.owns_job(job) || self.catch_up_reader.owns_job(job)
+        self.host.log.owns_job(job) || self.catch_up_sender.owns_job(job)
     }
 
     pub fn handle_job(&mut self, context: &mut dyn Context, job: JobId, output: JobOutput) {
         let host = &mut self.host;
         host.update_time(context.get_time());
         if !host.log.owns_job(job) {
-            return self.catch_up_reader.handle_job(host, &mut self.groups, job, output);
+            return self.catch_up_sender.handle_job(host, &mut self.groups, context.get_time(), job, output);
         }
         host.log.handle_job(context, host.now, job, output);
         let durable_frame = host.log.get_durable_frame();
@@ -83,14 +104,17 @@ impl Replication {
         }
         let host = &mut self.host;
         host.log.start_jobs(context, &host.config, host.now);
+        if std::mem::take(&mut self.has_unsent_proposal) {
+            self.next_proposal_time = host.now + host.log.get_write_interval(&host.config);
+        }
         while let Some(shard) = host.sending_shards.pop() {
             self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(host);
         }
         let mut deadline = host.timer_deadline;
         if host.is_catch_up_requested
-            && let Some(read_time) = self.catch_up_reader.start_reads(context, host, &self.groups)
+            && let Some(send_time) = self.catch_up_sender.send_entries(context, host, &mut self.groups)
         {
-            deadline = deadline.min(read_time);
+            deadline = deadline.min(host.convert_time(send_time));
         }
         host.outbox.send_batches(context);
         if !host.log.is_write_running() && host.log.get_next_write_time() > host.now {
@@ -103,6 +127,8 @@ impl Replication {
         let host = &mut self.host;
         if host.now >= self.heartbeat_time {
             self.heartbeat_time = host.now + host.config.heartbeat_interval;
+            divide_memory(host, &self.groups);
+            assign_successors(host, &mut self.groups);
             self.groups.values_mut().for_each(|group| group.handle_heartbeat_timer(host));
             truncate_log(host, &mut self.groups);
             host.is_catch_up_requested = true;
@@ -156,13 +182,18 @@ impl Replication {
     /// Appends `data` if this replica still leads in `term`, and returns the entry's index.
     pub fn propose(&mut self, shard: ShardId, term: u64, data: Bytes) -> Result<u64, LeaderError> {
         let group = self.groups.get_mut(&shard).filter(|group| group.get_serving_term() == Some(term));
+        self.has_unsent_proposal = true;
         Ok(group.ok_or(LeaderError::NotLeader)?.append_proposal(&mut self.host, data))
     }
 
-    /// Returns whether a `flush` at `now` would start writing a proposal. Until then the caller can add to the proposal
-    /// without delaying it; a job's completion or the deadline from `flush` ends that period.
-    pub fn is_write_due(&self, now: Instant) -> bool {
-        self.host.log.is_write_due(self.host.convert_time(now))
+    /// Returns the time until which the caller should add to a proposal before it passes it to `propose`.
+    ///
+    /// That is the start of the next log write. If the running write outlasts the interval between writes, proposals
+    /// continue at that interval, so that the followers' syncs do not have to follow this node's.
+    pub fn get_proposal_time(&self) -> Instant {
+        let write_time = self.host.log.get_next_write_time();
+        let time = if self.host.log.is_write_running() { write_time.max(self.next_proposal_time) } else { write_time };
+        time + self.host.stalled_duration
     }
 
     /// Returns the next committed entry, which from then on counts as applied.
@@ -179,6 +210,11 @@ impl Replication {
         self.groups.get(&shard).map_or(WritePressure::None, |group| group.get_write_pressure(&self.host))
     }
 
+    /// Returns the bytes of applied entries that are kept in memory for lagging replicas.
+    pub fn count_retained_bytes(&self) -> u64 {
+        self.groups.values().map(Group::count_retained_bytes).sum()
+    }
+
     /// Returns the claim for one response, if this replica still leads in `term`.
     pub fn get_term_claim(&self, shard: ShardId, term: u64) -> Option<TermClaim> {
         self.groups.get(&shard).filter(|group| group.get_serving_term() == Some(term)).map(Group::get_term_claim)
@@ -186,6 +222,11 @@ impl Replication {
 
     pub fn get_probe_answer(&self, shard: ShardId) -> Option<ProbeAnswer> {
         self.find_replica(shard).map(|group| group.get_probe_answer(&self.host))
+    }
+
+    /// Returns the latest term that this node knows, or 0 for an unknown shard.
+    pub fn get_term(&self, shard: ShardId) -> u64 {
+        self.groups.get(&shard).map_or(0, |group| group.term)
     }
 
     /// Returns the node that probably leads the shard or is about to.
@@ -257,9 +298,17 @@ impl Replication {
         self.update_group(shard, |group, _| group.finish_snapshot_transfer(node));
     }
 
+    /// Makes followers that lack an applied entry up to `index` get a snapshot, because this replica cannot supply
+    /// data that the entry refers to.
+    pub fn mark_entries_unavailable(&mut self, shard: ShardId, index: u64) {
+        self.groups.entry(shard).and_modify(|group| group.mark_entries_unavailable(index));
+    }
+
+    /// Returns whether the replica can use the snapshot, and cannot reach its position from its own log instead.
     pub fn can_install_snapshot(&self, shard: ShardId, metadata: &SnapshotMetadata) -> bool {
         let node = self.host.node;
         match self.groups.get(&shard) {
+            Some(group) if group.has_data() && group.entries.contains_position(metadata.position) => false,
             Some(group) => group.get_leader(&self.host) != Some(node) && group.can_install_snapshot(node, metadata),
             None => metadata.membership.contains_node(node),
         }

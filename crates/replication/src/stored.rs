@@ -7,7 +7,7 @@ use crate::log::{Record, StateRecord};
 use bytes::Bytes;
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::replication::{
-    Entry, Incarnation, LogPosition, Membership, QuorumOverride, Registration, SnapshotMetadata,
+    Entry, Incarnation, LogPosition, Membership, QuorumOverride, Registration, SnapshotMetadata, VoterStatus,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,8 @@ pub(crate) struct StoredRecovery {
     registrations: Vec<(u64, u64, StoredPosition)>,
     /// The term and the surviving term.
     overrides: Vec<(u64, u64)>,
+    /// The node, and whether it is suspended rather than excluded.
+    inactive_voters: Vec<(u64, bool)>,
 }
 
 fn store_position(LogPosition { term, index }: LogPosition) -> StoredPosition {
@@ -86,7 +88,7 @@ fn load_shard((region, index, worker): StoredShard) -> ShardId {
 }
 
 fn store_membership(membership: &Membership) -> (StoredMembers, StoredRecovery) {
-    let Membership { position, voters, learners, registrations, overrides } = membership;
+    let Membership { position, voters, inactive_voters, learners, registrations, overrides } = membership;
     let store_nodes = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
     let store_registration =
         |&Registration { node, incarnation, position }| (node.0, incarnation.0, store_position(position));
@@ -98,11 +100,19 @@ fn store_membership(membership: &Membership) -> (StoredMembers, StoredRecovery) 
     let recovery = StoredRecovery {
         registrations: registrations.iter().map(store_registration).collect(),
         overrides: overrides.iter().map(|&QuorumOverride { term, surviving_term }| (term, surviving_term)).collect(),
+        inactive_voters: inactive_voters
+            .iter()
+            .map(|&(node, status)| (node.0, status == VoterStatus::Suspended))
+            .collect(),
     };
     (members, recovery)
 }
 
-fn load_membership(members: StoredMembers, StoredRecovery { registrations, overrides }: StoredRecovery) -> Membership {
+fn load_membership(members: StoredMembers, recovery: StoredRecovery) -> Membership {
+    let StoredRecovery { registrations, overrides, inactive_voters } = recovery;
+    let load_inactive_voter = |(node, is_suspended)| {
+        (NodeId(node), if is_suspended { VoterStatus::Suspended } else { VoterStatus::Excluded })
+    };
     let load_registration = |(node, incarnation, position)| Registration {
         node: NodeId(node),
         incarnation: Incarnation(incarnation),
@@ -111,6 +121,7 @@ fn load_membership(members: StoredMembers, StoredRecovery { registrations, overr
     Membership {
         position: load_position(members.position),
         voters: members.voters.into_iter().map(NodeId).collect(),
+        inactive_voters: inactive_voters.into_iter().map(load_inactive_voter).collect(),
         learners: members.learners.into_iter().map(NodeId).collect(),
         registrations: registrations.into_iter().map(load_registration).collect(),
         overrides: overrides
@@ -195,7 +206,7 @@ mod tests {
     use super::*;
 
     const MEMBERS: &[u8] = &[1, 2, 2, 3, 0xac, 2, 1, 4];
-    const RECOVERY: &[u8] = &[1, 3, 5, 6, 7, 1, 8, 9];
+    const RECOVERY: &[u8] = &[1, 3, 5, 6, 7, 1, 8, 9, 1, 3, 1];
     const SHARD: ShardId = ShardId { region: RegionId(1), index: 2, worker: 200 };
 
     fn build_metadata(has_recovery: bool) -> SnapshotMetadata {
@@ -204,6 +215,7 @@ mod tests {
         let membership = Membership {
             position: load_position((1, 2)),
             voters: [NodeId(3), NodeId(300)][..].into(),
+            inactive_voters: has_recovery.then_some((NodeId(3), VoterStatus::Suspended)).into_iter().collect(),
             learners: [NodeId(4)][..].into(),
             registrations: has_recovery.then_some(registration).into_iter().collect(),
             overrides: has_recovery.then_some(QuorumOverride { term: 8, surviving_term: 9 }).into_iter().collect(),

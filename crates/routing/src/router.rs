@@ -11,6 +11,7 @@ use crate::call::{Call, CallOptions, Completion, UnconfirmedResponse};
 use crate::region::Region;
 use crate::route::{ProbeScope, Route};
 use crate::topology::{TopologyVerdict, judge_topology};
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
@@ -45,7 +46,8 @@ pub struct Router<T> {
     /// The first id of this router's calls and probes; 0 until the first use.
     first_id: u64,
     next_id: u64,
-    calls: FxHashMap<CallId, Call<T>>,
+    /// Boxed, so that the table stays small after a burst has grown it.
+    calls: FxHashMap<CallId, Box<Call<T>>>,
     completions: VecDeque<Completion<T>>,
     regions: Vec<Region>,
     routes: Vec<Route>,
@@ -106,7 +108,7 @@ impl<T> Router<T> {
         let route_index = self.resolve_route(context, shard);
         let id = CallId(self.allocate_id());
         let message = Message::Request { call: id, shard, request };
-        let mut call = Call::new(token, message, route_index, now, options.timeout);
+        let mut call = Box::new(Call::new(token, message, route_index, now, options.timeout));
         let route = &self.routes[route_index];
         if !self.regions[route.region_index].is_reachable() {
             self.completions.push_back(call.into_completion(Err(CallError::NotSent)));
@@ -155,6 +157,15 @@ impl<T> Router<T> {
         for call in self.calls.values_mut().filter(|call| is_expired(&call.token)) {
             call.deadline = call.start_time;
         }
+    }
+
+    /// Starts to load the state of `call` into the CPU cache.
+    pub fn prefetch_call(&self, call: CallId) {
+        self.calls.get(&call).inspect(|call| prefetch_memory(&***call));
+    }
+
+    pub fn get_token(&self, call: CallId) -> Option<&T> {
+        self.calls.get(&call).map(|call| &call.token)
     }
 
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {

@@ -10,6 +10,7 @@ use crate::clock;
 use crate::stream::{Stream, Token};
 use bytes::{Buf, Bytes};
 use hearthdb_base::Instant;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_protocol::worker::ConnectionId;
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
@@ -124,6 +125,14 @@ impl Clients {
         self.next_serial += 1;
         self.mark_pending(index);
         (index, id)
+    }
+
+    pub fn prefetch_client(&self, index: usize) {
+        self.clients.get(index).map(prefetch_memory);
+    }
+
+    pub fn get_id(&self, index: usize) -> Option<ConnectionId> {
+        self.clients.get(index).map(|client| client.id)
     }
 
     /// Handles an epoll event. Returns the client's id if input was appended to the empty buffer `input`.

@@ -5,8 +5,9 @@ use crate::clock;
 use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, WORK_CLOCK};
 use crate::peers::Peers;
+use crate::queue_delay::QueueDelay;
 use bytes::Bytes;
-use hearthdb_base::{Address, Instant, Job, JobId, WorkClock};
+use hearthdb_base::{Address, Instant, Job, JobClass, JobId, WorkClock};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
@@ -25,11 +26,19 @@ pub struct LoopContext {
     pub last_job_id: JobId,
     pub max_client_count: usize,
     pub random_generator: ThreadRng,
-    /// The busy time of the latest iterations, newest first.
-    pub iteration_durations: [Duration; 2],
+    pub queue_delay: QueueDelay,
+    /// The latest job of the log thread, and when it was spawned.
+    pub log_job: Option<(JobId, Instant)>,
+    pub log_sync_histogram: metrics::Histogram,
 }
 
 impl LoopContext {
+    pub fn record_job_completion(&mut self, job: JobId) {
+        if let Some((_, spawn_time)) = self.log_job.take_if(|(log_job, _)| *log_job == job) {
+            self.log_sync_histogram.record(clock::get_time() - spawn_time);
+        }
+    }
+
     pub fn get_inbox(&self) -> &Arc<Inbox> {
         &self.inboxes[usize::from(self.address.worker)]
     }
@@ -54,9 +63,8 @@ impl Context for LoopContext {
         self.address
     }
 
-    /// An event waits for about one iteration. A single long one is a pause or a large request, and not a queue.
     fn get_queue_delay(&self) -> Duration {
-        self.iteration_durations[0].min(self.iteration_durations[1])
+        self.queue_delay.get_delay()
     }
 
     fn get_work_clock(&self) -> Option<WorkClock> {
@@ -77,6 +85,9 @@ impl Context for LoopContext {
 
     fn spawn_job(&mut self, job: Job) -> JobId {
         self.last_job_id.0 += 1;
+        if job.class == JobClass::Log {
+            self.log_job = Some((self.last_job_id, clock::get_time()));
+        }
         self.job_pools.submit_job(self.last_job_id, job, self.get_inbox().clone());
         self.last_job_id
     }

@@ -55,6 +55,12 @@ impl DeliveryQueue {
         }
     }
 
+    /// Returns up to `max_count` of the events that `pop_event` returns next.
+    pub fn peek_events(&self, max_count: usize) -> &[Event<'static>] {
+        let (events, _) = self.ready_events.as_slices();
+        &events[..events.len().min(max_count)]
+    }
+
     pub fn pop_event(&mut self) -> Option<Event<'static>> {
         self.ready_events.pop_front()
     }

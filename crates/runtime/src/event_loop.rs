@@ -1,17 +1,19 @@
 //! Drives one worker on its thread.
 //!
 //! An iteration waits in `epoll_pwait2`, reads once from each ready socket, handles the inbox, calls `Worker::flush`,
-//! and writes once to each connection that has output. It never polls without blocking unless work is pending.
+//! and writes once to each connection that has output. `pacing` decides what it does in between.
 //! The replies to a peer are written as soon as its input is handled, so that it works while the others are served.
 
 use crate::clock;
 use crate::context::LoopContext;
 use crate::inbox::Command;
-use crate::pacing::Pacer;
+use crate::loop_profile::{LoopProfile, Step};
+use crate::pacing::{Pacer, Pause, read_cpu_wait};
 use crate::stream::Token;
 use anyhow::bail;
 use hearthdb_base::Instant;
-use hearthdb_protocol::worker::{Event, Worker, WorkerStatus};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::worker::{Event, MAX_PREFETCHED_EVENT_COUNT, Worker, WorkerStatus};
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventFlags};
 use rustix::io::Errno;
@@ -38,7 +40,9 @@ pub struct EventLoop {
     input: Vec<u8>,
     short_input: Vec<u8>,
     uses_short_reads: bool,
+    announced_events: Vec<Event<'static>>,
     pacer: Pacer,
+    profile: LoopProfile,
     is_shutting_down: bool,
 }
 
@@ -48,11 +52,13 @@ impl EventLoop {
         epoll::add(&poller, context.get_inbox(), Token::Inbox.into(), EventFlags::IN | EventFlags::ET)?;
         Ok(Self {
             worker,
+            profile: LoopProfile::new(context.address.worker),
             context,
             poller,
             input: Vec::with_capacity(INPUT_BUFFER_BYTES),
             short_input: Vec::with_capacity(SHORT_READ_BYTES),
             uses_short_reads: false,
+            announced_events: Vec::new(),
             pacer,
             is_shutting_down: false,
         })
@@ -60,20 +66,20 @@ impl EventLoop {
 
     /// Returns when the worker has stopped or failed.
     pub fn run_worker(mut self) -> anyhow::Result<()> {
-        let labels = [("worker", self.context.address.worker.to_string())];
-        let iteration_counter = metrics::counter!("hearthdb_loop_iterations_total", &labels);
-        let busy_time_counter = metrics::counter!("hearthdb_loop_busy_microseconds_total", &labels);
         let mut events = Vec::with_capacity(MAX_EVENTS_PER_ITERATION);
         let mut commands = Vec::new();
         let mut next_status_time = Instant::default();
         loop {
-            let start_time = clock::get_time();
+            let start_time = self.profile.start_iteration();
+            let is_poll_full = events.len() == MAX_EVENTS_PER_ITERATION;
             self.context.get_inbox().take_commands(&mut commands);
             self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
-            for epoll::Event { data, flags, .. } in events.drain(..) {
-                self.handle_readiness(data.into(), flags);
+            for chunk in events.chunks(MAX_PREFETCHED_EVENT_COUNT) {
+                self.prefetch_clients(chunk);
+                chunk.iter().for_each(|event| self.handle_readiness(event.data.into(), event.flags));
             }
+            events.clear();
             for command in commands.drain(..) {
                 self.handle_command(command);
             }
@@ -84,7 +90,9 @@ impl EventLoop {
                 self.deliver_event(Event::ClientDisconnected(connection));
             }
 
+            self.profile.start_step(Step::Flush);
             let deadline = self.worker.flush(&mut self.context);
+            self.profile.start_step(Step::SocketWrite);
             self.context.peers.write_connections(&self.poller);
             self.context.clients.write_clients(&self.poller);
 
@@ -96,23 +104,62 @@ impl EventLoop {
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
                 }
             }
-            let end_time = clock::get_time();
-            self.context.iteration_durations = [end_time - start_time, self.context.iteration_durations[0]];
-            iteration_counter.increment(1);
-            busy_time_counter.increment(end_time.as_micros() - start_time.as_micros());
-            std::thread::sleep(self.pacer.finish_iteration(start_time, end_time));
-            self.wait_for_events(&mut events, clock::get_time(), deadline)?;
+            let end_time = self.profile.finish_iteration();
+            self.context.queue_delay.record_iteration(start_time, end_time, is_poll_full);
+            let pause = self.pacer.finish_iteration(start_time, end_time, read_cpu_wait);
+            self.wait_for_work(&mut events, pause, end_time, deadline)?;
         }
     }
 
-    fn wait_for_events(&self, events: &mut Vec<epoll::Event>, now: Instant, deadline: Instant) -> anyhow::Result<()> {
+    /// Returns when there are `events`, commands or disconnected clients, or at the worker's `deadline`.
+    fn wait_for_work(
+        &mut self,
+        events: &mut Vec<epoll::Event>,
+        pause: Pause,
+        start_time: Instant,
+        deadline: Instant,
+    ) -> anyhow::Result<()> {
         let deadline = self.context.peers.deliveries.get_deadline().map_or(deadline, |time| time.min(deadline));
-        let may_block =
-            deadline > now && !self.context.clients.has_disconnected_clients() && self.context.get_inbox().begin_wait();
-        let timeout = if may_block { (deadline - now).min(MAX_WAIT) } else { Duration::ZERO };
+        let deadline = if self.context.clients.has_disconnected_clients() { start_time } else { deadline };
+        match pause {
+            Pause::Sleep(duration) => std::thread::sleep(duration),
+            Pause::Poll(max_duration) => loop {
+                self.collect_events(events, Duration::ZERO)?;
+                let now = clock::get_time();
+                if !events.is_empty() || now >= deadline || self.context.get_inbox().has_commands() {
+                    return Ok(());
+                } else if now >= start_time + max_duration {
+                    break;
+                }
+                // A log thread that the kernel has woken on this CPU must not wait for the end of the time slice.
+                std::thread::yield_now();
+                self.pacer.record_yield(now, clock::get_time());
+            },
+        }
+        let now = clock::get_time();
+        let may_block = deadline > now && self.context.get_inbox().begin_wait();
+        self.collect_events(events, if may_block { (deadline - now).min(MAX_WAIT) } else { Duration::ZERO })
+    }
+
+    fn collect_events(&self, events: &mut Vec<epoll::Event>, timeout: Duration) -> anyhow::Result<()> {
         match epoll::wait(&self.poller, spare_capacity(events), Some(&timeout.try_into()?)) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(error) => bail!("epoll_pwait2, which requires Linux 5.11 or later, failed: {error}"),
+        }
+    }
+
+    /// Announces the input of the ready clients, without its data.
+    fn prefetch_clients(&mut self, events: &[epoll::Event]) {
+        let indexes = events.iter().filter_map(|event| match event.data.into() {
+            Token::Client(index) => Some(index),
+            _ => None,
+        });
+        indexes.clone().for_each(|index| self.context.clients.prefetch_client(index));
+        let connections = indexes.filter_map(|index| self.context.clients.get_id(index));
+        self.announced_events.extend(connections.map(|connection| Event::ClientData { connection, data: &[] }));
+        if !self.announced_events.is_empty() {
+            self.worker.prefetch_events(&self.announced_events);
+            self.announced_events.clear();
         }
     }
 
@@ -120,17 +167,20 @@ impl EventLoop {
         match token {
             Token::Inbox => {}
             Token::Client(index) => {
+                self.profile.start_step(Step::SocketRead);
                 let input = if self.uses_short_reads { &mut self.short_input } else { &mut self.input };
                 input.clear();
-                if let Some(connection) = self.context.clients.handle_readiness(index, flags, input) {
-                    self.pacer.count_event();
-                    self.worker.handle_event(&mut self.context, Event::ClientData { connection, data: input });
-                }
+                let Some(connection) = self.context.clients.handle_readiness(index, flags, input) else { return };
+                self.pacer.count_request();
+                self.profile.start_step(Step::ClientData);
+                self.worker.handle_event(&mut self.context, Event::ClientData { connection, data: input });
             }
             Token::Peer(index) => {
+                self.profile.start_step(Step::SocketRead);
                 self.input.clear();
                 self.context.peers.handle_readiness(index, flags, &mut self.input);
                 self.deliver_peer_events();
+                self.profile.start_step(Step::SocketWrite);
                 self.context.peers.write_connection(index, &self.poller);
             }
         }
@@ -138,7 +188,10 @@ impl EventLoop {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::CompleteJob { job, output } => self.deliver_event(Event::JobCompleted { job, output }),
+            Command::CompleteJob { job, output } => {
+                self.context.record_job_completion(job);
+                self.deliver_event(Event::JobCompleted { job, output });
+            }
             Command::DeliverMessage { from, message } => self.deliver_event(Event::Message { from, message: *message }),
             // A new connection is read immediately, because epoll does not report input that TLS has buffered.
             Command::AddClient { stream, permit } => {
@@ -163,13 +216,21 @@ impl EventLoop {
     }
 
     fn deliver_peer_events(&mut self) {
-        while let Some(event) = self.context.peers.deliveries.pop_event() {
-            self.deliver_event(event);
+        while let events @ [first_event, ..] = self.context.peers.deliveries.peek_events(MAX_PREFETCHED_EVENT_COUNT) {
+            self.profile.switch_step(Step::from_event(first_event));
+            self.worker.prefetch_events(events);
+            for _ in 0..events.len() {
+                let event = self.context.peers.deliveries.pop_event().expect("only this loop removes events");
+                self.deliver_event(event);
+            }
         }
     }
 
     fn deliver_event(&mut self, event: Event<'_>) {
-        self.pacer.count_event();
+        if matches!(event, Event::Message { message: Message::Request { .. } | Message::Replication(_), .. }) {
+            self.pacer.count_request();
+        }
+        self.profile.start_step(Step::from_event(&event));
         self.worker.handle_event(&mut self.context, event);
     }
 }

@@ -1,19 +1,27 @@
 //! The `FileSystem` of a real data directory, which one process at a time may open.
 
+mod direct_read;
+
 use anyhow::{Context, bail};
-use hearthdb_base::file_system::{File, FileSystem, OpenOptions};
+use hearthdb_base::file_system::{AlignedBuffer, File, FileSystem, OpenOptions, PendingRead};
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use std::fs::{self, TryLockError};
 use std::io::{self, IoSliceMut};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// From `linux/magic.h`.
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 pub struct DataDirectory {
     root: PathBuf,
     /// Holds an exclusive `flock` on the directory itself, so an empty directory stays empty.
     locked_handle: fs::File,
+    /// A tmpfs has no disk to wait for, and refuses `RWF_NOWAIT`.
+    is_in_memory: bool,
 }
 
 impl DataDirectory {
@@ -22,8 +30,9 @@ impl DataDirectory {
         let locked_handle = create_durable_directory(root)
             .and_then(|()| fs::File::open(root))
             .with_context(|| format!("cannot open directory {}", root.display()))?;
+        let is_in_memory = rustix::fs::fstatfs(&locked_handle).is_ok_and(|statistics| statistics.f_type == TMPFS_MAGIC);
         match locked_handle.try_lock() {
-            Ok(()) => Ok(Self { root: root.to_owned(), locked_handle }),
+            Ok(()) => Ok(Self { root: root.to_owned(), locked_handle, is_in_memory }),
             Err(TryLockError::WouldBlock) => bail!("directory {} is in use by another process", root.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock directory {}: {error}", root.display()),
         }
@@ -60,7 +69,7 @@ impl FileSystem for DataDirectory {
             .mode(0o600)
             .custom_flags(flags.bits() as i32)
             .open(self.root.join(path))?;
-        Ok(Arc::new(DiskFile { file, is_direct: options.is_direct }))
+        Ok(Arc::new(DiskFile { file, is_direct: options.is_direct, is_in_memory: self.is_in_memory }))
     }
 
     fn rename_file(&self, source_path: &str, target_path: &str) -> io::Result<()> {
@@ -100,6 +109,13 @@ impl FileSystem for DataDirectory {
 struct DiskFile {
     file: fs::File,
     is_direct: bool,
+    is_in_memory: bool,
+}
+
+impl DiskFile {
+    fn get_non_blocking_flags(&self) -> ReadWriteFlags {
+        if self.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT }
+    }
 }
 
 impl File for DiskFile {
@@ -113,11 +129,15 @@ impl File for DiskFile {
             return Ok(false);
         }
         let expected_length = buffer.len();
-        match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, self.get_non_blocking_flags()) {
             Ok(length) => Ok(length == expected_length),
             Err(Errno::AGAIN | Errno::INTR | Errno::OPNOTSUPP) => Ok(false),
             Err(error) => Err(error.into()),
         }
+    }
+
+    fn start_direct_read(&self, buffer: AlignedBuffer) -> Option<Box<dyn PendingRead>> {
+        direct_read::start_read(self.file.as_fd(), self.get_non_blocking_flags().bits() as i32, buffer)
     }
 
     fn prefetch_range(&self, offset: u64, length: u64) {
@@ -129,6 +149,20 @@ impl File for DiskFile {
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(buffer, offset)
+    }
+
+    #[allow(unsafe_code)]
+    fn start_writeback(&self) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: The descriptor is open, and the call takes no pointer. A length of 0 means the whole file.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        match io::Error::last_os_error() {
+            // Some sandboxes lack the call, and `sync_data` then does all of the writing.
+            error if matches!(Errno::from_io_error(&error), Some(Errno::NOSYS | Errno::OPNOTSUPP)) => Ok(()),
+            error => Err(error),
+        }
     }
 
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {

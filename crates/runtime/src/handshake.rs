@@ -61,7 +61,7 @@ impl Hello {
         ensure!(self.get_source() == expected, "the connection reached node {name:?}, but is meant for another node");
         ensure!(
             expected.worker < *worker_count,
-            "node {name:?} has no worker {} (threads={worker_count}); a region's stores need equal thread counts",
+            "node {name:?} has no worker {} (threads={worker_count}); a store needs at least as many threads as its region uses",
             expected.worker
         );
         Ok(())

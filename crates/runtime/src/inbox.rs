@@ -76,6 +76,10 @@ impl Inbox {
         state.is_waiting
     }
 
+    pub fn has_commands(&self) -> bool {
+        !self.lock_state().commands.is_empty()
+    }
+
     /// Ends the wait, and moves the queued commands to `commands`.
     pub fn take_commands(&self, commands: &mut Vec<Command>) {
         let mut state = self.lock_state();

@@ -38,7 +38,9 @@ pub const WORK_CLOCK: WorkClock = WorkClock { get_time: clock::get_time, get_thr
 enum Priority {
     Normal,
     Niced,
-    /// See `cpu_load`.
+    /// Also niced. It never preempts a worker when it wakes, but keeps its share of a saturated CPU, so it cannot starve.
+    Batch,
+    /// See `cpu_load`. An unprivileged thread can never leave this class.
     Idle,
 }
 
@@ -51,11 +53,23 @@ fn set_thread_priority(priority: Priority) -> std::io::Result<()> {
         rustix::process::nice(NICE_INCREMENT)?;
         hearthdb_base::set_yield_handler(yield_in_normal_class);
     }
+    if priority == Priority::Batch {
+        set_scheduling_policy(libc::SCHED_BATCH)?;
+    }
     if priority == Priority::Idle {
-        cpu_load::enter_idle_class()?;
+        set_scheduling_policy(libc::SCHED_IDLE)?;
         hearthdb_base::set_yield_handler(yield_in_idle_class);
     }
     Ok(())
+}
+
+#[allow(unsafe_code)]
+fn set_scheduling_policy(policy: libc::c_int) -> std::io::Result<()> {
+    // SAFETY: All zeros is a valid `sched_param`, and the call only reads it. Id 0 is the calling thread.
+    match unsafe { libc::sched_setscheduler(0, policy, &std::mem::zeroed()) } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
+    }
 }
 
 fn yield_in_normal_class() -> bool {
@@ -101,8 +115,8 @@ impl JobPools {
         let read = JobPool::new("read", settings.read_threads.unwrap_or(MAX_DEFAULT_READ_THREADS), 1, Priority::Normal);
         let query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, Priority::Niced);
         let idle_query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, Priority::Idle);
-        let background = JobPool::new("background", settings.background_threads, 1, Priority::Niced);
-        let drop = JobPool::new("drop", settings.background_threads, 1, Priority::Niced);
+        let background = JobPool::new("background", settings.background_threads, 1, Priority::Batch);
+        let drop = JobPool::new("drop", settings.background_threads, 1, Priority::Batch);
         std::iter::repeat_with(move || Self {
             log: JobPool::new("log", NonZeroU16::MIN, 1, Priority::Normal),
             read: read.clone(),
@@ -206,5 +220,26 @@ impl JobPool {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_background_jobs_in_the_batch_class() {
+        /// Sends the policy of the thread that drops it, which is field 41 of its `stat`.
+        struct PolicyReporter(std::sync::mpsc::Sender<String>);
+        impl Drop for PolicyReporter {
+            fn drop(&mut self) {
+                let text = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+                self.0.send(text.split(' ').nth(40).unwrap().to_owned()).unwrap();
+            }
+        }
+        let pools = JobPools::create_for_workers(&RuntimeSettings::default()).next().unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        pools.background.submit_job(None, QueuedJob::Drop(Box::new(PolicyReporter(sender))));
+        assert_eq!(receiver.recv().unwrap(), libc::SCHED_BATCH.to_string());
     }
 }

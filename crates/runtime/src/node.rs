@@ -172,7 +172,7 @@ fn start_workers(
         let result_sender = result_sender.clone();
         std::thread::Builder::new().name(format!("worker-{worker_index}")).stack_size(THREAD_STACK_BYTES).spawn(
             move || {
-                let pacer = Pacer::new(Duration::from_micros(options.settings.max_batch_interval_us.into()));
+                let pacer = Pacer::new(&options.settings);
                 let result = create_context(&options, connector, worker_index, job_pools)
                     .and_then(|mut context| EventLoop::new(factory(&mut context)?, context, pacer)?.run_worker());
                 // The receiver is gone if another worker has failed.
@@ -207,6 +207,8 @@ fn create_context(
         last_job_id: JobId(0),
         max_client_count: options.max_client_connections,
         random_generator: rand::rng(),
-        iteration_durations: Default::default(),
+        queue_delay: Default::default(),
+        log_job: None,
+        log_sync_histogram: metrics::histogram!("hearthdb_request_stage_seconds", "stage" => "log_sync"),
     })
 }

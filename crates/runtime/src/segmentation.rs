@@ -16,7 +16,7 @@ use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::replication::{GroupMessage, MessageBody, ReplicationMessage};
-use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::store::{SegmentMessage, StoreMessage};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::mem;
@@ -36,6 +36,8 @@ pub enum Flow {
     SizeClass(u32),
     /// A shard's log entries or snapshot.
     Shard(ShardId),
+    /// The files that moves bring into a shard.
+    Files(ShardId),
     /// The parts of a move.
     Database(DatabaseId),
 }
@@ -86,6 +88,7 @@ fn list_payloads(message: &mut Message) -> Vec<&mut Bytes> {
             appends.flat_map(|append| &mut append.entries).map(|entry| &mut entry.data).collect()
         }
         Message::Store(StoreMessage::SnapshotChunk(chunk)) => vec![&mut chunk.data],
+        Message::Store(StoreMessage::Segment { message: SegmentMessage::Piece(piece), .. }) => vec![&mut piece.data],
         _ => Vec::new(),
     }
 }
@@ -171,6 +174,9 @@ impl SendQueue {
                 let values = request.part.changes.iter().filter_map(|(_, value)| value.as_ref());
                 let byte_count = request.part.chunk.iter().chain(values).map(Bytes::len).sum();
                 return self.select_ordered_flow(Flow::Database(request.database), byte_count);
+            }
+            Message::Store(StoreMessage::Segment { shard, message: SegmentMessage::Piece(piece) }) => {
+                return self.select_ordered_flow(Flow::Files(*shard), piece.data.len());
             }
             Message::Store(StoreMessage::SnapshotChunk(chunk)) => {
                 return self.select_ordered_flow(Flow::Shard(chunk.shard), chunk.data.len());

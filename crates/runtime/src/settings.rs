@@ -10,12 +10,14 @@ const BUDGET_BYTES_PER_READ_THREAD: usize = 32 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// The longest interval by which a busy worker spaces its iterations. 0 trades CPU time for the lowest latency.
+    /// The longest interval by which a busy worker spaces its iterations while it shares its CPU.
     pub max_batch_interval_us: u16,
+    /// How long a busy worker on a CPU of its own polls before it blocks. 0 saves CPU time, and adds wake-ups.
+    pub max_poll_us: u16,
     /// Unsent replies of one worker thread. Above this bound, the clients that stalled first are disconnected.
     pub max_client_output_bytes: usize,
     /// The maximum number of concurrent disk reads. Like all job threads, these start on demand.
-    /// `None` follows the memory budget, because the allocator keeps about 5 MiB per thread.
+    /// `None` follows the memory budget, because each thread has a stack and an allocator cache.
     pub read_threads: Option<NonZeroU16>,
     pub query_threads: NonZeroU16,
     pub background_threads: NonZeroU16,
@@ -34,7 +36,8 @@ impl Default for RuntimeSettings {
     fn default() -> Self {
         const {
             Self {
-                max_batch_interval_us: 300,
+                max_batch_interval_us: 500,
+                max_poll_us: 500,
                 max_client_output_bytes: 512 << 20,
                 read_threads: None,
                 query_threads: NonZeroU16::new(16).unwrap(),

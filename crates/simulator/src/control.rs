@@ -3,7 +3,7 @@
 mod names;
 mod users;
 
-use crate::driver::{Driver, get_integer};
+use crate::driver::{Driver, Failure, get_integer};
 use crate::executor::Simulation;
 use crate::history::MoveRequest;
 use crate::layout::{ADDED_REGION, Layout, REGION_NAMES, ROOT_USER};
@@ -57,14 +57,17 @@ fn parse_home(reply: &Document) -> Option<Home> {
     Some(Home { epoch: get_integer(reply, "epoch")?, region: reply.get_str("region").ok()?.to_owned() })
 }
 
+/// `HostUnreachable`, `MaxTimeMSExpired` and `ExceededTimeLimit`: the command may still take effect.
+const UNKNOWN_OUTCOME_CODES: [i32; 3] = [6, 50, 262];
+
 /// Moves one of the workload's databases, cancels moves, compacts it and changes the schema.
 pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u64) {
     let mut driver = create_root_driver(&simulation);
     let (mut last_home, mut last_start_time) = (Home::default(), 0);
     while simulation.get_time() < end_time {
         simulation.sleep_up_to(2 * SECOND).await;
-        let (start_time, region) = (simulation.get_time(), choose_home_region(&simulation));
-        let command = match simulation.draw_number(0..11) {
+        let (start_time, mut region) = (simulation.get_time(), choose_home_region(&simulation));
+        let command = match simulation.draw_number(0..14) {
             0 => build_apply_schema(&simulation),
             1 => doc! {"cancelMove": &name},
             2 => {
@@ -73,16 +76,32 @@ pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u
                 }
                 continue;
             }
+            11.. => {
+                let region_id = REGION_NAMES.iter().position(|name| *name == last_home.region).unwrap_or(0) + 1;
+                region = REGION_NAMES[region_id - 1];
+                doc! {"moveDatabase": &name, "toShard": format!("{region_id}-{}", simulation.draw_number(2..5))}
+            }
             kind => doc! {"moveDatabase": &name, "toRegion": region, "wait": kind > 5},
         };
         let edit_move_requests = |edit: &dyn Fn(&mut Vec<MoveRequest>)| {
-            if command.contains_key("moveDatabase") {
-                edit(&mut simulation.history.borrow_mut().databases.get_mut(&name).unwrap().move_requests);
+            let mut history = simulation.history.borrow_mut();
+            let database = history.databases.get_mut(&name).unwrap();
+            if command.contains_key("toRegion") {
+                edit(&mut database.move_requests);
+            } else if command.contains_key("toShard") {
+                edit(&mut database.shard_move_requests);
             }
         };
         edit_move_requests(&|requests| requests.push(MoveRequest { region, start_time, end_time: u64::MAX }));
         let result = driver.run_command("admin", &command).await;
-        if result.is_ok() {
+        let has_no_effect = match &result {
+            Ok(reply) => parse_home(reply).is_some_and(|home| home == last_home),
+            Err(Failure::NotSent) => true,
+            Err(failure) => failure.get_code().is_some_and(|code| !UNKNOWN_OUTCOME_CODES.contains(&code)),
+        };
+        if has_no_effect && command.contains_key("toShard") {
+            edit_move_requests(&|requests| _ = requests.pop());
+        } else if result.is_ok() {
             edit_move_requests(&|requests| requests.last_mut().unwrap().end_time = simulation.get_time());
         }
         if let Some(home) = result.ok().as_ref().and_then(parse_home) {
@@ -93,7 +112,7 @@ pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u
                 "the home of {name} went from {last_home:?} to {home:?}"
             );
             if home.epoch > last_home.epoch.max(1) {
-                simulation.count_event("Moved");
+                simulation.count_event(if command.contains_key("toShard") { "MovedToShard" } else { "Moved" });
             }
             (last_home, last_start_time) = (home, start_time);
         }

@@ -1,6 +1,6 @@
 //! Runs clients and fault scripts as asynchronous tasks in virtual time.
 
-use crate::history::History;
+use crate::history::{DatabaseHistory, History};
 use crate::layout::choose_value;
 use crate::network::{NodeIndex, SimulationEvent};
 use crate::world::World;
@@ -65,6 +65,10 @@ impl Simulation {
                 self.unfinished_task_count.update(|count| count - 1);
             }
         }
+    }
+
+    pub fn get_database_history(&self, name: &str) -> RefMut<'_, DatabaseHistory> {
+        RefMut::map(self.history.borrow_mut(), |history| history.databases.get_mut(name).expect("it was created"))
     }
 
     pub fn get_world(&self) -> RefMut<'_, World> {

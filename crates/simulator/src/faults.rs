@@ -5,7 +5,9 @@
 //! record what they may lose.
 
 mod quorum_override;
+mod recovery;
 mod second_instance;
+mod segment_crash;
 
 use crate::control::{choose_home_region, create_root_driver};
 use crate::driver::Driver;
@@ -37,6 +39,7 @@ const SINGLE_FAULT_PROBABILITY: f64 = 0.06;
 pub enum Fault {
     Crash,
     CrashGroup,
+    CrashAtSegmentStep,
     GracefulRestart,
     Pause,
     IsolateNode,
@@ -57,6 +60,9 @@ pub enum Fault {
     FailedSync,
     NoFreeDescriptors,
     StaleMajority,
+    RestartBesideDeadNode,
+    SplitDuringSuspension,
+    CrashDuringRecovery,
     ResumeReplacedNode,
     DuplicateNode,
     OverrideStores,
@@ -197,6 +203,11 @@ impl Injector {
             Fault::CrashGroup => {
                 self.crash_nodes(if simulation.draw_bool(0.7) { &group.nodes } else { &all_nodes }).await
             }
+            Fault::CrashAtSegmentStep => {
+                if !self.crash_at_segment_step().await {
+                    return;
+                }
+            }
             Fault::GracefulRestart => simulation.get_world().request_shutdown(node),
             Fault::Pause => self.pause_nodes(&[node]).await,
             Fault::IsolateNode => self.partition_nodes(&[node], &all_nodes, true).await,
@@ -247,6 +258,7 @@ impl Injector {
                 self.replace_disk(bad_disk_node, old_disk);
             }
             Fault::FlippedBit => {
+                simulation.get_world().has_flipped_bits = true;
                 let position = self.get_disk(bad_disk_node).flip_random_bit("");
                 tracing::warn!(?position, "flipped a bit");
                 if simulation.draw_bool(0.5) {
@@ -261,6 +273,9 @@ impl Injector {
                 disk.set_has_free_descriptors(true);
             }
             Fault::StaleMajority => self.form_stale_majority(group).await,
+            Fault::RestartBesideDeadNode => self.restart_beside_dead_nodes(group).await,
+            Fault::SplitDuringSuspension => self.split_during_suspension(group).await,
+            Fault::CrashDuringRecovery => self.crash_during_recovery(group).await,
             Fault::ResumeReplacedNode => self.resume_replaced_nodes(group).await,
             Fault::DuplicateNode => self.duplicate_nodes(group).await,
             Fault::OverrideStores | Fault::OverrideCatalog => {

@@ -88,6 +88,8 @@ pub struct DatabaseHistory {
     pub last_value: Value,
     pub first_region: &'static str,
     pub move_requests: Vec<MoveRequest>,
+    /// The moves between two shards of their `region`.
+    pub shard_move_requests: Vec<MoveRequest>,
     /// The expiring keys whose inserts have been acknowledged.
     pub expiring_keys: Vec<Key>,
     /// The expiry date that was written together with each value of an expiring key.
@@ -113,8 +115,8 @@ pub enum Exposure {
     None,
     /// It may lose the commits of the period.
     LatestCommits,
-    /// It may have moved into the region in the period, so that only the lost nodes held it. It may fall back to an
-    /// older copy, or be lost altogether.
+    /// It may have moved into the region, or to another of its shards, in the period, so that only the lost nodes held
+    /// it. It may fall back to an older copy, or be lost altogether.
     AllCommits,
 }
 
@@ -157,12 +159,15 @@ impl History {
 
     pub fn determine_exposure(&self, name: &str) -> Exposure {
         let Some(loss) = self.find_store_loss() else { return Exposure::None };
-        let DatabaseHistory { first_region, move_requests, .. } = &self.databases[name];
+        let DatabaseHistory { first_region, move_requests, shard_move_requests, .. } = &self.databases[name];
         let (home, rest_time) =
             loss.resting_databases.get(name).map_or((*first_region, 0), |(home, time)| (home, *time));
-        let moves =
-            move_requests.iter().filter(|request| request.end_time >= rest_time && request.start_time <= loss.end_time);
-        let regions = [home].into_iter().chain(moves.map(|request| request.region));
+        let is_in_period =
+            |request: &&MoveRequest| request.end_time >= rest_time && request.start_time <= loss.end_time;
+        if shard_move_requests.iter().filter(is_in_period).any(|request| loss.region == Some(request.region)) {
+            return Exposure::AllCommits;
+        }
+        let regions = [home].into_iter().chain(move_requests.iter().filter(is_in_period).map(|request| request.region));
         let is_affected = Vec::from_iter(regions.map(|region| loss.region == Some(region)));
         match is_affected.iter().position(|is_affected| !is_affected) {
             Some(index) if is_affected[index..].contains(&true) => Exposure::AllCommits,

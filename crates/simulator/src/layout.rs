@@ -154,8 +154,12 @@ impl Layout {
             limits: self.limits.clone(),
             storage: self.storage.clone(),
             memory: hearthdb_store::StoreMemory::new(self.storage.memory_budget_bytes),
-            placement: self.placement.clone(),
-            log: self.log.clone(),
+            placement: PlacementSettings {
+                // Otherwise the count also follows the decommissioning of stores.
+                replica_count: (!self.may_change_replica_count).then_some(self.replica_count),
+                ..self.placement.clone()
+            },
+            log: LogSettings { import_queue: Default::default(), ..self.log.clone() },
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),
             lost_nodes: lost_nodes.to_vec(),
         }

@@ -98,7 +98,7 @@ impl Client {
     fn record_attempt(&self, attempt: Attempt) {
         let simulation = &self.driver.simulation;
         simulation.count_event(format!("{:?}", attempt.outcome));
-        simulation.history.borrow_mut().databases.get_mut(&self.database).unwrap().attempts.push(attempt);
+        simulation.get_database_history(&self.database).attempts.push(attempt);
     }
 
     fn allocate_value(&self) -> Value {
@@ -214,14 +214,7 @@ impl Client {
         let command = doc! {"commitTransaction": 1};
         let outcome = self.send_until_decided(&command).await.0;
         if outcome == Outcome::Committed {
-            simulation
-                .history
-                .borrow_mut()
-                .databases
-                .get_mut(&self.database)
-                .unwrap()
-                .expiring_keys
-                .extend(inserted_key);
+            simulation.get_database_history(&self.database).expiring_keys.extend(inserted_key);
         }
         self.plan_late_retry(command, start_time, outcome, operations);
         outcome

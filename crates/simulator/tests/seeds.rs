@@ -48,6 +48,7 @@ fn replay_a_seed_exactly() {
 /// Returns the faults under which `bug` fails a large share of the seeds, so that no particular seed matters.
 fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
     match bug {
+        PlantedBug::AppendWithoutSegment => vec![Fault::Crash],
         PlantedBug::NoFsync => vec![Fault::CrashGroup],
         PlantedBug::NoTermProbe => vec![Fault::SplitGroup],
         PlantedBug::RecoveringReplicaVotes => vec![Fault::StaleMajority],
@@ -57,6 +58,7 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
         PlantedBug::NoCatalogCheckAfterOverride => vec![Fault::OverrideStores],
         PlantedBug::ExpiryOutsideSerialOrder => vec![Fault::ClockJump],
         PlantedBug::OutcomeExpiryWithoutTrace => vec![Fault::AddStore],
+        PlantedBug::SingleStepSuspension => vec![Fault::SplitDuringSuspension],
     }
 }
 

@@ -2,12 +2,14 @@
 //!
 //! An empty batch is zero bytes. Any other is a version byte followed by mutations. A mutation is a tag byte, the
 //! keyspace as a varint if the tag has `KEYSPACE_FLAG` (otherwise it is that of the previous mutation), its
-//! length-prefixed fields and its varint fields. The log supplies the checksum.
+//! length-prefixed fields and its varint fields. The log supplies the checksum. An entry that starts with
+//! `SEGMENT_ENTRY_PREFIX` is no batch: `move_segment` specifies it.
 
 use crate::FormatError;
 use crate::codec::{Decoder, put_bytes, put_varint};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Version 2 adds the tags from `PURGE_TAG` on.
 const FORMAT_VERSION: u8 = 2;
@@ -19,6 +21,7 @@ const PURGE_TAG: u8 = 4;
 const STAGE_TAG: u8 = 5;
 const COMMIT_STAGED_TAG: u8 = 6;
 const DISCARD_STAGED_TAG: u8 = 7;
+pub(crate) const SEGMENT_ENTRY_PREFIX: [u8; 2] = [2, 8];
 const KEYSPACE_FLAG: u8 = 0x80;
 
 /// Names one ordered keyspace within a shard. A keyspace that was never written is empty. `u64::MAX` is reserved.
@@ -29,15 +32,27 @@ pub struct KeyspaceId(pub u64);
 pub struct WriteBatch {
     encoded: Vec<u8>,
     last_keyspace: Option<KeyspaceId>,
+    /// The rows of `put_coalesced`. They are newer than `encoded`, and join it before anything that could depend on them.
+    coalesced_rows: BTreeMap<KeyspaceId, BTreeMap<Bytes, Bytes>>,
+    coalesced_bytes: usize,
 }
 
 impl WriteBatch {
     pub fn with_capacity(capacity_bytes: usize) -> Self {
-        Self { encoded: Vec::with_capacity(capacity_bytes), last_keyspace: None }
+        Self { encoded: Vec::with_capacity(capacity_bytes), ..Self::default() }
     }
 
     pub fn put(&mut self, keyspace: KeyspaceId, key: &[u8], value: &[u8]) {
         self.append_mutation(PUT_TAG, keyspace, &[key, value]);
+    }
+
+    /// Like `put`, for a row that the batch is likely to write again. Only its last value is encoded, which no reader
+    /// can tell, because a batch is applied atomically.
+    pub fn put_coalesced(&mut self, keyspace: KeyspaceId, key: Bytes, value: Bytes) {
+        let key_bytes = key.len();
+        self.coalesced_bytes += key_bytes + value.len();
+        let replaced = self.coalesced_rows.entry(keyspace).or_default().insert(key, value);
+        self.coalesced_bytes -= replaced.map_or(0, |value| key_bytes + value.len());
     }
 
     pub fn delete(&mut self, keyspace: KeyspaceId, key: &[u8]) {
@@ -80,19 +95,32 @@ impl WriteBatch {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.encoded.len()
+        self.encoded.len() + self.coalesced_bytes
     }
 
     pub fn is_empty(&self) -> bool {
-        self.encoded.is_empty()
+        self.encoded.is_empty() && self.coalesced_rows.is_empty()
     }
 
     /// Returns the argument of `Engine::apply`.
-    pub fn into_bytes(self) -> Bytes {
+    pub fn into_bytes(mut self) -> Bytes {
+        self.encode_coalesced_rows();
         self.encoded.into()
     }
 
+    fn encode_coalesced_rows(&mut self) {
+        self.coalesced_bytes = 0;
+        for (keyspace, rows) in std::mem::take(&mut self.coalesced_rows) {
+            rows.iter().for_each(|(key, value)| self.put(keyspace, key, value));
+        }
+    }
+
     fn append_mutation(&mut self, tag: u8, keyspace: KeyspaceId, fields: &[&[u8]]) {
+        if let Some(rows) = self.coalesced_rows.get(&keyspace)
+            && (!matches!(tag, PUT_TAG | DELETE_TAG) || rows.contains_key(fields[0]))
+        {
+            self.encode_coalesced_rows();
+        }
         if self.encoded.is_empty() {
             self.encoded.push(FORMAT_VERSION);
         }
@@ -164,4 +192,33 @@ pub(crate) fn visit_mutations<'a>(
         visit(keyspace, mutation)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encode_only_the_last_value_of_a_coalesced_row_before_each_dependent_mutation() {
+        let (keyspace, other_keyspace) = (KeyspaceId(1), KeyspaceId(2));
+        let dependent_mutations: [fn(&mut WriteBatch, KeyspaceId); 4] = [
+            |_, _| {},
+            |batch, keyspace| batch.put(keyspace, b"hot", b"3"),
+            |batch, keyspace| batch.delete(keyspace, b"hot"),
+            |batch, keyspace| batch.commit_staged(keyspace, 1),
+        ];
+        for add_mutation in dependent_mutations {
+            let [mut actual, mut expected] = [WriteBatch::default(), WriteBatch::default()];
+            actual.put_coalesced(keyspace, "hot".into(), "1".into());
+            for batch in [&mut actual, &mut expected] {
+                batch.put(keyspace, b"other", b"");
+                batch.put(other_keyspace, b"hot", b"");
+            }
+            actual.put_coalesced(keyspace, "hot".into(), "2".into());
+            assert_eq!(actual.get_size_bytes(), expected.get_size_bytes() + "hot2".len());
+            expected.put(keyspace, b"hot", b"2");
+            [&mut actual, &mut expected].into_iter().for_each(|batch| add_mutation(batch, keyspace));
+            assert_eq!(actual.into_bytes(), expected.into_bytes());
+        }
+    }
 }

@@ -8,7 +8,7 @@
 //!   than the last one reported. The caller replays its log from there.
 //! - A shard without any checkpoint does not exist after a crash.
 
-use crate::{ExportChunk, KeyspaceId, ReadError, Snapshot};
+use crate::{ExportChunk, KeyspaceId, MoveSizes, ReadError, SegmentId, Snapshot};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobOutput, ShardId};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,29 @@ pub enum Pressure {
 #[error("{0}")]
 pub struct FormatError(pub String);
 
+/// The result of `Engine::write_segment`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SegmentWrite {
+    pub shard: ShardId,
+    pub number: u64,
+    pub is_stored: bool,
+}
+
+/// What decides which received segments a replica must keep.
+#[derive(Clone, Copy, Debug)]
+pub struct LogProgress {
+    /// Without a leader, the entry that names a segment may be in the log of a replica that is down.
+    pub has_leader: bool,
+    pub last_index: u64,
+    pub applied_index: u64,
+    pub applied_term: u64,
+    /// No replica will ask for the segments of entries up to this index.
+    pub replicated_index: u64,
+}
+
+/// Blocks. `ReadError::Damaged` means that the replica no longer has the contents, and does not mark it as damaged.
+pub type SegmentReader = Box<dyn FnOnce() -> Result<Vec<Bytes>, ReadError> + Send>;
+
 pub type KeyspaceSnapshots = Vec<(KeyspaceId, Arc<dyn Snapshot>)>;
 
 /// An immutable view of a whole shard. It retains replaced values and files, so drop it when the transfer ends.
@@ -78,7 +101,27 @@ pub trait Engine: Send {
     fn remove_shard(&mut self, shard: ShardId);
 
     /// Applies the result of `WriteBatch::into_bytes`. Empty bytes only advance the index, which must not decrease.
+    /// An `EncodedSegment::entry` whose segment is not stored damages the shard.
     fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError>;
+
+    fn get_move_sizes(&self) -> MoveSizes;
+
+    /// Stores the file of an `EncodedSegment` durably. A `SegmentWrite` follows, unless the shard is removed or replaced.
+    fn write_segment(&mut self, shard: ShardId, id: SegmentId, pieces: Vec<Bytes>);
+
+    fn poll_segment_write(&mut self) -> Option<SegmentWrite>;
+
+    fn is_writing_segment(&self, shard: ShardId, number: u64) -> bool;
+
+    /// Returns whether the segment is stored and not ingested yet. If so, it stays, across restarts, until the entry at
+    /// `log_index` is applied or can no longer commit. An import that is being installed makes it return false.
+    fn claim_segment(&mut self, shard: ShardId, number: u64, log_index: u64) -> bool;
+
+    /// Returns a function that reads the pieces of a segment from `write_segment`, for another replica.
+    fn prepare_segment_read(&self, shard: ShardId, id: SegmentId) -> SegmentReader;
+
+    /// Releases the segments that the log does not need. Call it before the log changes, and then once per second.
+    fn review_segments(&mut self, shard: ShardId, log: LogProgress);
 
     /// Discards the parts that leaders before `term` have staged. Call it after the `apply` of a term's first entry.
     fn discard_staged_parts(&mut self, shard: ShardId, term: u64);
@@ -89,6 +132,10 @@ pub trait Engine: Send {
     /// Returns the applied state of `keyspace` in constant time.
     fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot>;
 
+    /// Starts to load into the CPU cache what reads and writes of `keyspace` will need. Each `depth`, from 0 on, follows
+    /// the pointers that the previous one loaded, so call it for several keyspaces at one depth before the next.
+    fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8);
+
     /// Requests a checkpoint that covers everything applied so far, unless one already does. The engine also takes
     /// checkpoints to free memory, but never merely because the log is long.
     fn request_checkpoint(&mut self, shard: ShardId);
@@ -97,6 +144,9 @@ pub trait Engine: Send {
 
     /// Returns the bytes that the shard occupies on disk, plus its unwritten changes.
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64;
+
+    /// Returns the bytes that can be written before `Pressure::DiskFull`. The measurement is up to a second old.
+    fn get_spare_disk_bytes(&self) -> u64;
 
     /// Returns the applied state of the whole shard.
     fn export_shard(&mut self, shard: ShardId) -> Arc<dyn ShardExport>;

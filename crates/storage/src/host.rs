@@ -7,19 +7,27 @@
 mod cleanup;
 mod export;
 mod health;
+mod received;
 mod recovery;
 mod replica;
 mod scheduler;
 
+use crate::batch::SEGMENT_ENTRY_PREFIX;
 use crate::codec::verify_checksum;
 use crate::image::erasure::Clock;
+use crate::move_segment::SegmentEntry;
 use crate::resources::Resources;
 use crate::shard_directory::ShardDirectory;
-use crate::{Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot, WriteBatch};
+use crate::working_set::{MAX_EVICTIONS_PER_TICK, WorkingSets};
+use crate::{
+    Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, LogProgress, MoveSizes, Pressure, SegmentId,
+    SegmentReader, SegmentWrite, ShardExport, Snapshot, WriteBatch,
+};
 use bytes::Bytes;
 use cleanup::Cleanup;
 use health::Health;
 use hearthdb_base::{Instant, Job, JobOutput, ShardId};
+use received::FileOutput;
 use replica::{Replica, Role};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -36,10 +44,12 @@ pub(crate) struct Host {
     active_bytes: usize,
     unwritten_bytes: usize,
     resident_keyspace_count: usize,
+    working_sets: WorkingSets,
     has_failed_write: bool,
     cleanup: Cleanup,
     health: Health,
     events: VecDeque<EngineEvent>,
+    segment_writes: VecDeque<SegmentWrite>,
     /// Something has happened that may allow a job to start.
     should_schedule: bool,
     next_tick: Instant,
@@ -86,7 +96,27 @@ impl Host {
         self.should_schedule = true;
     }
 
-    /// Forgets the table lists and cached results of the shard that has the most, as its next checkpoint would.
+    /// Unwritten changes take what they need, working sets most of the rest, and the block cache what remains.
+    fn divide_memory(&mut self) {
+        let Resources { sizes, block_cache, heap_limit, .. } = &*self.resources;
+        let cached_bytes = self.working_sets.get_memory_bytes() + block_cache.get_memory_bytes() as usize;
+        let max_bytes = heap_limit.compute_max_cache_bytes(cached_bytes).max(2 * sizes.min_cache_bytes);
+        let free_bytes = max_bytes.min(sizes.shared_bytes - self.unwritten_bytes.min(sizes.max_unwritten_bytes));
+        self.working_sets.set_capacity(free_bytes - sizes.min_cache_bytes);
+        let cache_bytes = free_bytes.saturating_sub(self.working_sets.get_memory_bytes());
+        block_cache.set_capacity(cache_bytes.clamp(sizes.min_cache_bytes, sizes.max_cache_bytes));
+    }
+
+    /// Statements can allocate hundreds of megabytes between two ticks.
+    #[inline]
+    fn follow_heap_usage(&mut self) {
+        if self.resources.heap_limit.has_new_measurement() {
+            self.divide_memory();
+            self.working_sets.evict_excess_sets(MAX_EVICTIONS_PER_TICK);
+        }
+    }
+
+    /// Forgets the table lists of the shard that has the most, as its next checkpoint would.
     fn evict_resident_keyspaces(&mut self) {
         let largest = self.replicas.values_mut().max_by_key(|replica| replica.resident_keyspaces.len());
         self.cleanup.drop_later(largest.map(Replica::evict_resident_keyspaces));
@@ -94,9 +124,22 @@ impl Host {
     }
 
     fn count_applied_bytes(&mut self, added_bytes: usize) {
+        self.follow_heap_usage();
         self.active_bytes += added_bytes;
         self.unwritten_bytes += added_bytes;
         self.should_schedule |= self.needs_memory();
+    }
+
+    fn finish_segment_job(&mut self, output: FileOutput) {
+        let FileOutput { directory, number, is_success, written_bytes } = output;
+        // Moves can write more than `min_free_disk_bytes` between two measurements.
+        self.health.available_bytes = self.health.available_bytes.saturating_sub(written_bytes);
+        metrics::counter!("hearthdb_storage_received_segment_bytes_total").increment(written_bytes);
+        let shard = directory.shard;
+        let replica = self.replicas.get_mut(&shard).filter(|replica| Arc::ptr_eq(&replica.directory, &directory));
+        if replica.is_some_and(|replica| replica.received.finish_job(number, is_success)) {
+            self.segment_writes.push_back(SegmentWrite { shard, number, is_stored: is_success });
+        }
     }
 
     fn report_damage(&mut self) {
@@ -105,6 +148,7 @@ impl Host {
                 let shard = replica.directory.shard;
                 tracing::error!(%shard, reason, "a replica is damaged");
                 self.cleanup.drop_later(replica.mark_damaged());
+                self.cleanup.drop_later(self.working_sets.remove_shard(shard));
                 self.events.push_back(EngineEvent::Damaged { shard, reason });
             }
         }
@@ -131,6 +175,7 @@ impl Engine for Host {
     fn remove_shard(&mut self, shard: ShardId) {
         let replica = self.replicas.remove(&shard);
         self.retire_replica(replica);
+        self.cleanup.drop_later(self.working_sets.remove_shard(shard));
         self.cancel_import(shard);
         self.cleanup.report_removal(shard);
         self.should_schedule = true;
@@ -138,12 +183,63 @@ impl Engine for Host {
 
     fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError> {
         let replica = find_replica(&mut self.replicas, shard);
+        if let Some(body) = batch.strip_prefix(&SEGMENT_ENTRY_PREFIX) {
+            let entry = SegmentEntry::decode(body)?;
+            // A working set ends with any ingestion into its keyspace.
+            let mut batch = WriteBatch::default();
+            batch.ingest_chunk(entry.keyspace, &[]);
+            self.working_sets.apply_batch(shard, &batch.into_bytes());
+            let added_bytes = replica.ingest_segment(log_index, entry, self.clock.now);
+            self.count_applied_bytes(added_bytes);
+            return Ok(());
+        }
         let was_checkpoint_due = replica.is_checkpoint_due();
         let added_bytes = replica.apply_batch(log_index, batch)?;
         self.should_schedule |= replica.is_checkpoint_due() && !was_checkpoint_due;
+        if replica.role != Role::Damaged {
+            self.working_sets.apply_batch(shard, batch);
+        }
         self.count_applied_bytes(added_bytes);
         self.health.applied_bytes += batch.len() as u64;
         Ok(())
+    }
+
+    fn get_move_sizes(&self) -> MoveSizes {
+        MoveSizes::from_table_bytes(self.resources.sizes.table_bytes)
+    }
+
+    fn write_segment(&mut self, shard: ShardId, id: SegmentId, pieces: Vec<Bytes>) {
+        if let Some(is_stored) = find_replica(&mut self.replicas, shard).queue_segment_write(id, pieces) {
+            self.segment_writes.push_back(SegmentWrite { shard, number: id.number, is_stored });
+        }
+        self.should_schedule = true;
+    }
+
+    fn poll_segment_write(&mut self) -> Option<SegmentWrite> {
+        self.segment_writes.pop_front()
+    }
+
+    fn is_writing_segment(&self, shard: ShardId, number: u64) -> bool {
+        self.replicas[&shard].received.is_writing(number)
+    }
+
+    fn claim_segment(&mut self, shard: ShardId, number: u64, log_index: u64) -> bool {
+        // The installation deletes the generation that holds the file, but may keep the end of the log.
+        !self.imports.get(&shard).is_some_and(|import| import.role == Role::Installing)
+            && find_replica(&mut self.replicas, shard).received.claim_segment(number, log_index)
+    }
+
+    fn prepare_segment_read(&self, shard: ShardId, id: SegmentId) -> SegmentReader {
+        let Replica { received, directory, stored, .. } = &self.replicas[&shard];
+        Box::new(received.prepare_read(directory, stored, id))
+    }
+
+    fn review_segments(&mut self, shard: ShardId, log: LogProgress) {
+        // A damaged replica discards what is applied, so it does not know which segments the log has ingested.
+        let replica = find_replica(&mut self.replicas, shard);
+        if replica.directory.get_damage().is_none() {
+            replica.received.review_segments(&replica.directory, log, replica.written.applied_index, self.clock.now);
+        }
     }
 
     fn discard_staged_parts(&mut self, shard: ShardId, term: u64) {
@@ -160,14 +256,22 @@ impl Engine for Host {
     }
 
     fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
+        self.follow_heap_usage();
         if self.resident_keyspace_count > self.resources.sizes.max_resident_keyspaces {
             self.evict_resident_keyspaces();
         }
         let replica = find_replica(&mut self.replicas, shard);
         let initial_count = replica.resident_keyspaces.len();
-        let snapshot = Arc::new(replica.get_snapshot(keyspace));
+        let snapshot = replica.get_snapshot(keyspace);
         self.resident_keyspace_count += replica.resident_keyspaces.len() - initial_count;
-        snapshot
+        match replica.role {
+            Role::Damaged => Arc::new(snapshot),
+            _ => Arc::new(self.working_sets.build_snapshot(shard, keyspace, snapshot)),
+        }
+    }
+
+    fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8) {
+        self.working_sets.prefetch_set(shard, keyspace, depth);
     }
 
     fn request_checkpoint(&mut self, shard: ShardId) {
@@ -190,6 +294,11 @@ impl Engine for Host {
 
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {
         self.replicas[&shard].get_size_bytes()
+    }
+
+    fn get_spare_disk_bytes(&self) -> u64 {
+        let needed_bytes = self.resources.options.settings.min_free_disk_bytes + self.unwritten_bytes as u64;
+        self.health.available_bytes.saturating_sub(needed_bytes)
     }
 
     fn export_shard(&mut self, shard: ShardId) -> Arc<dyn ShardExport> {
@@ -232,13 +341,20 @@ impl Engine for Host {
         if now >= self.next_tick {
             self.handle_tick(now);
         }
-        let job = if self.should_schedule { self.start_next_job() } else { None };
+        self.should_schedule |= self.working_sets.spill.files.has_work();
+        let start_job = |host: &mut Self| {
+            host.replicas.values_mut().find_map(Replica::start_segment_job).or_else(|| host.start_next_job())
+        };
+        let job = if self.should_schedule { start_job(self) } else { None };
         self.should_schedule = job.is_some();
         job
     }
 
     fn handle_job(&mut self, output: JobOutput) {
-        self.finish_job(*output.downcast().expect("the job came from this engine"));
+        match output.downcast() {
+            Ok(output) => self.finish_segment_job(*output),
+            Err(output) => self.finish_job(*output.downcast().expect("the job came from this engine")),
+        }
         self.update_totals();
     }
 

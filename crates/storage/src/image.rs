@@ -11,9 +11,11 @@
 
 pub mod checkpoint;
 mod dead_range;
+mod delta_rotation;
 pub mod erasure;
 mod keyspace;
 pub mod lazy_image;
+mod planner;
 mod policy;
 mod purge;
 pub mod readers;
@@ -27,9 +29,10 @@ use crate::error::{Result, StorageError};
 use crate::shard_directory::{ObsoletePath, ShardDirectory};
 use crate::{KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
+use delta_rotation::DeltaRotation;
 use erasure::{Clock, ErasureState, PassUrgency};
 use keyspace::Image;
-use segment::{Segment, SegmentMap, SegmentUsage};
+use segment::{FIRST_RECEIVED_NUMBER, Segment, SegmentMap, SegmentUsage};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -55,6 +58,7 @@ pub(crate) struct ImageShard {
     /// The keyspaces that have a merge left to do.
     merging_keyspaces: BTreeSet<KeyspaceId>,
     erasure: ErasureState,
+    delta_rotation: DeltaRotation,
     /// The number of checkpoints since the shard was opened.
     version: u64,
 }
@@ -67,6 +71,7 @@ impl ImageShard {
             keyspace_table: Image::default(),
             merging_keyspaces: BTreeSet::new(),
             erasure: ErasureState::default(),
+            delta_rotation: DeltaRotation::default(),
             version: 0,
         }
     }
@@ -78,7 +83,8 @@ impl ImageShard {
             (!extension.is_empty()).then(|| decode_record(extension)).transpose()?;
         let names = directory.get_file_system().list_directory(&directory.path)?;
         let mut unlisted_numbers: BTreeSet<_> = names.iter().filter_map(|name| Segment::parse_name(name)).collect();
-        let unused_number = unlisted_numbers.last().map_or(0, |number| number.saturating_add(1));
+        let unused_number =
+            unlisted_numbers.range(..FIRST_RECEIVED_NUMBER).last().map_or(0, |number| number.saturating_add(1));
         let next_file_number = extension.as_ref().map_or(0, |(number, _)| *number).max(unused_number);
         if next_file_number > MAX_STORED_BYTES {
             return Err(StorageError::Damaged(format!("impossible next_file_number={next_file_number}")));
@@ -96,11 +102,18 @@ impl ImageShard {
             segments.insert(number, (segment, usage));
         }
         let keyspace_table = Image::decode(&root.keyspace_table, &segments)?;
-        obsolete_paths
-            .extend(unlisted_numbers.iter().map(|number| Segment::new(&directory, *number).get_obsolete_path()));
+        // The log may still name an unlisted segment that a move has sent.
+        let obsolete_numbers = unlisted_numbers.range(..FIRST_RECEIVED_NUMBER);
+        obsolete_paths.extend(obsolete_numbers.map(|number| Segment::new(&directory, *number).get_obsolete_path()));
         let mut erasure = extension.map_or_else(|| ErasureState::for_version_1(&segments), |(_, erasure)| erasure);
         erasure.retain_segments(&segments);
-        Ok(Self { directory, segments, keyspace_table, merging_keyspaces: root.merging_keyspaces, erasure, version: 0 })
+        Ok(Self {
+            segments,
+            keyspace_table,
+            merging_keyspaces: root.merging_keyspaces,
+            erasure,
+            ..Self::new(directory)
+        })
     }
 
     fn load_image(&self, keyspace: KeyspaceId, mode: ReadMode) -> Result<Image> {
@@ -133,6 +146,10 @@ impl ImageShard {
             if matches!(result, Ok(None)) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         result
+    }
+
+    pub fn find_segment(&self, number: u64) -> Option<&Arc<Segment>> {
+        self.segments.get(&number).map(|(segment, _)| segment)
     }
 
     pub fn get_disk_bytes(&self) -> u64 {

@@ -1,15 +1,16 @@
 //! The configuration of an engine.
 
+use crate::HeapMeter;
 use hearthdb_base::file_system::FileSystem;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The settings of a whole node. Its workers get equal shares of the memory and the open files.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageSettings {
-    /// Caches and unwritten changes.
+    /// Caches and unwritten changes. A node derives its default from the available memory.
     pub memory_budget_bytes: usize,
     pub max_open_files: usize,
     /// The rate at which each worker reads stored data back to verify its checksums. 0 disables that.
@@ -20,6 +21,9 @@ pub struct StorageSettings {
     pub purge_period_seconds: u64,
     /// Dropped keyspaces, and the dead rows of purged ones, leave all files within this time.
     pub erasure_deadline_seconds: u64,
+    /// The caches shrink while this exceeds `memory_budget_bytes`.
+    #[serde(skip)]
+    pub heap_meter: HeapMeter,
 }
 
 impl Default for StorageSettings {
@@ -31,6 +35,7 @@ impl Default for StorageSettings {
             min_free_disk_bytes: 256 << 20,
             purge_period_seconds: 24 * 60 * 60,
             erasure_deadline_seconds: 5 * 60,
+            heap_meter: HeapMeter::default(),
         }
     }
 }

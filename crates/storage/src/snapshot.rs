@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
-    /// For a worker's thread: fails with `WouldBlock` instead of waiting for the disk, decompressing more than 512 KiB
+    /// For a worker's thread: fails with `Pending` or `WouldBlock` instead of waiting for the disk, decompressing more than 512 KiB
     /// of one run, or skipping thousands of deleted rows. The last two may fail again after a `Blocking` read.
     NonBlocking,
     /// For jobs: waits for the disk, and fills the caches that `NonBlocking` reads use.
@@ -16,6 +16,9 @@ pub enum ReadMode {
 pub enum ReadError {
     #[error("the read needs disk access")]
     WouldBlock,
+    /// Like `WouldBlock`, but the kernel has started the disk read, so a `NonBlocking` read may succeed soon.
+    #[error("the disk has not finished the read")]
+    Pending,
     /// A checksum mismatch or an I/O error. The engine also reports it to the store, which rebuilds the replica.
     #[error("replica is damaged: {0}")]
     Damaged(String),
@@ -60,6 +63,12 @@ pub struct ExportChunk {
 /// An immutable view of one keyspace. While it exists, it retains only the replaced values that it can see.
 pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError>;
+
+    /// Like `get`, for a key that is one of a few small rows with the same first `prefix_length` bytes, which are read at
+    /// random. They are loaded together and stay in memory together. A keyspace should have one such group.
+    fn get_in_group(&self, key: &[u8], _prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        self.get(key, mode)
+    }
 
     /// Appends to `rows`. Fewer than `range.limit` rows means that the range is exhausted.
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError>;

@@ -33,6 +33,11 @@ pub(crate) trait TableSource: Send + Sync {
     /// Starts to read `range` in the background. May block, to open a file.
     fn prefetch_range(&self, _range: Range<u64>) {}
 
+    /// Returns whether `prefetch_range` has a file that it need not open.
+    fn is_open(&self) -> bool {
+        false
+    }
+
     /// Names the source in error messages.
     fn get_name(&self) -> &str;
 }

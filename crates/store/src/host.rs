@@ -6,9 +6,12 @@
 //! - Data is deleted only when a committed membership or the shard's leader shows that it is not needed.
 
 use crate::data_directory::WorkerDirectory;
+use crate::rate_controller::RateController;
+use crate::segments::review_segments;
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::FileSystem;
-use hearthdb_base::{Address, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_protocol::bandwidth::BandwidthBudget;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::RegionMap;
 use hearthdb_protocol::replication::SnapshotMetadata;
@@ -23,6 +26,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Identifies one run of a shard's service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +45,8 @@ pub(crate) enum JobOwner {
     Engine,
     Service(ServiceId),
     SnapshotExport { transfer_id: u64 },
+    SegmentEncoding(ServiceId),
+    SegmentRead,
     ViewCache,
 }
 
@@ -58,6 +64,8 @@ pub(crate) struct Host {
     pub engine: Box<dyn Engine>,
     pub replication: Replication,
     pub router: Router<CallOwner>,
+    pub bandwidth: BandwidthBudget,
+    pub rate_controller: RateController,
     pub replicas: BTreeMap<ShardId, Replica>,
     /// Engine shards that are unreadable or have no log. They may be the last copy, so they stay until a snapshot
     /// replaces them or the region's map places the shard elsewhere.
@@ -103,12 +111,14 @@ impl Host {
         let config = settings.create_replication_config(directory.join_path("log"));
         let replication = Replication::open(context, config, file_system, &applied_indexes)?;
         let mut host = Self {
+            rate_controller: RateController::new(settings.worker_count),
             settings,
             address: context.get_address(),
             region,
             engine,
             replication,
             router,
+            bandwidth: BandwidthBudget::default(),
             replicas: BTreeMap::new(),
             orphaned_shards,
             jobs: FxHashMap::default(),
@@ -129,6 +139,7 @@ impl Host {
                 None => host.create_empty_replica(shard),
             }
         }
+        review_segments(&mut host);
         Ok(host)
     }
 
@@ -203,6 +214,13 @@ impl Host {
             Pressure::Overloaded => WritePressure::Overloaded,
             Pressure::DiskFull => WritePressure::DiskFull,
         })
+    }
+
+    pub fn update_bandwidth_rate(&mut self, queue_delay: Duration, now: Instant) {
+        let rate = self.rate_controller.update_rate(self.bandwidth.take_charged_bytes(), queue_delay, now);
+        self.bandwidth.set_rate(rate);
+        let labels = [("worker", self.address.worker.to_string())];
+        metrics::gauge!("hearthdb_store_bulk_limit_bytes_per_second", &labels).set(rate.unwrap_or(0.0));
     }
 
     pub fn is_disk_full(&self) -> bool {

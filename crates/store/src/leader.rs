@@ -1,7 +1,9 @@
 //! One term of leadership of one shard: its service, and the `LeaderContext` that the service sees.
 
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
-use hearthdb_base::{Instant, Job, JobId, ShardId, WorkClock};
+use bytes::Bytes;
+use hearthdb_base::{Instant, Job, JobClass, JobId, ShardId, WorkClock};
+use hearthdb_protocol::bandwidth::BandwidthBudget;
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
 use hearthdb_protocol::replication::QuorumOverride;
@@ -9,13 +11,15 @@ use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressur
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::{Context, Environment};
 use hearthdb_routing::CallOptions;
-use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
+use hearthdb_storage::{KeyspaceId, MoveSizes, Snapshot, WriteBatch, encode_segment, find_named_segment};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// An entry of this size takes no further writes.
 const MAX_OPEN_PROPOSAL_BYTES: usize = 256 << 10;
+/// The log keeps an entry's unused capacity until the entry is replicated.
+const MAX_RESERVED_PROPOSAL_BYTES: usize = 32 << 10;
 
 /// The work that the services of one worker have requested, so that a flush visits only those with any.
 #[derive(Default)]
@@ -30,10 +34,15 @@ pub(crate) struct LeaderState {
     /// Constant during a term, because only a term's first entry can add one.
     pub overrides: Vec<QuorumOverride>,
     last_proposal: ProposalId,
+    /// When `last_proposal` got its first write.
+    last_proposal_time: Instant,
     /// The entry of `last_proposal`, until it is handed to the log.
     open_batch: Option<WriteBatch>,
-    /// Log indexes of the proposals that are being replicated.
-    unapplied_proposals: VecDeque<(u64, ProposalId)>,
+    /// The size of the previous entry, which predicts that of the next.
+    last_batch_bytes: usize,
+    /// The proposals that are being replicated, each with its log index and the time of its proposal.
+    unapplied_proposals: VecDeque<(u64, ProposalId, Instant)>,
+    last_segment_serial: u64,
 }
 
 impl LeaderState {
@@ -43,31 +52,46 @@ impl LeaderState {
             timer: None,
             overrides,
             last_proposal: ProposalId(0),
+            last_proposal_time: Instant::default(),
             open_batch: None,
+            last_batch_bytes: 0,
             unapplied_proposals: VecDeque::new(),
+            last_segment_serial: 0,
         }
     }
 
     pub fn propose_open_batch(&mut self, host: &mut Host) {
-        // A proposal fails only once the term has ended, and then so do all later ones.
-        if let Some(batch) = self.open_batch.take()
-            && let Ok(index) = host.replication.propose(self.id.shard, self.id.term, batch.into_bytes())
-        {
-            assert!(
-                self.unapplied_proposals.back().is_none_or(|previous| *previous < (index, self.last_proposal)),
-                "proposal {:?} of {:?} is out of order at index {index}",
-                self.last_proposal,
-                self.id
-            );
-            self.unapplied_proposals.push_back((index, self.last_proposal));
-        }
+        let Some(batch) = self.open_batch.take() else { return };
+        self.last_batch_bytes = batch.get_size_bytes();
+        self.propose_entry(host, batch.into_bytes());
     }
 
-    /// Removes the proposals up to `applied_index`, and returns the last of them.
-    pub fn take_applied_proposal(&mut self, applied_index: u64) -> Option<ProposalId> {
+    fn start_proposal(&mut self, host: &mut Host, now: Instant) {
+        self.propose_open_batch(host);
+        (self.last_proposal.0, self.last_proposal_time) = (self.last_proposal.0 + 1, now);
+    }
+
+    /// Hands `last_proposal` to the log, and returns its index.
+    fn propose_entry(&mut self, host: &mut Host, entry: Bytes) -> Option<u64> {
+        // A proposal fails only once the term has ended, and then so do all later ones.
+        let index = host.replication.propose(self.id.shard, self.id.term, entry).ok()?;
+        assert!(
+            self.unapplied_proposals
+                .back()
+                .is_none_or(|previous| (previous.0, previous.1) < (index, self.last_proposal)),
+            "proposal {:?} of {:?} is out of order at index {index}",
+            self.last_proposal,
+            self.id
+        );
+        self.unapplied_proposals.push_back((index, self.last_proposal, self.last_proposal_time));
+        Some(index)
+    }
+
+    /// Removes the proposals up to `applied_index`, and returns the last of them with the time of its proposal.
+    pub fn take_applied_proposal(&mut self, applied_index: u64) -> Option<(ProposalId, Instant)> {
         let applied =
-            std::iter::from_fn(|| self.unapplied_proposals.pop_front_if(|(index, _)| *index <= applied_index));
-        applied.last().map(|(_, proposal)| proposal)
+            std::iter::from_fn(|| self.unapplied_proposals.pop_front_if(|(index, ..)| *index <= applied_index));
+        applied.last().map(|(_, proposal, time)| (proposal, time))
     }
 }
 
@@ -127,16 +151,49 @@ impl LeaderContext for ServiceContext<'_> {
         match &self.state.open_batch {
             Some(batch) if batch.get_size_bytes() < MAX_OPEN_PROPOSAL_BYTES => {}
             _ => {
-                self.state.propose_open_batch(self.host);
-                self.state.last_proposal.0 += 1;
+                self.state.start_proposal(self.host, self.context.get_time());
                 self.pending_work.proposing_shards.push(self.state.id.shard);
             }
         }
-        (self.state.last_proposal, self.state.open_batch.get_or_insert_default())
+        let capacity_bytes = (2 * self.state.last_batch_bytes).min(MAX_RESERVED_PROPOSAL_BYTES);
+        (
+            self.state.last_proposal,
+            self.state.open_batch.get_or_insert_with(|| WriteBatch::with_capacity(capacity_bytes)),
+        )
+    }
+
+    fn get_move_sizes(&self) -> MoveSizes {
+        self.host.engine.get_move_sizes()
+    }
+
+    fn get_bandwidth_budget(&self) -> &BandwidthBudget {
+        &self.host.bandwidth
+    }
+
+    fn replicate_segment(&mut self, keyspace: KeyspaceId, chunks: Vec<Bytes>) -> JobId {
+        self.state.last_segment_serial += 1;
+        let (id, serial) = (self.state.id, self.state.last_segment_serial);
+        let job = Job::new(JobClass::Background, move || encode_segment(id.term, serial, keyspace, &chunks));
+        self.host.spawn_job(self.context, job, JobOwner::SegmentEncoding(id))
+    }
+
+    fn propose_segment(&mut self, entry: Bytes) -> ProposalId {
+        let (shard, now) = (self.state.id.shard, self.context.get_time());
+        let number = find_named_segment(&entry).expect("the entry is that of a segment").number;
+        self.state.start_proposal(self.host, now);
+        if let Some(index) = self.state.propose_entry(self.host, entry) {
+            let is_stored = self.host.engine.claim_segment(shard, number, index);
+            assert!(is_stored, "entry {index} of shard {shard} names segment {number}, which its leader lacks");
+        }
+        self.state.last_proposal
     }
 
     fn list_quorum_overrides(&self) -> &[QuorumOverride] {
         &self.state.overrides
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.context.get_queue_delay()
     }
 
     fn get_work_clock(&self) -> Option<WorkClock> {

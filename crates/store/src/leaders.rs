@@ -7,15 +7,18 @@ use hearthdb_base::{Instant, ShardId};
 use hearthdb_catalog::{CatalogService, DirectoryService};
 use hearthdb_placement::PlacementService;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::message::Request;
-use hearthdb_protocol::service::{Caller, LeaderContext, ShardService};
-use hearthdb_protocol::worker::Context;
+use hearthdb_protocol::message::{Message, Request};
+use hearthdb_protocol::service::{Caller, LeaderContext, PrefetchStep, ShardService};
+use hearthdb_protocol::worker::{Context, Event, MAX_PREFETCHED_EVENT_COUNT};
 use hearthdb_transaction::{DataService, OverriddenDataService, WorkerResources};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Further requests for a service that is about to start are answered with `NotLeader`.
 const MAX_HELD_REQUEST_COUNT: usize = 4096;
+/// A summary has about a hundredth of the size of its database's cached rows.
+const SUMMARY_BUDGET_DIVISOR: usize = 32;
 
 struct Leader {
     service: Box<dyn ShardService>,
@@ -35,11 +38,14 @@ impl Leaders {
     pub fn new(settings: &StoreSettings) -> Self {
         let purge_period = Duration::from_secs(settings.storage.purge_period_seconds);
         let limits = Limits { purge_period, ..settings.limits.clone() };
+        let transaction_resources = WorkerResources::with_store_memory(limits, settings.memory.clone());
+        let worker_budget_bytes = settings.storage.memory_budget_bytes / usize::from(settings.worker_count);
+        transaction_resources.limit_summary_bytes(worker_budget_bytes / SUMMARY_BUDGET_DIVISOR);
         Self {
             leaders: BTreeMap::new(),
             pending_work: PendingWork::default(),
             held_requests: Vec::new(),
-            transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone()),
+            transaction_resources,
         }
     }
 
@@ -132,6 +138,9 @@ impl Leaders {
     ) {
         if let Some(leader) = self.leaders.get_mut(&shard) {
             leader.request_count += 1;
+            if matches!(request, Request::Data(_)) {
+                host.rate_controller.record_client_request();
+            }
             self.call_service(context, host, shard, |service, context| {
                 service.handle_request(context, caller, request)
             });
@@ -139,6 +148,23 @@ impl Leaders {
             self.held_requests.push((shard, caller, request));
         } else {
             host.send_not_leader(context, shard, caller);
+        }
+    }
+
+    pub fn prefetch_requests(&self, host: &Host, events: &[Event<'_>]) {
+        let requests: SmallVec<[_; MAX_PREFETCHED_EVENT_COUNT]> = events
+            .iter()
+            .filter_map(|event| match event {
+                Event::Message { message: Message::Request { shard, request, .. }, .. } => {
+                    Some((self.leaders.get(shard)?.service.as_ref(), *shard, request))
+                }
+                _ => None,
+            })
+            .collect();
+        for step in PrefetchStep::ALL {
+            for (service, shard, request) in &requests {
+                service.prefetch_request(host.engine.as_ref(), *shard, request, step);
+            }
         }
     }
 
@@ -151,8 +177,10 @@ impl Leaders {
     /// Tells the shard's service which of its proposals the replica has applied.
     pub fn report_applied(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
         if let Some(leader) = self.leaders.get_mut(&shard)
-            && let Some(proposal) = leader.state.take_applied_proposal(host.replicas[&shard].applied_index)
+            && let Some((proposal, proposed_at)) =
+                leader.state.take_applied_proposal(host.replicas[&shard].applied_index)
         {
+            host.rate_controller.record_commit(context.get_time() - proposed_at);
             self.call_service(context, host, shard, |service, context| service.handle_applied(context, proposal));
         }
     }

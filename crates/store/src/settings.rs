@@ -1,5 +1,6 @@
 //! The configuration of a store or catalog node.
 
+use crate::snapshot_receiver::ImportQueue;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_placement::PlacementSettings;
 use hearthdb_protocol::limits::Limits;
@@ -9,6 +10,10 @@ use hearthdb_storage::StorageSettings;
 use hearthdb_transaction::StoreMemory;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+/// Log entries that a replica lacks may take this fraction of the memory budget. The engine's caches shrink to make room,
+/// because they follow the size of the whole heap.
+const RETAINED_MEMORY_DIVISOR: usize = 16;
 
 #[derive(Clone)]
 pub struct StoreSettings {
@@ -33,13 +38,16 @@ pub struct StoreSettings {
 }
 
 /// Replaces the defaults of the `ReplicationConfig` fields of the same names. Each applies per store thread.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LogSettings {
     pub checkpoint_log_bytes: Option<u64>,
     pub max_retained_log_bytes: Option<u64>,
     pub max_segment_bytes: Option<u64>,
     pub max_sync_interval_us: Option<u64>,
+    /// Shared by the node's workers.
+    #[serde(skip)]
+    pub import_queue: ImportQueue,
 }
 
 impl StoreSettings {
@@ -55,6 +63,9 @@ impl StoreSettings {
             max_sync_interval: self.log.max_sync_interval_us.map_or(defaults.max_sync_interval, Duration::from_micros),
             min_segment_bytes: defaults.min_segment_bytes.min(max_segment_bytes),
             max_segment_bytes,
+            max_retained_memory_bytes: (self.storage.memory_budget_bytes
+                / RETAINED_MEMORY_DIVISOR
+                / usize::from(self.worker_count)) as u64,
             max_log_age: self.storage.get_max_log_age(),
             ..defaults
         }

@@ -1,11 +1,14 @@
 //! Streams snapshots of led shards to replicas that are empty or lag behind the retained log.
 //!
-//! Jobs export the chunks. A transfer keeps a window of unacknowledged chunks and resends them all after a timeout. A
-//! failed transfer is not resumed: replication asks for a new one.
+//! A request first waits for the receiver to admit it. Only then is the snapshot taken, so that it is fresh and no
+//! waiting request retains files. Jobs export the chunks. A transfer keeps a window of unacknowledged chunks and resends
+//! them all after a timeout or a reconnection. It continues if this replica stops leading. If it fails, replication asks
+//! for a new one.
 
 use crate::host::{Host, JobOwner};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput, NodeId, ShardId};
+use hearthdb_protocol::bandwidth::TrafficClass;
 use hearthdb_protocol::replication::SnapshotMetadata;
 use hearthdb_protocol::store::{SnapshotChunk, SnapshotProgress, StoreMessage};
 use hearthdb_protocol::worker::Context;
@@ -20,11 +23,22 @@ pub(crate) const WINDOW_CHUNK_COUNT: u64 = 8;
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 const CHUNK_BYTES: usize = 512 << 10;
 const MAX_ACTIVE_TRANSFER_COUNT: usize = 4;
-/// Per worker. It leaves disk and network capacity for transactions.
-const MAX_BYTES_PER_SECOND: f64 = 128e6;
-const RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// The wait for a lost connection to be replaced, before the window is resent.
+const RECONNECTION_DELAY: Duration = Duration::from_millis(300);
+pub(crate) const RESEND_INTERVAL: Duration = Duration::from_secs(2);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// Delays the next attempt after a failed one.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
+
+/// A replica's need for a snapshot that its receiver has not admitted yet.
+struct Request {
+    transfer_id: u64,
+    shard: ShardId,
+    node: NodeId,
+    send_time: Instant,
+    /// `None` while the request is not being sent.
+    last_reply_time: Option<Instant>,
+}
 
 struct Transfer {
     id: u64,
@@ -46,19 +60,21 @@ struct ExportPosition(Option<Bytes>);
 #[derive(Default)]
 pub(crate) struct SnapshotSender {
     /// Replication asks once per replica until it is told the result, which bounds the queues.
-    queued_transfers: VecDeque<(ShardId, NodeId)>,
+    needed_transfers: Vec<(ShardId, NodeId)>,
+    requests: Vec<Request>,
     active_transfers: Vec<Transfer>,
     failed_transfers: VecDeque<(Instant, ShardId, NodeId)>,
-    next_export_time: Instant,
 }
 
 impl SnapshotSender {
     pub fn queue_transfer(&mut self, shard: ShardId, node: NodeId) {
-        // Whatever is still known about this replica belongs to an earlier term or incarnation.
-        self.queued_transfers.retain(|queued| *queued != (shard, node));
-        self.active_transfers.retain(|transfer| (transfer.shard, transfer.node) != (shard, node));
         self.failed_transfers.retain(|(_, failed_shard, failed_node)| (*failed_shard, *failed_node) != (shard, node));
-        self.queued_transfers.push_back((shard, node));
+        // A transfer or a request of an earlier term serves this one too, and reports its result to replication.
+        let requests = self.requests.iter().map(|request| (request.shard, request.node));
+        let transfers = self.active_transfers.iter().map(|transfer| (transfer.shard, transfer.node));
+        if requests.chain(transfers).chain(self.needed_transfers.iter().copied()).all(|known| known != (shard, node)) {
+            self.needed_transfers.push((shard, node));
+        }
     }
 
     /// Returns the shard and the snapshot's log index of each running transfer.
@@ -66,41 +82,43 @@ impl SnapshotSender {
         self.active_transfers.iter().map(|transfer| (transfer.shard, transfer.metadata.position.index))
     }
 
-    /// Starts transfers and export jobs. Returns when the rate limit allows the next job, if one is waiting.
+    /// Sends requests and starts export jobs. Returns when there is more to do, if that depends only on the time.
     pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) -> Option<Instant> {
-        while self.active_transfers.len() < MAX_ACTIVE_TRANSFER_COUNT
-            && let Some((shard, node)) = self.queued_transfers.pop_front()
-        {
-            let Some(metadata) = host.replication.get_snapshot_metadata(shard).filter(|_| host.is_leader(shard)) else {
-                host.replication.finish_snapshot_transfer(shard, node);
-                continue;
-            };
-            tracing::info!(%shard, to = host.get_node_name(node), index = metadata.position.index, "sending a snapshot");
-            self.active_transfers.push(Transfer {
-                id: context.generate_random(),
-                shard,
-                node,
-                metadata,
-                export: host.engine.export_shard(shard),
-                next_export: Some(ExportPosition(None)),
-                next_index: 0,
-                unacknowledged_chunks: VecDeque::new(),
-                last_reply_time: now,
-                resend_time: now + RESEND_INTERVAL,
-            });
-        }
-        for transfer in &mut self.active_transfers {
-            if transfer.unacknowledged_chunks.len() as u64 >= WINDOW_CHUNK_COUNT || transfer.next_export.is_none() {
-                continue;
+        let request_time = self.send_requests(context, host, now);
+        let is_ready = |transfer: &&mut Transfer| {
+            (transfer.unacknowledged_chunks.len() as u64) < WINDOW_CHUNK_COUNT && transfer.next_export.is_some()
+        };
+        for transfer in self.active_transfers.iter_mut().filter(is_ready) {
+            if let Some(deadline) = host.bandwidth.get_wait_deadline(TrafficClass::Rebuild, now) {
+                return Some(request_time.map_or(deadline, |time| time.min(deadline)));
             }
-            let Some(ExportPosition(position)) = transfer.next_export.take_if(|_| now >= self.next_export_time) else {
-                return Some(self.next_export_time);
-            };
+            let ExportPosition(position) = transfer.next_export.take().expect("the transfer is ready");
             let export = Arc::clone(&transfer.export);
             let job = Job::new(JobClass::Background, move || export.export_chunk(position, CHUNK_BYTES));
             host.spawn_job(context, job, JobOwner::SnapshotExport { transfer_id: transfer.id });
         }
-        None
+        request_time
+    }
+
+    /// Returns when the next request is due.
+    fn send_requests(&mut self, context: &mut dyn Context, host: &Host, now: Instant) -> Option<Instant> {
+        for (shard, node) in self.needed_transfers.drain(..) {
+            let transfer_id = context.generate_random();
+            self.requests.push(Request { transfer_id, shard, node, send_time: now, last_reply_time: None });
+        }
+        let has_room = self.active_transfers.len() < MAX_ACTIVE_TRANSFER_COUNT;
+        for request in self.requests.iter_mut().filter(|request| now >= request.send_time) {
+            let Request { transfer_id, shard, node, .. } = *request;
+            request.send_time = now + REQUEST_INTERVAL;
+            if has_room && host.is_leader(shard) {
+                request.last_reply_time.get_or_insert(now);
+                let size_bytes = host.engine.get_shard_size_bytes(shard);
+                host.send_to_peer(context, node, StoreMessage::SnapshotRequest { shard, transfer_id, size_bytes });
+            } else {
+                request.last_reply_time = None;
+            }
+        }
+        self.requests.iter().map(|request| request.send_time).min()
     }
 
     pub fn handle_job(&mut self, context: &mut dyn Context, host: &Host, transfer_id: u64, output: JobOutput) {
@@ -114,9 +132,8 @@ impl SnapshotSender {
         else {
             return self.fail_transfers(now, |transfer| transfer.id == transfer_id);
         };
+        host.bandwidth.charge_bytes(TrafficClass::Rebuild, data.len(), now);
         counter!("hearthdb_store_snapshot_sent_bytes_total").increment(data.len() as u64);
-        let transmission_time = Duration::from_secs_f64(data.len() as f64 / MAX_BYTES_PER_SECOND);
-        self.next_export_time = (self.next_export_time + transmission_time).max(now);
         let chunk = SnapshotChunk {
             shard: transfer.shard,
             transfer_id,
@@ -135,6 +152,9 @@ impl SnapshotSender {
     }
 
     pub fn handle_reply(&mut self, host: &mut Host, transfer_id: u64, progress: SnapshotProgress, now: Instant) {
+        if let Some(index) = self.requests.iter().position(|request| request.transfer_id == transfer_id) {
+            return self.handle_admission(host, index, progress, now);
+        }
         let Some(transfer) = self.active_transfers.iter_mut().find(|transfer| transfer.id == transfer_id) else {
             return;
         };
@@ -150,19 +170,57 @@ impl SnapshotSender {
                 host.replication.finish_snapshot_transfer(transfer.shard, transfer.node);
                 self.active_transfers.retain(|transfer| transfer.id != transfer_id);
             }
+            // A late answer to the request.
+            SnapshotProgress::Queued { .. } => {}
             SnapshotProgress::Rejected => self.fail_transfers(now, |transfer| transfer.id == transfer_id),
         }
     }
 
+    fn handle_admission(&mut self, host: &mut Host, request_index: usize, progress: SnapshotProgress, now: Instant) {
+        if let SnapshotProgress::Queued { import_index } = progress {
+            let request = &mut self.requests[request_index];
+            request.last_reply_time = Some(now);
+            return import_index.into_iter().for_each(|index| host.replication.hold_log(request.shard, index));
+        }
+        let Request { transfer_id, shard, node, .. } = self.requests.remove(request_index);
+        match (progress, host.replication.get_snapshot_metadata(shard).filter(|_| host.is_leader(shard))) {
+            (SnapshotProgress::Receiving { .. }, Some(metadata)) => {
+                tracing::info!(%shard, to = host.get_node_name(node), index = metadata.position.index, "sending a snapshot");
+                self.active_transfers.push(Transfer {
+                    id: transfer_id,
+                    shard,
+                    node,
+                    metadata,
+                    export: host.engine.export_shard(shard),
+                    next_export: Some(ExportPosition(None)),
+                    next_index: 0,
+                    unacknowledged_chunks: VecDeque::new(),
+                    last_reply_time: now,
+                    resend_time: now + RESEND_INTERVAL,
+                });
+            }
+            (SnapshotProgress::Installed, _) => host.replication.finish_snapshot_transfer(shard, node),
+            _ => self.failed_transfers.push_back((now, shard, node)),
+        }
+    }
+
     pub fn handle_peer_disconnected(&mut self, node: NodeId, now: Instant) {
-        self.fail_transfers(now, |transfer| transfer.node == node);
+        for transfer in self.active_transfers.iter_mut().filter(|transfer| transfer.node == node) {
+            transfer.resend_time = transfer.resend_time.min(now + RECONNECTION_DELAY);
+        }
     }
 
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
         self.fail_transfers(now, |transfer| {
             let is_awaiting_reply = !transfer.unacknowledged_chunks.is_empty();
-            !host.is_leader(transfer.shard) || (is_awaiting_reply && now - transfer.last_reply_time >= TRANSFER_TIMEOUT)
+            !host.replicas.contains_key(&transfer.shard)
+                || (is_awaiting_reply && now - transfer.last_reply_time >= TRANSFER_TIMEOUT)
         });
+        let is_obsolete = |request: &mut Request| {
+            !host.is_leader(request.shard) || request.last_reply_time.is_some_and(|time| now - time >= RESEND_INTERVAL)
+        };
+        self.failed_transfers
+            .extend(self.requests.extract_if(.., is_obsolete).map(|request| (now, request.shard, request.node)));
         while let Some((_, shard, node)) = self.failed_transfers.pop_front_if(|(time, ..)| now - *time >= FAILURE_DELAY)
         {
             host.replication.finish_snapshot_transfer(shard, node);

@@ -13,6 +13,7 @@ use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
 use crate::rebuild::RebuildArbiter;
+use crate::segments::SegmentReplication;
 use crate::settings::StoreSettings;
 use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
@@ -44,6 +45,7 @@ pub struct StoreWorker {
     quorum_override: QuorumOverride,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
+    segments: SegmentReplication,
     view_cache: ViewCache,
     gauges: WorkerGauges,
     status: WorkerStatus,
@@ -77,6 +79,7 @@ impl StoreWorker {
             quorum_override: QuorumOverride::default(),
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
+            segments: SegmentReplication::default(),
             view_cache,
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
@@ -113,7 +116,7 @@ impl StoreWorker {
                 if !self.placement_client.is_placement_reachable() {
                     host.router.add_connected_store(host.region, from.node);
                 }
-                host.replication.handle_message(context, from.node, message);
+                self.segments.deliver_replication_message(context, host, from.node, message);
                 self.handle_replication_events(context);
             }
             Message::MapQuery { region, known_version } if region == host.region => {
@@ -152,9 +155,16 @@ impl StoreWorker {
     fn handle_store_message(&mut self, context: &mut dyn Context, from: Address, message: StoreMessage) {
         let (host, now) = (&mut self.host, context.get_time());
         match message {
+            StoreMessage::SnapshotRequest { shard, transfer_id, size_bytes } => {
+                self.snapshot_receiver.handle_request(context, host, from.node, shard, transfer_id, size_bytes);
+            }
             StoreMessage::SnapshotChunk(chunk) => self.snapshot_receiver.handle_chunk(context, host, from.node, *chunk),
             StoreMessage::SnapshotReply { transfer_id, progress } => {
                 self.snapshot_sender.handle_reply(host, transfer_id, progress, now);
+            }
+            StoreMessage::Segment { shard, message } => {
+                self.segments.handle_message(context, host, from.node, shard, message);
+                self.handle_replication_events(context);
             }
             StoreMessage::RebuildRequest { shard } => {
                 self.rebuild_arbiter.handle_request(context, host, shard, from.node)
@@ -189,7 +199,11 @@ impl StoreWorker {
                 self.leaders
                     .call_service(context, host, id.shard, |service, context| service.handle_job(context, job, output));
             }
-            Some(JobOwner::Service(_)) => {}
+            Some(JobOwner::SegmentEncoding(id)) if self.leaders.is_running(id) => {
+                self.segments.uploads.start_upload(context, host, &mut self.leaders, (id, job), output);
+            }
+            Some(JobOwner::Service(_) | JobOwner::SegmentEncoding(_)) => {}
+            Some(JobOwner::SegmentRead) => self.segments.server.handle_job(context, host, job, output),
             Some(JobOwner::SnapshotExport { transfer_id }) => {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
@@ -246,6 +260,10 @@ impl StoreWorker {
                 }
                 EngineEvent::Checkpointed { .. } | EngineEvent::Removed { .. } => {}
             }
+        }
+        while let Some(write) = self.host.engine.poll_segment_write() {
+            self.segments.handle_write(context, &mut self.host, write);
+            self.handle_replication_events(context);
         }
     }
 
@@ -313,6 +331,10 @@ impl Worker for StoreWorker {
         }
     }
 
+    fn prefetch_events(&self, events: &[Event<'_>]) {
+        self.leaders.prefetch_requests(&self.host, events);
+    }
+
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
         self.handle_engine_events(context);
         let mut has_more_work = false;
@@ -328,11 +350,15 @@ impl Worker for StoreWorker {
             self.host.assert_invariants();
             restore_catalog_members(&mut self.host);
             self.handle_tick(context, now);
+            self.segments.handle_tick(context, &mut self.host, now);
+            self.handle_replication_events(context);
+            self.host.update_bandwidth_rate(context.get_queue_delay(), now);
         }
         let host = &mut self.host;
+        self.segments.uploads.flush(context, host, &mut self.leaders);
         self.leaders.fire_timers(context, host, now);
         self.handover.advance_drains(context, host, &mut self.leaders, now);
-        if self.leaders.has_open_batches() && host.replication.is_write_due(now) {
+        if self.leaders.has_open_batches() && now >= host.replication.get_proposal_time() {
             self.leaders.propose_open_batches(host);
         }
         self.snapshot_receiver.flush(context, host, now);
@@ -340,6 +366,8 @@ impl Worker for StoreWorker {
             Some(host.replication.flush(context)),
             Some(host.router.flush(context)),
             self.snapshot_sender.flush(context, host, now),
+            self.leaders.has_open_batches().then(|| host.replication.get_proposal_time()),
+            self.segments.server.start_reads(context, host, now),
             self.handover.get_deadline(),
             self.leaders.get_earliest_timer(),
         ];

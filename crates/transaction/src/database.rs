@@ -3,6 +3,8 @@
 //! # Invariants
 //! - No task runs while a change to the record is being replicated, so handlers see only an applied record.
 //! - `copy` exists exactly while that record says that the shard serves the database.
+//! - Before the record is loaded, `copy` can only come from a summary. The record then needs no ownership check and
+//!   has no incoming copy, so requests for the copy's epoch do without it.
 
 use crate::activity::{KilledRequests, RequestTimer};
 use crate::lifecycle::{OwnershipCheck, build_absence_response};
@@ -12,6 +14,8 @@ use crate::resources::Charge;
 use crate::scheduler::TaskScheduler;
 use crate::serving::{self, ServingCopy};
 use crate::shard::{JobContinuation, Shard, Validity};
+use crate::summary::Summary;
+use crate::sweep::Sweep;
 use crate::task::{Blocked, Cancellation, Progress, Task, TaskId, TaskKind};
 use hearthdb_base::{Instant, JobOutput};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
@@ -78,6 +82,38 @@ impl Database {
         }
     }
 
+    pub fn restore_summary(&mut self, shard: &Shard<'_>, mut summary: Summary) {
+        if shard.now < summary.next_cleanup_at {
+            self.next_cleanup_at = summary.next_cleanup_at;
+        } else {
+            summary.scheduler.used_us = 0;
+        }
+        self.scheduler.restore_summary(summary.scheduler, shard.now);
+        self.copy = Some(ServingCopy::from_summary(shard, summary.copy));
+    }
+
+    /// Returns `None`, and changes nothing, if a summary would lose any state. Otherwise the caller drops `self`.
+    pub fn take_summary(&mut self, shard: &mut Shard<'_>, sweep: &mut Sweep) -> Option<Summary> {
+        let is_summarizable = self.copy.as_ref()?.can_summarize(shard)
+            && self.record_proposal.is_none()
+            && self.outgoing.is_none()
+            && self.incoming.is_none()
+            && self.record.incoming.is_none()
+            && self.killed_requests.is_empty()
+            && !self.is_unchecked(shard)
+            && shard.resources.has_room_for_summary();
+        let scheduler = is_summarizable.then(|| self.scheduler.build_summary())??;
+        self.schedule_expiry_visit(shard, sweep);
+        Some(Summary { copy: self.copy.take()?.into_summary(), scheduler, next_cleanup_at: self.next_cleanup_at })
+    }
+
+    /// Precedes the end of the database's own timer.
+    pub fn schedule_expiry_visit(&self, shard: &mut Shard<'_>, sweep: &mut Sweep) {
+        if let Some(time_ms) = self.copy.as_ref().and_then(ServingCopy::get_unscheduled_expiry_ms) {
+            sweep.schedule_visit(shard.context, shard.database, time_ms, shard.resources.limits.purge_period);
+        }
+    }
+
     pub fn get_copy(&self) -> Option<&ServingCopy> {
         self.copy.as_ref()
     }
@@ -92,13 +128,18 @@ impl Database {
             && self.copy.as_ref().is_none_or(ServingCopy::is_idle)
     }
 
-    pub fn get_deadline(&self, now: Instant) -> Instant {
+    pub fn get_cleanup_time(&self) -> Instant {
+        self.next_cleanup_at
+    }
+
+    /// Returns when `handle_timer` must be called for any other reason than a cleanup.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let deadlines = [
             self.scheduler.get_deadline(now),
             self.copy.as_ref().and_then(|copy| copy.get_deadline(now)),
             self.outgoing.as_ref().map(|outgoing| outgoing.get_deadline()),
         ];
-        deadlines.into_iter().flatten().fold(self.next_cleanup_at, Instant::min)
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn list_callers(&self) -> Vec<Caller> {
@@ -226,7 +267,14 @@ impl Database {
         (shard.time_limit, shard.simulated_time) = (time_limit, Duration::ZERO);
         let (id, is_first_run) = (task.progress.id, task.progress.timer.start_run());
         let is_stalled = !is_first_run && self.stalled_tasks.contains(&id) && task.progress.cancellation.is_none();
-        let result = self.dispatch_task(shard, &mut task);
+        shard.should_poll_disk = task.progress.should_poll_disk();
+        let result = match self.dispatch_task(shard, &mut task) {
+            Err(Blocked::Prefetch { is_pending: true, .. } | Blocked::DiskRead) if shard.should_poll_disk => {
+                task.progress.record_disk_poll(shard.context.get_time() - shard.now + shard.simulated_time);
+                Err(Blocked::DiskRead)
+            }
+            result => result,
+        };
         if is_stalled && result.is_ok() {
             tracing::warn!(database = shard.database.0, "a task waited for an event that did not wake it");
             debug_assert!(false, "missed wake-up: operation={:?}", task.get_data_operation());
@@ -253,7 +301,9 @@ impl Database {
         {
             return Ok(());
         }
-        if !self.is_loaded {
+        let is_for_copy =
+            |copy: &ServingCopy| matches!(&task.kind, TaskKind::Data(_, request) if request.epoch <= copy.get_epoch());
+        if !self.is_loaded && !self.copy.as_ref().is_some_and(is_for_copy) {
             self.load_record(shard)?;
         }
         if self.record_proposal.is_some() {

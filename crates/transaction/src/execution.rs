@@ -17,7 +17,7 @@ use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, QueryCache, StatementOutput};
+use hearthdb_query::{Cursor, KnownDefinitions, QueryCache, StatementOutput};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -28,9 +28,10 @@ const MAX_READ_JOB_DURATION: Duration = Duration::from_millis(2);
 const MAX_REPAIR_DURATION: Duration = Duration::from_millis(20);
 
 /// What all statements of one database have in common.
+#[derive(Clone)]
 pub(crate) struct DatabaseSettings {
-    pub name: String,
-    pub limits: Limits,
+    pub name: Arc<str>,
+    pub limits: Arc<Limits>,
 }
 
 #[derive(Clone)]
@@ -80,6 +81,8 @@ pub(crate) struct ReadWriteSet {
     pub empty_ranges: EmptyRanges,
     /// At least the part of `WriteSet::get_data_bytes` that is not documents.
     pub index_entry_bytes: usize,
+    /// Every statement reads the definitions, and `reads` needs them only once.
+    pub has_read_definitions: bool,
 }
 
 impl ReadWriteSet {
@@ -96,7 +99,10 @@ impl ReadWriteSet {
 /// Why a statement has no result. Its writes are rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Interruption {
-    WouldBlock,
+    /// `is_pending` is set for `ReadError::Pending`.
+    WouldBlock {
+        is_pending: bool,
+    },
     /// It needs more time than its thread allows, or a call that cannot be interrupted.
     NeedsQueryThread,
     NeedsMemory {
@@ -137,8 +143,10 @@ impl StatementControl {
 
 /// A statement that a job runs.
 pub(crate) struct Execution {
-    pub settings: Arc<DatabaseSettings>,
+    pub settings: DatabaseSettings,
     pub view: View,
+    /// Describes `view`.
+    pub known_definitions: KnownDefinitions,
     pub program: Program,
     pub read_write_set: ReadWriteSet,
     pub result: Result<StatementOutput, Interruption>,
@@ -163,6 +171,7 @@ impl Execution {
         let grant = self.memory.as_mut().expect("the scheduler has given the statement a grant");
         let initial_write_bytes = self.read_write_set.writes.get_memory_bytes();
         let mut access = Access::new(&self.settings, &self.view, &mut self.read_write_set, &meter);
+        access.known_definitions = Some(&mut self.known_definitions);
         access.move_to_job(class, &self.control, grant);
         self.result = access.run_program(&self.program, &mut QueryCache::default());
         if class == JobClass::Query && !meter.is_starved() && matches!(self.result, Err(Interruption::NeedsQueryThread))

@@ -48,7 +48,10 @@ impl Database {
         let value = read_or_prefetch(&snapshot, move |snapshot, mode| snapshot.get(&key, mode))?;
         self.record = DatabaseRecord::decode_record(value.as_deref());
         self.is_loaded = true;
-        self.replace_copy(shard);
+        match &self.copy {
+            Some(copy) => assert_eq!(Some(copy.get_identity()), self.record.get_serving_copy(), "stale summary"),
+            None => self.replace_copy(shard),
+        }
         Ok(())
     }
 
@@ -110,6 +113,11 @@ impl Database {
             LifecycleOperation::Release { source_epoch } => self.update_record(shard, |record| {
                 record.retired.take_if(|copy| copy.epoch <= source_epoch);
             })?,
+            LifecycleOperation::FindRetiredCopy { epoch } => {
+                if self.record.retired.is_none_or(|copy| copy.epoch != epoch) {
+                    response = LifecycleResponse::NotHere;
+                }
+            }
             LifecycleOperation::ListUnusedCopies => response = list_unused_copies(shard)?,
             LifecycleOperation::Discard { move_id } => self.cancel_move(shard, move_id)?,
             LifecycleOperation::CancelMove { move_id, source_epoch } => match self.check_source(shard, source_epoch)? {
@@ -227,7 +235,8 @@ impl Database {
 
     /// Makes `copy` match the record. The previous copy's transactions and cursors end.
     fn replace_copy(&mut self, shard: &mut Shard<'_>) {
-        let copy = self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.clone()));
+        let name = self.record.name.as_str();
+        let copy = self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, name.into()));
         if let Some(previous) = std::mem::replace(&mut self.copy, copy) {
             self.handle_copy_replaced(shard, previous);
         }

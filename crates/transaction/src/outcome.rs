@@ -20,6 +20,7 @@ use crate::record::{decode_value, encode_value};
 use crate::view::View;
 use crate::write_set::WriteSet;
 use bytes::Bytes;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::Document;
 use hearthdb_protocol::data::SessionKey;
@@ -129,7 +130,8 @@ impl SessionOutcome {
     pub fn load(view: &View, SessionKey(session): SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
         let mut outcome = Self { session, buckets: SmallVec::new() };
         for prefix_length in 1..=session.len() {
-            let bucket: Bucket = decode_value(view.get(&build_key(BUCKET_PREFIX, &session[..prefix_length]), mode)?);
+            let key = build_key(BUCKET_PREFIX, &session[..prefix_length]);
+            let bucket: Bucket = decode_value(view.get_in_group(&key, BUCKET_PREFIX.len(), mode)?);
             let has_overflow = bucket.has_overflow;
             outcome.buckets.push(bucket);
             if !has_overflow || outcome.find_record().is_some() {
@@ -137,6 +139,10 @@ impl SessionOutcome {
             }
         }
         Ok(outcome)
+    }
+
+    pub fn prefetch_records(&self) {
+        self.buckets.iter().for_each(|bucket| prefetch_memory(&bucket.records[..]));
     }
 
     /// Returns the `txnNumber` of the session's latest commit or write.

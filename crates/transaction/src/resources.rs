@@ -1,6 +1,8 @@
 //! What the data shards of one worker thread share: limits, the query cache, memory accounting and metrics.
 
+use crate::activity::SampledStage;
 use crate::memory::StoreMemory;
+use crate::moves::CopyQueues;
 use crate::rejected_writes::RejectedWrites;
 use crate::scheduler::{LastSmallCommit, ThreadSharing};
 use hearthdb_base::Instant;
@@ -9,6 +11,7 @@ use hearthdb_query::QueryCache;
 use metrics::{Counter, Gauge, counter, gauge};
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Above the memory limit, snapshots older than this are aborted first.
@@ -31,7 +34,9 @@ impl WorkerResources {
 
     pub fn with_store_memory(limits: Limits, store_memory: StoreMemory) -> Self {
         Self(Rc::new(Resources {
-            limits,
+            limits: Arc::new(limits),
+            summary_bytes: Account::new(gauge!("hearthdb_database_summary_bytes")),
+            max_summary_bytes: Cell::new(usize::MAX),
             store_memory,
             reported_bytes: Cell::new(0),
             other_worker_bytes: Cell::new(0),
@@ -44,11 +49,14 @@ impl WorkerResources {
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
             version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
             transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
+            copy_queues: CopyQueues::default(),
             move_attempts: Account::new(gauge!("hearthdb_move_attempts")),
             open_transactions: Account::new(gauge!("hearthdb_open_transactions")),
             open_cursors: Account::new(gauge!("hearthdb_open_cursors")),
             active_databases: Account::new(gauge!("hearthdb_active_databases")),
             memory_exceeded_at: Cell::new(None),
+            statement_stage: SampledStage::new("store_statement"),
+            commit_stage: SampledStage::new("store_commit"),
             commits: counter!("hearthdb_commits_total"),
             conflicts: counter!("hearthdb_conflicts_total"),
             repairs: counter!("hearthdb_repairs_total"),
@@ -59,10 +67,17 @@ impl WorkerResources {
             failed_move_attempts: counter!("hearthdb_failed_move_attempts_total"),
         }))
     }
+
+    /// Bounds what the worker remembers of its recently used databases.
+    pub fn limit_summary_bytes(&self, max_bytes: usize) {
+        self.0.max_summary_bytes.set(max_bytes);
+    }
 }
 
 pub(crate) struct Resources {
-    pub limits: Limits,
+    pub limits: Arc<Limits>,
+    pub summary_bytes: Rc<Account>,
+    max_summary_bytes: Cell<usize>,
     pub store_memory: StoreMemory,
     /// This worker's part of the store's total of snapshot memory, and the rest, at the latest `report_memory`.
     reported_bytes: Cell<usize>,
@@ -76,11 +91,15 @@ pub(crate) struct Resources {
     pub transaction_bytes: Rc<Account>,
     pub version_bytes: Rc<Account>,
     pub transfer_bytes: Rc<Account>,
+    pub copy_queues: CopyQueues,
     pub move_attempts: Rc<Account>,
     pub open_transactions: Rc<Account>,
     pub open_cursors: Rc<Account>,
     pub active_databases: Rc<Account>,
     memory_exceeded_at: Cell<Option<Instant>>,
+    /// From the arrival of a request to its response, without and with a wait for replication.
+    pub statement_stage: SampledStage,
+    pub commit_stage: SampledStage,
     pub commits: Counter,
     pub conflicts: Counter,
     pub repairs: Counter,
@@ -92,6 +111,10 @@ pub(crate) struct Resources {
 }
 
 impl Resources {
+    pub fn has_room_for_summary(&self) -> bool {
+        self.summary_bytes.get_total() < self.max_summary_bytes.get()
+    }
+
     fn get_memory_bytes(&self) -> usize {
         self.transaction_bytes.get_total() + self.version_bytes.get_total()
     }
@@ -154,6 +177,7 @@ impl Resources {
             &self.open_transactions,
             &self.open_cursors,
             &self.active_databases,
+            &self.summary_bytes,
         ] {
             // The workers of a node share each gauge, so each adds its own change.
             let total = account.get_total();

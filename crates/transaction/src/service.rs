@@ -1,4 +1,4 @@
-//! Dispatches a data shard's events to its active databases, and evicts the idle ones.
+//! Dispatches a data shard's events to its active databases, and summarizes or evicts the idle ones.
 
 use crate::activity::{DiskUsageScan, list_operations, select_largest};
 use crate::database::Database;
@@ -6,14 +6,18 @@ use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
 use crate::serving::{SchemaReporter, ServingCopy};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
+use crate::summary::Summaries;
 use crate::sweep::Sweep;
 use crate::task::{Task, TaskKind};
-use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
+use hearthdb_base::cpu_cache::prefetch_memory;
+use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput, ShardId};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, Resource};
-use hearthdb_protocol::data::DatabaseContention;
+use hearthdb_protocol::data::{DataRequest, DatabaseContention};
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
+use hearthdb_protocol::service::{CallError, Caller, LeaderContext, PrefetchStep, ProposalId, ShardService};
 use hearthdb_protocol::transfer::TransferResponse;
+use hearthdb_protocol::worker::MAX_PREFETCHED_EVENT_COUNT;
+use hearthdb_storage::Engine;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -21,18 +25,39 @@ use std::time::Duration;
 
 /// How often a shard with active databases checks the worker's memory and publishes its gauges.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+/// Well below the interval of a database's cleanups.
+const CLEANUP_SCHEDULING_INTERVAL: Duration = Duration::from_millis(250);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// A leader transfer does not wait for transactions that have been open for longer than this.
 const MAX_DRAINED_TRANSACTION_AGE: Duration = Duration::from_secs(1);
 const MAX_CONTENTION_REPORT_LENGTH: usize = 100;
+/// Further due timers wait for the next iteration of the event loop.
+const MAX_FIRED_TIMER_COUNT: usize = 256;
+/// A commit has two actions.
+const MAX_PREFETCHED_ACTION_COUNT: usize = 2 * MAX_PREFETCHED_EVENT_COUNT;
+
+/// An entry is stale unless it equals its database's `scheduled_at`.
+type Timers = BinaryHeap<Reverse<(Instant, DatabaseId)>>;
+
+/// Makes the database's timer fire no later than `deadline` and its next cleanup.
+fn schedule_timer(timers: &mut Timers, id: DatabaseId, database: &mut Database, deadline: Instant) {
+    let deadline = deadline.min(database.get_cleanup_time());
+    if database.scheduled_at.is_none_or(|scheduled_at| deadline < scheduled_at) {
+        database.scheduled_at = Some(deadline);
+        timers.push(Reverse((deadline, id)));
+    }
+}
 
 /// The leader of one data shard, for one term.
 pub struct DataService {
     resources: WorkerResources,
     state: ShardState,
     databases: FxHashMap<DatabaseId, Box<Database>>,
-    /// An entry is stale unless it equals its database's `scheduled_at`.
-    timers: BinaryHeap<Reverse<(Instant, DatabaseId)>>,
+    timers: Timers,
+    /// The databases activated lately. Most are summarized by `next_scheduling_at`, and never need a timer.
+    activated_ids: Vec<DatabaseId>,
+    next_scheduling_at: Instant,
+    summaries: Summaries,
     intake: TransferIntake,
     disk_usage_scan: DiskUsageScan,
     schema_reporter: SchemaReporter,
@@ -44,6 +69,9 @@ pub struct DataService {
 impl DataService {
     pub fn new(resources: WorkerResources) -> Self {
         Self {
+            summaries: Summaries::new(&resources.0),
+            activated_ids: Vec::new(),
+            next_scheduling_at: Instant::default(),
             resources,
             state: ShardState::default(),
             databases: FxHashMap::default(),
@@ -57,7 +85,7 @@ impl DataService {
         }
     }
 
-    /// Runs `handle` on the database, activating it if necessary, and then schedules its timer.
+    /// Runs `handle` on the database, activating it if necessary, and then summarizes it or schedules its timer.
     fn dispatch_event(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -65,14 +93,36 @@ impl DataService {
         handle: impl FnOnce(&mut Database, &mut Shard<'_>),
     ) {
         let mut shard = Shard::new(context, &self.resources.0, &mut self.state, id);
-        let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(&shard)));
+        let mut is_new = false;
+        let database = self.databases.entry(id).or_insert_with(|| {
+            is_new = true;
+            let mut database = Box::new(Database::new(&shard));
+            if let Some(summary) = self.summaries.take_summary(id) {
+                database.restore_summary(&shard, summary);
+            }
+            database
+        });
         handle(database, &mut shard);
         database.run_ready_tasks(&mut shard);
-        let (now, deadline) = (shard.now, database.get_deadline(shard.now));
-        if database.scheduled_at.is_none_or(|scheduled_at| deadline < scheduled_at) {
-            database.scheduled_at = Some(deadline);
-            self.timers.push(Reverse((deadline, id)));
-            context.set_timer(deadline.min(now + MAINTENANCE_INTERVAL));
+        if is_new {
+            self.activated_ids.push(id);
+            if self.activated_ids.len() == 1 {
+                shard.context.set_timer(self.next_maintenance_at);
+            }
+        }
+        if let Some(summary) = database.take_summary(&mut shard, &mut self.sweep) {
+            self.databases.remove(&id);
+            self.summaries.insert_summary(id, summary);
+        } else if let Some(deadline) = database.get_deadline(shard.now) {
+            schedule_timer(&mut self.timers, id, database, deadline);
+            shard.context.set_timer(deadline.min(shard.now + MAINTENANCE_INTERVAL));
+        }
+    }
+
+    /// Does nothing if the database is not active.
+    fn schedule_cleanup(&mut self, id: DatabaseId) {
+        if let Some(database) = self.databases.get_mut(&id) {
+            schedule_timer(&mut self.timers, id, database, database.get_cleanup_time());
         }
     }
 
@@ -88,6 +138,24 @@ impl DataService {
         }
     }
 
+    fn prefetch_applied_actions(&self) {
+        let actions = self.state.applied_actions.iter().take(MAX_PREFETCHED_ACTION_COUNT);
+        let actions = actions.take_while(|(required, _)| *required <= self.state.applied_proposal);
+        for step in PrefetchStep::ALL {
+            for (_, action) in actions.clone() {
+                let AppliedAction::Notify(id) = action else { continue };
+                match (self.databases.get(id), step) {
+                    (Some(database), PrefetchStep::First) => {
+                        prefetch_memory::<Database>(database);
+                        self.summaries.prefetch_summary(*id, step);
+                    }
+                    (Some(database), _) => database.copy.iter().for_each(|copy| copy.prefetch_applied_commit(step)),
+                    (None, _) => {}
+                }
+            }
+        }
+    }
+
     fn store_queued_parts(&mut self, context: &mut dyn LeaderContext) {
         while let Some((caller, request)) = self.intake.take_part(self.state.applied_proposal) {
             let (id, task) = (request.database, Task::new(TaskKind::Transfer(caller, request)));
@@ -97,19 +165,22 @@ impl DataService {
     }
 
     fn fire_database_timers(&mut self, context: &mut dyn LeaderContext, now: Instant) {
-        while let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
-        {
+        for _ in 0..MAX_FIRED_TIMER_COUNT {
+            let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
+            else {
+                return;
+            };
             self.timers.pop();
             match self.databases.get_mut(&id).filter(|database| database.scheduled_at == Some(deadline)) {
                 Some(database) if database.is_idle(now) => {
-                    if let Some(time_ms) = database.get_copy().and_then(ServingCopy::get_next_expiry_ms) {
-                        self.sweep.schedule_visit(context, id, time_ms, self.resources.0.limits.purge_period);
-                    }
+                    let mut shard = Shard::new(context, &self.resources.0, &mut self.state, id);
+                    database.schedule_expiry_visit(&mut shard, &mut self.sweep);
                     self.databases.remove(&id);
                 }
                 Some(database) => {
                     database.scheduled_at = None;
                     self.dispatch_event(context, id, Database::handle_timer);
+                    self.schedule_cleanup(id);
                 }
                 None => {}
             }
@@ -124,6 +195,12 @@ impl DataService {
 
     fn run_maintenance(&mut self, context: &mut dyn LeaderContext, now: Instant) {
         self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+        if now >= self.next_scheduling_at {
+            self.next_scheduling_at = now + CLEANUP_SCHEDULING_INTERVAL;
+            while let Some(id) = self.activated_ids.pop() {
+                self.schedule_cleanup(id);
+            }
+        }
         let retention = Duration::from_millis(self.resources.0.limits.outcome_retention_ms);
         self.state.sample_applied_index(now, context.get_applied_index(), retention);
         if let Some(max_age) = self.resources.0.update_eviction_age(now) {
@@ -214,16 +291,42 @@ impl ShardService for DataService {
         self.dispatch_event(context, id, |database, shard| database.handle_task(shard, Task::new(kind)));
     }
 
+    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &Request, step: PrefetchStep) {
+        let Request::Data(DataRequest { database: id, operation, .. }) = request else { return };
+        let identity = match self.databases.get(id) {
+            Some(database) if step == PrefetchStep::First => return prefetch_memory::<Database>(database),
+            Some(database) => database
+                .get_copy()
+                .inspect(|copy| copy.prefetch_operation(operation, step))
+                .map(ServingCopy::get_identity),
+            None => self.summaries.prefetch_summary(*id, step).map(|summary| summary.copy.identity),
+        };
+        match (identity.filter(|_| operation.get_statement().is_some()), step) {
+            (Some(identity), PrefetchStep::Second) => engine.prefetch_keyspace(shard, identity.keyspace, 0),
+            (Some(identity), PrefetchStep::Third) => engine.prefetch_keyspace(shard, identity.keyspace, 1),
+            _ => {}
+        }
+    }
+
     fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId) {
         self.state.applied_proposal = proposal;
         let mut now = None;
-        while let Some((_, action)) = self.state.applied_actions.pop_front_if(|(required, _)| *required <= proposal) {
+        for index in 0.. {
+            if index % MAX_PREFETCHED_ACTION_COUNT == 0 {
+                self.prefetch_applied_actions();
+            }
+            let Some((_, action)) = self.state.applied_actions.pop_front_if(|(required, _)| *required <= proposal)
+            else {
+                break;
+            };
             match action {
                 AppliedAction::Respond(caller, response, validity, None) => {
                     send_response(context, caller, response, validity)
                 }
                 AppliedAction::Respond(caller, response, validity, Some(timer)) => {
-                    let response = timer.attach_trace(response, *now.get_or_insert_with(|| context.get_time()));
+                    let now = *now.get_or_insert_with(|| context.get_time());
+                    self.resources.0.commit_stage.record_duration(|| now - timer.received_at);
+                    let response = timer.attach_trace(response, now);
                     send_response(context, caller, response, validity)
                 }
                 AppliedAction::Notify(id) => self.dispatch_event(context, id, Database::handle_applied),
@@ -256,6 +359,9 @@ impl ShardService for DataService {
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
         self.fire_database_timers(context, now);
+        if let Some(time) = self.summaries.remove_expired(now) {
+            context.set_timer(time);
+        }
         if now >= self.next_maintenance_at || self.databases.is_empty() {
             self.run_maintenance(context, now);
         }
@@ -267,6 +373,8 @@ impl ShardService for DataService {
         }
         if let Some(Reverse((deadline, _))) = self.timers.peek() {
             context.set_timer(self.next_maintenance_at.min(*deadline));
+        } else if !self.activated_ids.is_empty() {
+            context.set_timer(self.next_maintenance_at);
         }
         self.schema_reporter.handle_timer(context);
     }
@@ -285,7 +393,8 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, intake, disk_usage_scan, .. } = *self;
+        let Self { resources, state, databases, summaries, intake, disk_usage_scan, .. } = *self;
+        drop(summaries);
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
             AppliedAction::Respond(caller, ..) => Some(caller),

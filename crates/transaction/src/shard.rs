@@ -5,6 +5,7 @@ use crate::resources::Resources;
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::task::TaskId;
 use crate::work_meter::WorkMeter;
+use bytes::Bytes;
 use hearthdb_base::{DatabaseId, Instant, Job, JobId, WorkClock};
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
@@ -35,6 +36,7 @@ pub(crate) enum AppliedAction {
 
 pub(crate) enum JobContinuation {
     Task(TaskId),
+    /// A job of the source's attempt, or a segment of the target's.
     Export(AttemptId),
 }
 
@@ -78,6 +80,8 @@ pub(crate) struct Shard<'a> {
     pub clock: Option<WorkClock>,
     /// How long the current task may occupy the thread.
     pub time_limit: Duration,
+    /// `Progress::should_poll_disk` of the running task.
+    pub should_poll_disk: bool,
     /// The estimated work of the current task, if there is no `clock`.
     pub simulated_time: Duration,
 }
@@ -91,7 +95,7 @@ impl<'a> Shard<'a> {
     ) -> Self {
         let (now, clock) = (context.get_time(), context.get_work_clock());
         let (time_limit, simulated_time) = (MAX_INLINE_DURATION, Duration::ZERO);
-        Self { context, resources, state, database, now, clock, time_limit, simulated_time }
+        Self { context, resources, state, database, now, clock, time_limit, should_poll_disk: false, simulated_time }
     }
 
     /// Returns a meter that ends with the current task's time. Pass it to `record_work` afterwards.
@@ -123,6 +127,16 @@ impl<'a> Shard<'a> {
     pub fn propose(&mut self, write: impl FnOnce(&mut WriteBatch)) -> ProposalId {
         let (proposal, batch) = self.context.extend_proposal();
         write(batch);
+        self.record_proposal(proposal)
+    }
+
+    /// Like `propose`, for the entry of a `SegmentResult`.
+    pub fn propose_segment(&mut self, entry: Bytes) {
+        let proposal = self.context.propose_segment(entry);
+        self.record_proposal(proposal);
+    }
+
+    fn record_proposal(&mut self, proposal: ProposalId) -> ProposalId {
         self.state.last_proposal = proposal;
         self.state.applied_actions.push_back((proposal, AppliedAction::Notify(self.database)));
         proposal

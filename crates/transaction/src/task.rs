@@ -15,6 +15,11 @@ use hearthdb_protocol::service::Caller;
 use hearthdb_protocol::transfer::TransferRequest;
 use hearthdb_query::Maintenance;
 use hearthdb_storage::{ReadError, ReadMode};
+use std::time::Duration;
+
+/// A task that still needs the disk after this many runs, or this much time in them, leaves the waiting to a job.
+const MAX_DISK_POLL_COUNT: u32 = 10;
+const MAX_DISK_POLL_TIME: Duration = Duration::from_millis(1);
 
 /// Unique within a term of a shard, and ascending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,6 +95,8 @@ pub(crate) struct Progress {
     pub validation: ValidationPosition,
     pub prefetch_output: Option<JobOutput>,
     pub prefetch_count: u8,
+    /// What the runs that ended with `Blocked::DiskRead` have cost.
+    pub disk_poll_time: Duration,
     /// The wall clock at the task's first check for expired documents, and the time of the latest step before it.
     pub expiry_times_ms: Option<(i64, Option<i64>)>,
     /// An estimate of the database's size could not decide whether the task's writes fit.
@@ -97,6 +104,15 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    /// Running a short task again costs less than two context switches to a job thread and back.
+    pub fn should_poll_disk(&self) -> bool {
+        self.disk_poll_time < MAX_DISK_POLL_TIME
+    }
+
+    pub fn record_disk_poll(&mut self, run_duration: Duration) {
+        self.disk_poll_time += run_duration.max(MAX_DISK_POLL_TIME / MAX_DISK_POLL_COUNT);
+    }
+
     /// Returns the value that the latest job of `read_or_prefetch` read, if its type is `T`.
     pub fn get_prefetched_value<T: 'static>(&self) -> Option<&T> {
         self.prefetch_output.as_ref()?.downcast_ref::<Option<T>>()?.as_ref()
@@ -125,8 +141,10 @@ pub(crate) enum Blocked {
     PacedUntil(Instant),
     /// The task has done one step of its work, and lets the others run.
     Yield,
-    /// Until a job has brought data into the cache.
-    Prefetch(Job),
+    /// Until the disk has probably finished the read that a miss of the page cache has started.
+    DiskRead,
+    /// Until a job has brought data into the cache. With `is_pending`, `DiskRead` may serve instead.
+    Prefetch { job: Job, is_pending: bool },
     /// Until a job has run the statement.
     Execute(Box<Execution>, Reservation),
     /// Until the retry queues give the transaction its priority slots.
@@ -146,9 +164,10 @@ pub(crate) fn read_or_prefetch<S: Clone + Send + 'static, T: Send + 'static>(
     read: impl Fn(&S, ReadMode) -> Result<T, ReadError> + Send + 'static,
 ) -> Result<T, Blocked> {
     read(source, ReadMode::NonBlocking).map_err(|error| match error {
-        ReadError::WouldBlock => {
+        ReadError::WouldBlock | ReadError::Pending => {
             let source = source.clone();
-            Blocked::Prefetch(Job::new(JobClass::Read, move || read(&source, ReadMode::Blocking).ok()))
+            let job = Job::new(JobClass::Read, move || read(&source, ReadMode::Blocking).ok());
+            Blocked::Prefetch { job, is_pending: error == ReadError::Pending }
         }
         // The error is transient, or the store ends this term and the caller resends to the next leader.
         _ => Blocked::Poll,

@@ -16,7 +16,8 @@ use crate::resources::Charge;
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use crate::write_set::{MAX_INLINE_DROP_COUNT, WriteSet, compute_write_bytes, to_bounds};
 use bytes::Bytes;
-use hearthdb_protocol::service::ProposalId;
+use hearthdb_base::cpu_cache::prefetch_memory;
+use hearthdb_protocol::service::{PrefetchStep, ProposalId};
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -107,7 +108,8 @@ pub(crate) struct Versions {
     pending_bytes: usize,
     /// The length of the prefix of `pending` that is in `history` and `pending_writes`.
     indexed_count: usize,
-    pending_writes: Arc<WriteSet>,
+    /// Allocated on demand.
+    pending_writes: Option<Arc<WriteSet>>,
     history: BTreeMap<Bytes, LastWrite>,
     /// With their sequence numbers, in ascending order. Each counts toward `memory` once it is applied.
     large_commits: VecDeque<(u64, Arc<WriteSet>)>,
@@ -131,7 +133,7 @@ impl Versions {
             pending: VecDeque::new(),
             pending_bytes: 0,
             indexed_count: 0,
-            pending_writes: Arc::default(),
+            pending_writes: None,
             history: BTreeMap::new(),
             large_commits: VecDeque::new(),
             pin_counts: PinCounts::default(),
@@ -155,6 +157,21 @@ impl Versions {
         self.memory.get_amount()
     }
 
+    pub fn prefetch_pins(&self) {
+        prefetch_memory(&*self.pin_counts);
+    }
+
+    pub fn prefetch_oldest_commit(&self, step: PrefetchStep) {
+        match (self.pending.front(), step) {
+            (Some(commit), PrefetchStep::Second) => {
+                prefetch_memory(commit);
+                self.prefetch_pins();
+            }
+            (Some(commit), PrefetchStep::Third) => commit.writes.prefetch_entries(),
+            _ => {}
+        }
+    }
+
     pub fn pin_applied_state(&self) -> Pin {
         Pin::new(self.applied_sequence, &self.pin_counts)
     }
@@ -166,7 +183,7 @@ impl Versions {
     /// Returns the writes that turn the applied state into the newest state, except for a large commit.
     pub fn get_pending_writes(&mut self) -> Option<Arc<WriteSet>> {
         self.index_pending_commits();
-        self.has_pending_commits().then(|| self.pending_writes.clone())
+        self.pending_writes.as_ref().filter(|_| self.has_pending_commits()).cloned()
     }
 
     pub fn get_pending_large_writes(&self) -> Option<&Arc<WriteSet>> {
@@ -252,7 +269,7 @@ impl Versions {
                 self.indexed_count -= 1;
                 for (key, _) in commit.writes.iter() {
                     if self.history[key].sequence == self.applied_sequence {
-                        Arc::make_mut(&mut self.pending_writes).remove(key);
+                        Arc::make_mut(self.pending_writes.get_or_insert_default()).remove(key);
                     }
                 }
             } else if has_pins {
@@ -327,7 +344,7 @@ impl Versions {
             self.indexed_count += 1;
             let sequence = self.applied_sequence + self.indexed_count as u64;
             record_writes(&mut self.history, &mut self.memory, &commit.writes, sequence);
-            Arc::make_mut(&mut self.pending_writes).insert_all(&commit.writes);
+            Arc::make_mut(self.pending_writes.get_or_insert_default()).insert_all(&commit.writes);
         }
     }
 }

@@ -4,6 +4,7 @@ use crate::empty_ranges::{EmptyRanges, build_successor_key};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use crate::write_set::{WriteSet, to_bounds};
 use bytes::Bytes;
+use hearthdb_protocol::service::ProposalId;
 use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
 use std::sync::Arc;
 
@@ -35,14 +36,22 @@ pub(crate) struct View {
     pub pending_writes: Option<Arc<WriteSet>>,
     /// A large commit that follows `pending_writes`.
     pub large_writes: Option<Arc<WriteSet>>,
+    /// Views of one `ServingCopy` that have the same value here have the same definitions.
+    pub definitions_version: Option<ProposalId>,
 }
 
 impl View {
     pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        match self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)) {
-            Some(value) => Ok(value.clone()),
-            None => self.snapshot.get(key, mode),
-        }
+        self.find_unapplied_write(key).map_or_else(|| self.snapshot.get(key, mode), Ok)
+    }
+
+    /// See `Snapshot::get_in_group`.
+    pub fn get_in_group(&self, key: &[u8], prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        self.find_unapplied_write(key).map_or_else(|| self.snapshot.get_in_group(key, prefix_length, mode), Ok)
+    }
+
+    fn find_unapplied_write(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)).cloned()
     }
 
     /// Reads `key` as if `writes` had been applied to this state.

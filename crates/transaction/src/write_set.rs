@@ -3,9 +3,11 @@
 //! Both can have millions of entries. So a worker's thread never iterates over a large one, and never frees one.
 
 use bytes::Bytes;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::drop_in_background;
+use hearthdb_document::copy_or_share;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::is_data_key;
+use hearthdb_query::{METADATA_KEY, is_data_key};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound;
@@ -16,6 +18,7 @@ const WRITE_OVERHEAD_BYTES: usize = 12;
 const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(Bytes, Option<Bytes>)>();
 /// Freeing this many entries takes about 50 microseconds.
 pub(crate) const MAX_INLINE_DROP_COUNT: usize = 1024;
+const MAX_PREFETCHED_ENTRY_COUNT: usize = 8;
 
 /// Returns the bounds of `start..end` for `BTreeMap::range`, which panics if `start > end`.
 pub(crate) fn to_bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
@@ -54,6 +57,7 @@ pub(crate) struct WriteSet {
     size_bytes: usize,
     data_bytes: usize,
     encoded: Option<Box<EncodedWrites>>,
+    changes_definitions: bool,
     /// The commit makes every replica remove the database's deleted and overwritten rows from its files.
     pub should_purge: bool,
 }
@@ -69,6 +73,7 @@ impl WriteSet {
             let size_bytes = deletion_bytes + value.as_ref().map_or(0, Bytes::len);
             (size_bytes, if is_data && value.is_some() { size_bytes } else { 0 })
         };
+        self.changes_definitions |= !is_data && key == METADATA_KEY;
         let added = measure_write(&value);
         let replaced = self.entries.insert(key, value);
         let removed = replaced.as_ref().map_or((0, 0), measure_write);
@@ -85,6 +90,7 @@ impl WriteSet {
 
     pub fn remove(&mut self, key: &[u8]) {
         self.encoded = None;
+        self.changes_definitions &= key != METADATA_KEY;
         if let Some(value) = self.entries.remove(key) {
             let size_bytes = compute_write_bytes(key, value.as_ref());
             self.size_bytes -= size_bytes;
@@ -104,8 +110,26 @@ impl WriteSet {
         self.entries.range::<[u8], _>(bounds)
     }
 
+    pub fn prefetch_entries(&self) {
+        for (key, value) in self.entries.iter().take(MAX_PREFETCHED_ENTRY_COUNT) {
+            prefetch_memory(key);
+            prefetch_memory(value);
+        }
+    }
+
+    pub fn prefetch_rows(&self, includes_values: bool) {
+        for (key, value) in self.entries.iter().take(MAX_PREFETCHED_ENTRY_COUNT) {
+            prefetch_memory::<[u8]>(key);
+            value.iter().filter(|_| includes_values).for_each(|value| prefetch_memory::<[u8]>(value));
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub fn changes_definitions(&self) -> bool {
+        self.changes_definitions
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -185,8 +209,9 @@ impl UndoLog {
 
     pub fn insert_write(&mut self, writes: &mut WriteSet, key: Bytes, value: Option<Bytes>) {
         let Some(entries) = &mut self.entries else { return drop(writes.insert(key, value)) };
-        let replaced = writes.insert(key.clone(), value);
-        self.memory_bytes += size_of::<UndoEntry>() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
+        let replaced = writes.insert(copy_or_share(&key), value);
+        self.memory_bytes +=
+            size_of::<UndoEntry>() + key.len() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
         entries.push((key, replaced));
     }
 

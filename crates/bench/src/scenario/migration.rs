@@ -82,8 +82,7 @@ pub async fn create_tasks<'a>(context: &'a ThreadContext<'a>) -> anyhow::Result<
             MovingDatabase { name, is_at_home: true, counter_id: rand::random(), min_value: 0, max_value: 0 }
         });
         let home = RegionSession { region: home_region, session: context.open_session().await? };
-        let mut other = RegionSession { region: other_region, session: other_client.start_session() };
-        other.session.acquire_connection().await?;
+        let other = RegionSession { region: other_region, session: other_client.start_session() };
         let offsets = (task_index as u32..).step_by(task_count).map(move |move_index| move_interval * move_index);
         tasks.push(Box::pin(run_moves(context, databases.collect(), offsets, home, other)));
     }
@@ -103,6 +102,8 @@ async fn run_moves<'a>(
     mut home: RegionSession<'a>,
     mut other: RegionSession<'a>,
 ) -> Result<()> {
+    // Each task opens its own, because thousands of handshakes with a distant region take minutes in sequence.
+    other.session.acquire_connection().await?;
     for (offset, index) in offsets.zip((0..databases.len()).cycle()) {
         let scheduled = context.run.get_start() + offset;
         if scheduled.max(Instant::now()) >= context.run.get_window().end {

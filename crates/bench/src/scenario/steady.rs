@@ -19,7 +19,7 @@ pub const STEADY_SERIES: &str = "steady";
 /// The steady load's transactions on the databases whose leader fails.
 const AFFECTED_SERIES: &str = "failed_over";
 const MIN_CONNECTION_COUNT: usize = 64;
-const SATURATION_CONNECTION_COUNT: usize = 1024;
+const SATURATION_CONNECTION_COUNT: usize = 1536;
 const EVENT_CONNECTION_COUNT: usize = 8192;
 
 pub fn count_connections(run: &RunContext) -> usize {
@@ -44,8 +44,8 @@ impl Schedule {
     fn take_arrival(&self, run: &RunContext) -> Instant {
         let Some(mut rate) = run.arguments.rate else { return Instant::now() };
         let previous = self.previous_arrival.get().unwrap_or(run.get_start());
-        if let Some((burst_rate, event)) = run.arguments.event.burst_rate.zip(run.arguments.event.get_event_seconds())
-            && (run.get_time(event.start)..run.get_time(event.end)).contains(&previous)
+        if let Some(burst_rate) = run.arguments.event.burst_rate
+            && run.get_event_window().contains(&previous)
         {
             rate = burst_rate;
         }

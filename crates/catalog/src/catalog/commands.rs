@@ -155,6 +155,9 @@ impl Catalog {
             Command::MoveDatabase { name, to_region, should_wait } => {
                 self.queue_move(context, name, self.find_region(to_region)?, *should_wait)
             }
+            Command::MoveToShard { name, region, shard_index } => {
+                self.move_to_shard(context, name, *region, *shard_index)
+            }
             Command::CancelMove { name } => self.cancel_database_moves(context, name),
             Command::StageDatabase(request) => self.stage_database(context, request),
             Command::RenewStagedDatabase { staged_name } => self.renew_staged_database(context, staged_name),

@@ -168,7 +168,15 @@ impl Catalog {
             (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop, Moved(home)) if home.epoch > task.home.epoch => {
                 // Any other answer is the result of a move that the catalog has lost. The task's own work then follows.
                 let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
-                let cause = if let Step::CancelMove { cause, .. } = &task.step { Some(cause.clone()) } else { None };
+                let cause = match &task.step {
+                    Step::CancelMove { cause, .. } => Some(cause.clone()),
+                    // A move between two shards of a region must not bring the database back from another region.
+                    Step::Move { target, .. } if target.region == task.home.shard.region => Some(build_refusal(
+                        ErrorCode::Interrupted,
+                        format!("database {:?} has left the region", task.name),
+                    )),
+                    _ => None,
+                };
                 let mut database = self.read_task_database(context, &task)?;
                 self.record_new_home(&mut database, task, *home);
                 if is_own_move || cause.is_some() {

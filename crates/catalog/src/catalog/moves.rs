@@ -6,9 +6,10 @@
 //! # Invariants
 //! - A database with unfinished moves has a task, or a queue row for its first move.
 //! - A queue row whose move is no longer the database's first, or is already running, is skipped.
+//! - A move inside a region has no queue row: it starts at once, as the only move of its database.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, build_refusal, refuse_command};
+use super::commands::{CommandResult, Failure, build_refusal, defer_command, refuse_command};
 use super::databases::{build_not_found_refusal, describe_database};
 use super::state::{Blocked, RegionPair};
 use super::tasks::{Step, Task, TaskId};
@@ -149,14 +150,65 @@ impl Catalog {
             self.check_reachable(context, home_region)?;
             self.check_reachable(context, to_region)?;
         }
-        self.state.metadata.move_count += 1;
-        self.state.metadata.last_move_id += 1;
-        database.moves.push(Move { id: MoveId(self.state.metadata.last_move_id), to_region, should_wait });
-        self.write_moves(&database);
+        self.append_move(&mut database, to_region, should_wait);
         if database.moves.len() == 1 {
             self.schedule_next_move(context, &mut database);
         }
         Ok(self.reply_with_last_move(&database))
+    }
+
+    pub(super) fn move_to_shard(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        region: RegionId,
+        shard_index: u32,
+    ) -> CommandResult {
+        let mut database = self.read_existing_database(context, name)?;
+        let (Route { database: id, home, .. }, shard_name) =
+            (database.route.clone(), format!("{}-{shard_index}", region.0));
+        if home.shard.region != region {
+            let message = format!("database {name:?} is in another region than shard {shard_name}; use toRegion");
+            return refuse_command(ErrorCode::BadValue, message);
+        }
+        let task = self.tasks.find_task(id);
+        let is_target = |shard: ShardId| (shard.region, shard.index) == (region, shard_index);
+        match (&database.moves[..], task.map(|task| &task.step)) {
+            ([], None) if is_target(home.shard) => return Ok(self.reply_with_last_move(&database)),
+            ([_], Some(Step::Move { target, .. })) if is_target(*target) => {
+                return Ok(self.reply_with_last_move(&database));
+            }
+            ([], _) => {}
+            _ => {
+                return refuse_command(
+                    ErrorCode::ConflictingOperationInProgress,
+                    format!("database {name:?} is moving"),
+                );
+            }
+        }
+        self.check_reachable(context, region)?;
+        if task.is_some() || self.tasks.get_move_count((region, region)) >= self.max_running_moves_per_region_pair {
+            return defer_command("earlier moves in the region have not ended".to_owned());
+        }
+        let Some(target) = self.regions.find_open_shard(region, shard_index)? else {
+            let message = format!(
+                "shard {shard_name} takes no new databases: it is unknown, still forming, without a leader, or much \
+                 larger than the smallest shard"
+            );
+            return refuse_command(ErrorCode::BadValue, message);
+        };
+        let move_id = self.append_move(&mut database, region, true);
+        self.tasks.start_task(&mut self.state, name, id, home, Step::Move { move_id, target });
+        Ok(self.reply_with_last_move(&database))
+    }
+
+    fn append_move(&mut self, database: &mut Database, to_region: RegionId, should_wait: bool) -> MoveId {
+        self.state.metadata.move_count += 1;
+        self.state.metadata.last_move_id += 1;
+        let id = MoveId(self.state.metadata.last_move_id);
+        database.moves.push(Move { id, to_region, should_wait });
+        self.write_moves(database);
+        id
     }
 
     pub(super) fn cancel_database_moves(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {

@@ -47,6 +47,7 @@ pub fn get_ordered_name(command: &Command) -> Option<EntryKey> {
         Command::CreateDatabase { name, .. }
         | Command::DropDatabase { name }
         | Command::MoveDatabase { name, .. }
+        | Command::MoveToShard { name, .. }
         | Command::CancelMove { name } => EntryKey::Route(name.clone()),
         Command::CommitStagedDatabase { staged_name } => EntryKey::Route(get_original_name(staged_name).to_owned()),
         Command::ApplySchema { name, .. } => EntryKey::Schema(name.clone()),

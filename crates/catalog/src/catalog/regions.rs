@@ -6,7 +6,7 @@
 //! that still counts only those regions then learns of the addition before it can complete a proof.
 
 use super::salvage::Salvage;
-use super::state::{Metadata, State};
+use super::state::{Blocked, Metadata, State};
 use crate::client::POLL_INTERVAL;
 use crate::quorum::find_majority_value;
 use hearthdb_base::{Instant, RegionId, ShardId};
@@ -133,6 +133,14 @@ impl Regions {
         let link = self.links.get_mut(&region).filter(|link| !link.open_shards.is_empty())?;
         link.assigned_database_count += 1;
         Some(link.open_shards[link.assigned_database_count % link.open_shards.len()])
+    }
+
+    /// Returns the shard of `region` with `index`, if it exists and takes new databases. Blocks until the region's
+    /// placement has answered.
+    pub fn find_open_shard(&self, region: RegionId, index: u32) -> Result<Option<ShardId>, Blocked> {
+        let link = self.links.get(&region).filter(|link| !link.open_shards.is_empty());
+        let link = link.ok_or_else(|| Blocked::Temporarily("the region has not listed its shards yet".into()))?;
+        Ok(link.open_shards.iter().copied().find(|shard| shard.index == index))
     }
 
     /// Sends applied `batches`, or a heartbeat if there are none, to every directory.

@@ -4,9 +4,10 @@
 //! - A cached route may be stale, but is never replaced by an older one.
 //! - Cached users and schemas reflect the control feed up to `control_sequence`, except during a revalidation.
 //! - A user whose `Arc` the front holds is never evicted, so its revocation is always reported.
-//! - Every cached entry is one of `history`.
+//! - Every cached entry is one of `history`. A route is instead covered by the worker that cached it, which clears all
+//!   routes when it diverges.
 
-use super::DirectoryEvent;
+use super::{DirectoryEvent, RouteCache};
 use crate::quorum::should_adopt_topology;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::catalog::{Change, Entry, EntryKey, History, HistoryTag, PerFeed, Route, Schema, User};
@@ -17,7 +18,6 @@ use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-const MAX_CACHED_ROUTES: usize = 500_000;
 const MAX_CACHED_USERS: usize = 50_000;
 const MAX_CACHED_SCHEMAS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// More than 1, so that the cache shrinks again after many users were in use at once.
@@ -39,7 +39,7 @@ impl CachedUser {
 pub struct Diverged;
 
 pub struct Caches {
-    pub routes: LruCache<Box<str>, Route, FxBuildHasher>,
+    pub routes: Arc<RouteCache>,
     pub schemas: LruCache<String, Schema, FxBuildHasher>,
     users: LruCache<String, CachedUser, FxBuildHasher>,
     pub topology: Arc<Topology>,
@@ -53,9 +53,9 @@ pub struct Caches {
 impl Caches {
     pub fn new(topology: Topology) -> Self {
         Self {
-            // A bounded `LruCache` would allocate its whole table at once.
-            routes: LruCache::unbounded_with_hasher(FxBuildHasher),
+            routes: Arc::default(),
             schemas: LruCache::with_hasher(MAX_CACHED_SCHEMAS, FxBuildHasher),
+            // A bounded `LruCache` would allocate its whole table at once.
             users: LruCache::unbounded_with_hasher(FxBuildHasher),
             topology: Arc::new(topology),
             history: Arc::default(),
@@ -75,7 +75,7 @@ impl Caches {
         }
         self.events.extend(self.users.iter().map(|(_, cached)| DirectoryEvent::UserRevoked(cached.user.id)));
         self.users.clear();
-        self.routes.clear();
+        self.routes.clear_routes(history.get_number());
         self.schemas.clear();
         (self.control_sequence, self.highest_sequences) = Default::default();
         Err(Diverged)
@@ -83,14 +83,7 @@ impl Caches {
 
     /// Caches `route` unless a newer one is cached, and returns the newer of the two.
     pub fn merge_route(&mut self, name: &str, route: Route) -> Route {
-        if let Some(cached_route) = self.routes.get(name).filter(|cached_route| !route.is_newer_than(cached_route)) {
-            return cached_route.clone();
-        }
-        self.routes.put(name.into(), route.clone());
-        if self.routes.len() > MAX_CACHED_ROUTES {
-            self.routes.pop_lru();
-        }
-        route
+        self.routes.merge_route(name, route, self.history.get_number())
     }
 
     pub fn merge_schema(&mut self, name: &str, schema: Schema) {

@@ -193,11 +193,11 @@ impl Lookups {
             // A staged database can take a name that a database with a higher id has had since.
             if is_catalog
                 && let (EntryKey::Route(name), Some(Some(Entry::Route(route)))) = (&key, entries.peek())
-                && let Some(cached_route) = caches.routes.peek(name.as_str())
+                && let Some(cached_route) = caches.routes.get_route(name)
                 && cached_route.database != route.database
                 && lookups.iter().any(|lookup| lookup.has_failed_on(cached_route.database))
             {
-                caches.routes.pop(name.as_str());
+                caches.routes.remove_route(name);
             }
             let answer = match entries.next() {
                 None => Answer::Failed,
@@ -300,7 +300,7 @@ fn merge_entry(caches: &mut Caches, key: &EntryKey, entry: Option<Entry>, contro
     match (key, entry) {
         (EntryKey::Route(name), Some(Entry::Route(route))) => Some(Entry::Route(caches.merge_route(name, route))),
         (EntryKey::Route(name), _) => {
-            caches.routes.pop(name.as_str());
+            caches.routes.remove_route(name);
             None
         }
         (EntryKey::User(name), entry) => {

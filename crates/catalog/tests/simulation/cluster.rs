@@ -268,8 +268,11 @@ impl Cluster {
                     requests_per_second: 0,
                     waiting_for: None,
                 };
-                let status =
-                    RegionStatus { replica_count: 1, stores: Vec::new(), shards: (0..5).map(describe_shard).collect() };
+                let status = RegionStatus {
+                    replica_count: 1,
+                    shards: (0..5).map(describe_shard).collect(),
+                    ..RegionStatus::default()
+                };
                 Response::Placement(PlacementResponse::Described(Box::new(status)))
             }
             Request::Placement(_) => {

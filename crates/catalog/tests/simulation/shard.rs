@@ -162,6 +162,22 @@ impl LeaderContext for Shard {
         self.applied_batches.len() as u64
     }
 
+    fn get_move_sizes(&self) -> hearthdb_storage::MoveSizes {
+        unreachable!("only data shards move databases")
+    }
+
+    fn get_bandwidth_budget(&self) -> &hearthdb_protocol::bandwidth::BandwidthBudget {
+        unreachable!("only data shards move databases")
+    }
+
+    fn replicate_segment(&mut self, _keyspace: KeyspaceId, _chunks: Vec<Bytes>) -> JobId {
+        unreachable!("only data shards move databases")
+    }
+
+    fn propose_segment(&mut self, _entry: Bytes) -> ProposalId {
+        unreachable!("only data shards move databases")
+    }
+
     fn list_quorum_overrides(&self) -> &[QuorumOverride] {
         &self.quorum_overrides
     }

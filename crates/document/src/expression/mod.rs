@@ -81,6 +81,10 @@ impl<'a> Expression<'a> {
         matches!(self.0, Node::Constant(_))
     }
 
+    pub(crate) fn get_field_path(&self) -> Option<&'a [u8]> {
+        if let Node::Field(path) = self.0 { Some(path) } else { None }
+    }
+
     /// Calls `visit` with each path that must equal a value for the expression to be true.
     pub fn visit_equalities<'v>(&'v self, scope: &Scope<'v>, visit: &mut dyn FnMut(&'v [u8], Value<'v>)) {
         self.0.visit_equalities(scope, visit);

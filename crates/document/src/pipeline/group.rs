@@ -110,6 +110,10 @@ impl<'a> Group<'a> {
         self.key.is_constant() && self.fields.iter().all(|field| field.1.ignores_documents())
     }
 
+    pub fn find_distinct_path(&self) -> Option<&'a [u8]> {
+        self.key.get_field_path().filter(|_| self.fields.iter().all(|field| field.1.is_first()))
+    }
+
     /// Returns the value that decides a document's group.
     fn evaluate_key<'v>(&'v self, document: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
         let key = self.key.evaluate(document, scope)?;

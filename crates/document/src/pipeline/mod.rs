@@ -7,6 +7,7 @@ mod execution;
 mod group;
 mod lookup;
 mod parser;
+mod pushdown;
 mod window;
 
 use bytes::Bytes;
@@ -92,7 +93,7 @@ struct Context<'a> {
 impl<'a> Pipeline<'a> {
     /// Removes the leading stages that a `Selection` can express, and returns it.
     pub fn extract_selection(&mut self) -> Selection<'a> {
-        let mut selection = Selection::from_filter(Filter::default());
+        let mut selection = Selection::from_filter(self.extract_movable_conditions());
         let mut stages = std::mem::take(&mut self.stages).into_iter();
         for stage in stages.by_ref() {
             let is_unlimited = selection.skip == 0 && selection.limit == usize::MAX;
@@ -126,6 +127,12 @@ impl<'a> Pipeline<'a> {
             Some(Stage::Group(group)) => group.ignores_documents(),
             stage => matches!(stage, Some(Stage::Count(_))),
         }
+    }
+
+    /// Returns a path such that the output depends only on the first input document with each of its values.
+    pub fn find_distinct_path(&self) -> Option<&'a [u8]> {
+        let Some(Stage::Group(group)) = self.stages.first() else { return None };
+        group.find_distinct_path()
     }
 
     pub fn run(

@@ -56,13 +56,14 @@ impl<T> FairQueue<T> {
         self.request_count += 1;
     }
 
-    pub fn pop_request(&mut self) -> Option<T> {
+    /// Returns the next request with its arrival time.
+    pub fn pop_request(&mut self) -> Option<(Instant, T)> {
         loop {
             let has_old_database = self.turns.len() > self.new_database_count;
             let is_new = self.new_database_count > 0 && !(self.was_last_turn_new && has_old_database);
             let database = self.turns.remove(if is_new { 0 } else { self.new_database_count })?;
             self.new_database_count -= usize::from(is_new);
-            let Some((_, request)) = self.queues.get_mut(&database).and_then(VecDeque::pop_front) else {
+            let Some(request) = self.queues.get_mut(&database).and_then(VecDeque::pop_front) else {
                 self.queues.remove(&database);
                 continue;
             };

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// A shorter period above the target may be the result of a pause, which limiting would not shorten.
 const ONSET_TARGET_MULTIPLE: u32 = 20;
+/// Bounds the excess that enters the event loops before the limit starts. Starting it by mistake only queues requests.
+const MAX_ONSET_DURATION: Duration = Duration::from_millis(50);
 /// The rate changes by a factor of e in this many targets if the delay is off by one target.
 const INTEGRATION_TARGET_MULTIPLE: f64 = 100.0;
 /// Nothing is admitted at three times the target.
@@ -79,7 +81,7 @@ impl RateLimiter {
                 true => self.excess_duration + step,
                 false => self.excess_duration.saturating_sub(elapsed),
             };
-            if self.excess_duration >= target * ONSET_TARGET_MULTIPLE {
+            if self.excess_duration >= MAX_ONSET_DURATION.min(target * ONSET_TARGET_MULTIPLE) {
                 (self.rate, self.tokens) = (Some(measured_rate.max(min_rate)), 0.0);
             }
             return;

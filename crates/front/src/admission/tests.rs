@@ -33,6 +33,7 @@ struct Model {
     /// Keyed by time and serial number.
     events: BTreeMap<(u64, u64), Event>,
     serial: u64,
+    iteration_cost_us: u64,
     /// Returns the time at which a response that is sent at the given time arrives.
     compute_delivery_us: fn(u64) -> u64,
 }
@@ -46,11 +47,24 @@ struct Report {
     expired_count: usize,
 }
 
+fn build_arrival(database: u64, may_write: bool) -> Arrival {
+    Arrival { shard: SHARD, database: DatabaseId(database), session: None, may_write }
+}
+
 impl Model {
     fn new(compute_delivery_us: fn(u64) -> u64) -> Self {
         let control = AdmissionControl::new(&FrontOptions::default());
         let (events, serial) = (BTreeMap::new(), FIRST_SEQUENTIAL_DATABASE);
-        Self { control, now_us: 0, next_arrival_us: 0, next_expiry_us: 0, events, serial, compute_delivery_us }
+        Self {
+            control,
+            now_us: 0,
+            next_arrival_us: 0,
+            next_expiry_us: 0,
+            events,
+            serial,
+            iteration_cost_us: ITERATION_COST_US,
+            compute_delivery_us,
+        }
     }
 
     fn schedule_event(&mut self, time_us: u64, event: Event) {
@@ -67,7 +81,7 @@ impl Model {
     }
 
     fn send_request(&mut self, transaction: Transaction) {
-        self.control.record_request(DatabaseId(transaction.database));
+        self.control.record_request(Instant::from_micros(self.now_us), SHARD, DatabaseId(transaction.database), false);
         self.schedule_event(self.now_us, Event::Request(transaction));
     }
 
@@ -78,10 +92,10 @@ impl Model {
     }
 
     fn handle_arrival(&mut self, transaction: Transaction, report: &mut Report) {
-        let arrival = Arrival { shard: SHARD, database: DatabaseId(transaction.database), session: None };
+        let arrival = build_arrival(transaction.database, true);
         match self.control.submit_request(Instant::from_micros(self.now_us), arrival, transaction) {
             Decision::Admitted(transaction) => self.send_request(transaction),
-            Decision::Refused(transaction) => {
+            Decision::Overloaded(transaction) | Decision::Stalled(transaction) => {
                 report.immediate_refusal_count += 1;
                 self.refuse_transaction(transaction);
             }
@@ -91,7 +105,8 @@ impl Model {
 
     fn handle_response(&mut self, mut transaction: Transaction, delay: Duration, report: &mut Report) {
         let database = transaction.database;
-        self.control.record_completion(Instant::from_micros(self.now_us), SHARD, DatabaseId(database), delay);
+        let now = Instant::from_micros(self.now_us);
+        self.control.record_completion(now, (SHARD, DatabaseId(database)), Completion::Answered, delay);
         transaction.completed_request_count += 1;
         if transaction.completed_request_count < REQUESTS_PER_TRANSACTION {
             self.send_request(transaction);
@@ -105,8 +120,12 @@ impl Model {
     }
 
     fn run_second(&mut self, sequential_rate: u64) -> Report {
+        self.run_period(1000, sequential_rate)
+    }
+
+    fn run_period(&mut self, duration_ms: u64, sequential_rate: u64) -> Report {
         let mut report = Report::default();
-        let end_us = self.now_us + 1_000_000;
+        let end_us = self.now_us + 1000 * duration_ms;
         self.next_arrival_us = self.now_us;
         while self.now_us < end_us {
             while sequential_rate > 0 && self.next_arrival_us <= self.now_us {
@@ -132,7 +151,7 @@ impl Model {
                     Event::Response(transaction, delay) => self.handle_response(transaction, delay, &mut report),
                 }
             }
-            let iteration_us = ITERATION_COST_US + REQUEST_COST_US * requests.len() as u64;
+            let iteration_us = self.iteration_cost_us + REQUEST_COST_US * requests.len() as u64;
             self.now_us += iteration_us;
             for transaction in requests {
                 let event = Event::Response(transaction, Duration::from_micros(iteration_us));
@@ -170,6 +189,65 @@ fn keep_throughput_and_refuse_on_arrival_at_three_times_capacity() {
         assert!(report.max_sequential_latency_us < 4 * network(0) + 4000, "{report:?}");
         (0..3).for_each(|_| drop(model.run_second(0)));
         assert!(model.control.is_idle());
+    }
+}
+
+#[test]
+fn queue_a_burst_and_reject_only_a_standing_queue() {
+    let count_rejections = |report: Report| report.immediate_refusal_count + report.expired_count as u64;
+    for network in [LOOPBACK, SLOW_NETWORK] {
+        let mut model = Model::new(network);
+        for _ in 0..3 {
+            for (duration_ms, percent) in [(2000, 80), (300, 150)] {
+                assert_eq!(count_rejections(model.run_period(duration_ms, CAPACITY * percent / 100)), 0);
+            }
+        }
+        (0..5).for_each(|_| drop(model.run_second(CAPACITY * 11 / 10)));
+        let report = model.run_second(CAPACITY * 11 / 10);
+        assert!(report.max_sequential_latency_us < 200_000 && report.immediate_refusal_count > 0, "{report:?}");
+    }
+}
+
+#[test]
+fn reject_nothing_while_other_work_lengthens_the_iterations() {
+    for (cost_us, duration_ms) in [(2000, 5000), (20_000, 200)] {
+        let mut model = Model::new(LOOPBACK);
+        model.run_second(CAPACITY / 2);
+        model.iteration_cost_us = cost_us;
+        let slow_report = model.run_period(duration_ms, CAPACITY / 2);
+        model.iteration_cost_us = ITERATION_COST_US;
+        for report in [slow_report, model.run_second(CAPACITY / 2)] {
+            assert_eq!((report.immediate_refusal_count, report.expired_count), (0, 0), "{cost_us} {report:?}");
+        }
+    }
+}
+
+#[test]
+fn reject_new_work_for_a_stalled_shard_until_it_answers() {
+    let get_time = |time_ms: u64| Instant::from_micros(10_000_000 + 1000 * time_ms);
+    for (database_count, answers_reads) in [(7, false), (8, false), (8, true)] {
+        let mut control = AdmissionControl::new(&FrontOptions::default());
+        (0..database_count).for_each(|id| control.record_request(get_time(0), SHARD, DatabaseId(id), true));
+        let complete_request = |control: &mut AdmissionControl<()>, now, completion| {
+            control.record_request(now, SHARD, DatabaseId(99), false);
+            control.record_completion(now, (SHARD, DatabaseId(99)), completion, Duration::ZERO);
+        };
+        let count_admissions = |control: &mut AdmissionControl<()>, time_ms| {
+            let now = get_time(time_ms);
+            complete_request(control, now, if answers_reads { Completion::Answered } else { Completion::Unanswered });
+            control.remove_expired(now);
+            [true, false].map(|may_write| {
+                let decisions = (100..110).map(|id| control.submit_request(now, build_arrival(id, may_write), ()));
+                decisions.filter(|decision| matches!(decision, Decision::Admitted(()))).count()
+            })
+        };
+        assert_eq!(count_admissions(&mut control, 1499), [10, 10]);
+        for (time_ms, trial_count) in [(1500, 1), (1600, 0), (1750, 1)] {
+            let expected = if database_count < 8 { [10, 10] } else { [trial_count, 10 * usize::from(answers_reads)] };
+            assert_eq!(count_admissions(&mut control, time_ms), expected);
+        }
+        complete_request(&mut control, get_time(1760), Completion::WriteAnswered);
+        assert_eq!(count_admissions(&mut control, 1760), [10, 10]);
     }
 }
 
@@ -214,22 +292,23 @@ fn serve_new_databases_and_urgent_requests_first() {
         queue.push_request(Instant::default(), DatabaseId(database), request, is_urgent)
     };
     ["first", "second", "third"].into_iter().for_each(|request| push_request(&mut queue, 1, request, false));
-    assert_eq!([queue.pop_request(), queue.pop_request()], ["first", "second"].map(Some));
+    let pop_request = |queue: &mut FairQueue<_>| queue.pop_request().map(|(_, request)| request);
+    assert_eq!([pop_request(&mut queue), pop_request(&mut queue)], ["first", "second"].map(Some));
     push_request(&mut queue, 1, "urgent", true);
     push_request(&mut queue, 2, "new database", false);
-    assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop_request())), ["new database", "urgent", "third"]);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| pop_request(&mut queue))), ["new database", "urgent", "third"]);
 }
 
 #[test]
 fn admit_sequential_databases_while_one_tenant_makes_the_leader_slow() {
     let mut control = AdmissionControl::new(&FrontOptions::default());
-    (0..100).for_each(|_| control.record_request(DatabaseId(1)));
+    (0..100).for_each(|_| control.record_request(Instant::default(), SHARD, DatabaseId(1), false));
     for index in 0..5000 {
         let (now, database) = (Instant::from_micros(index * 1000), DatabaseId(FIRST_SEQUENTIAL_DATABASE + index));
         assert!(control.poll_admitted(now, Duration::ZERO).is_empty());
-        let decision = control.submit_request(now, Arrival { shard: SHARD, database, session: None }, ());
+        let decision = control.submit_request(now, build_arrival(database.0, true), ());
         assert!(matches!(decision, Decision::Admitted(())), "index={index}");
-        control.record_request(database);
-        control.record_completion(now, SHARD, database, Duration::from_millis(20));
+        control.record_request(now, SHARD, database, false);
+        control.record_completion(now, (SHARD, database), Completion::Answered, Duration::from_millis(20));
     }
 }

@@ -11,6 +11,7 @@ use super::FrontWorker;
 use super::continuation::TimerId;
 use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
+use crate::command::SessionId;
 use crate::fair_pool::{Charge, FairPool};
 use crate::input_buffer::InputBuffer;
 use crate::quota::Reservation;
@@ -45,6 +46,8 @@ pub struct Connection {
     pub login: Login,
     pub request: Option<ActiveRequest>,
     pub request_count: u64,
+    /// The next request probably has the same session.
+    pub last_session: Option<(UserId, SessionId)>,
     pub is_closed: bool,
     /// The bytes sent since input last arrived. Input stops while the client does not read.
     pub recent_reply_bytes: usize,
@@ -109,6 +112,7 @@ impl FrontWorker {
             login: Login::None,
             request: None,
             request_count: 0,
+            last_session: None,
             is_closed: false,
             recent_reply_bytes: 0,
             conversation: None,

@@ -1,7 +1,7 @@
 //! Decodes a request, checks its credential and generic fields, and passes it to its handler.
 
 use super::activity::{self, ActivityHandler};
-use super::connection::{ActiveRequest, Login};
+use super::connection::{ActiveRequest, Connection, Login};
 use super::control::{ControlHandler, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
@@ -280,7 +280,7 @@ impl FrontWorker {
         mut command: Command<'_>,
         handler: AuthenticatedHandler,
     ) -> Result<(), Failure> {
-        let user = self.get_authenticated_user(request, command.name)?;
+        let user = self.authenticate_request(request, &command)?;
         if self.defer_until_shutdown(request, &command) {
             return Ok(());
         }
@@ -335,11 +335,16 @@ impl FrontWorker {
         Ok(())
     }
 
-    fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
-        match self.find_connection(request).map(|connection| &connection.login) {
-            Some(Login::Active(user)) => Ok(user.clone()),
-            Some(Login::Revoked) => Err(build_revoked_failure()),
-            _ => Err(Failure::new(ErrorCode::Unauthorized, format!("Command {command_name} requires authentication"))),
+    fn authenticate_request(&mut self, request: &ClientRequest, command: &Command<'_>) -> Result<Arc<User>, Failure> {
+        match self.find_connection(request) {
+            Some(Connection { login: Login::Active(user), last_session, .. }) => {
+                *last_session = command.generic.session.map(|session| (user.id, session));
+                Ok(user.clone())
+            }
+            Some(Connection { login: Login::Revoked, .. }) => Err(build_revoked_failure()),
+            _ => {
+                Err(Failure::new(ErrorCode::Unauthorized, format!("Command {} requires authentication", command.name)))
+            }
         }
     }
 

@@ -147,7 +147,7 @@ impl FrontWorker {
     }
 
     pub(super) fn route_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
-        let cached_route = self.directory.get_cached_route(&operation.database_name).cloned();
+        let cached_route = self.directory.get_cached_route(&operation.database_name);
         let ticket = match cached_route {
             Some(route) if operation.required_database.is_none_or(|database| database == route.database) => {
                 return self.admit_operation(context, operation, route);
@@ -275,7 +275,7 @@ impl FrontWorker {
             operation.action,
             DataOperation::Read { .. } | DataOperation::Begin { .. } | DataOperation::Write { term: 0, .. }
         );
-        self.record_request(&route);
+        self.record_sent_operation(&operation, &route);
         // Only the leader that began a transaction executes its later statements.
         let max_lost_leader_count =
             max_lost_leader_count.filter(|_| !matches!(operation.action, DataOperation::Continue { .. }));

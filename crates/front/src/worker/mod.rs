@@ -12,6 +12,7 @@ mod forwarding;
 mod handshake;
 mod outcome;
 mod overload;
+mod prefetch;
 mod reply;
 mod reply_memory;
 mod session_commands;
@@ -35,7 +36,7 @@ use connection::Connection;
 use continuation::{Continuation, Continuations};
 use forwarding::{CallOutcome, Operation};
 use hearthdb_base::Instant;
-use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
+use hearthdb_catalog::{DirectoryClient, DirectoryEvent, RouteCache};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::message::{Message, Response};
 use hearthdb_protocol::service::CallError;
@@ -63,6 +64,7 @@ const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories of a 
 pub struct SharedState {
     settings: FrontSettings,
     sessions: Arc<SessionMap>,
+    routes: Arc<RouteCache>,
     cursors: CursorTable,
     connection_quota: Quota,
     created_connection_count: AtomicI32,
@@ -82,6 +84,7 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
+            routes: Arc::default(),
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
             created_connection_count: AtomicI32::new(0),
@@ -142,7 +145,8 @@ impl FrontWorker {
             now,
             start_time: now,
             router,
-            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
+            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random())
+                .with_route_cache(shared.routes.clone()),
             sessions: SessionTable::new(shared.sessions.clone(), settings),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
@@ -256,6 +260,10 @@ impl Worker for FrontWorker {
         self.handle_completions(context);
     }
 
+    fn prefetch_events(&self, events: &[Event<'_>]) {
+        prefetch::prefetch_events(self, events);
+    }
+
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
         let now = context.get_time();
         self.now = now;
@@ -283,7 +291,9 @@ impl Worker for FrontWorker {
             self.router.start_call(context, shard, request, options, CallOwner::Directory)
         });
         let router_deadline = self.router.flush(context);
-        if self.handle_completions(context) || !self.resumable_connections.is_empty() {
+        let has_progressed = self.handle_completions(context);
+        self.metrics.publish_counts();
+        if has_progressed || !self.resumable_connections.is_empty() {
             return now;
         }
         let needs_control = !self.admission.is_idle() || !self.memory_waiters.is_empty() || self.shutdown.is_some();

@@ -2,6 +2,7 @@
 
 use super::FrontWorker;
 use super::forwarding::Operation;
+use super::reply::ClientRequest;
 use crate::command::SessionNumber;
 use crate::cursors::Cursor;
 use crate::empty_database::execute_on_empty_database;
@@ -49,7 +50,9 @@ impl FrontWorker {
                 .continuations
                 .await_proof(|worker, context| worker.finish_operation(context, operation, route, response));
         }
-        let kind = operation.request.kind;
+        let ClientRequest { kind, arrival_time, .. } = operation.request;
+        let send_time = operation.first_send_time.unwrap_or(self.now);
+        self.metrics.record_stages(send_time - arrival_time, self.now - send_time, kind.has_durable_effect());
         let result = match response {
             DataResponse::Executed { reply, cursor, transaction, .. } => {
                 self.finish_statement(context, &mut operation, &route, &reply, cursor, transaction)

@@ -80,6 +80,25 @@ fn never_report_applied_write_of_revoked_user_as_refused() {
 }
 
 #[test]
+fn withhold_commit_outcome_from_user_without_role() {
+    for is_decided in [true, false] {
+        let (mut front, alice) = start_front();
+        let reply = front.forward_command(alice, begin_transaction(build_insert(), 1), build_open(true));
+        let commit = add_fields(build_commit(1), doc! { "recoveryToken": reply.get("recoveryToken") });
+        front.send_command(alice, commit.clone());
+        front.catalog.users_without_roles.push("alice");
+        front.advance_time(3000);
+        if is_decided {
+            front.answer_call(DataResponse::Committed);
+            assert_failure(&front.poll_reply(alice).unwrap(), 6, &["RetryableWriteError"]);
+            assert_failure(&front.run_command(alice, commit.clone()), 13, &[]);
+        }
+        let connection = front.connect_user("alice");
+        assert_failure(&front.run_command(connection, commit), 13, &[]);
+    }
+}
+
+#[test]
 fn refuse_data_commands_but_not_logins_without_proof() {
     let (mut front, alice) = start_front();
     front.unreachable_nodes = vec!["local", "remote", "catalog"];

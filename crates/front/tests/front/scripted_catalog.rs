@@ -19,6 +19,8 @@ static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASS
 #[derive(Default)]
 pub struct FakeCatalog {
     pub dropped_users: Vec<&'static str>,
+    /// Users that have lost every role. A test uses either this list or `dropped_users`.
+    pub users_without_roles: Vec<&'static str>,
     pub catalog_request_count: usize,
 }
 
@@ -31,7 +33,8 @@ impl FakeCatalog {
     }
 
     fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {
-        let control_sequence = self.dropped_users.len() as u64;
+        let changed_users = [&self.dropped_users[..], &self.users_without_roles].concat();
+        let control_sequence = changed_users.len() as u64;
         if let DirectoryRequest::Lookup { keys, .. } = request {
             let entries = keys.iter().map(|key| self.find_entry(key)).collect();
             return DirectoryResponse::Entries {
@@ -42,8 +45,9 @@ impl FakeCatalog {
                 max_names_sequence: 0,
             };
         }
-        let build_change = |&name: &&str| Change { key: EntryKey::User(name.into()), entry: None, names_sequence: 1 };
-        let update = ControlUpdate::Changes(self.dropped_users.iter().map(build_change).collect());
+        let keys = changed_users.into_iter().map(|name| EntryKey::User(name.into()));
+        let changes = keys.map(|key| Change { entry: self.find_entry(&key), key, names_sequence: 1 });
+        let update = ControlUpdate::Changes(changes.collect());
         DirectoryResponse::Proof(RevocationProof {
             history: HistoryTag::default(),
             control_sequence,
@@ -59,12 +63,13 @@ impl FakeCatalog {
         };
         let index = USERS.iter().position(|(user, _)| user == name && !self.dropped_users.contains(user))?;
         let role = if name == "root" { Role::Root } else { Role::ReadWrite };
+        let has_roles = !self.users_without_roles.contains(&USERS[index].0);
         Some(Entry::User(Arc::new(User {
             id: UserId(index as u64),
             name: name.clone(),
-            revocation_count: 0,
+            revocation_count: u64::from(!has_roles),
             verifier: VERIFIER.clone(),
-            roles: vec![RoleGrant { role, database_pattern: USERS[index].1.into() }],
+            roles: has_roles.then(|| RoleGrant { role, database_pattern: USERS[index].1.into() }).into_iter().collect(),
             auto_create_region: None,
         })))
     }

@@ -6,6 +6,7 @@ use hearthdb_base::{Address, Instant};
 use hearthdb_protocol::placement::{ReplicaReport, WorkerReport};
 use hearthdb_protocol::region_map::{DiskId, StoreRecord};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const REGION: RegionId = RegionId(1);
@@ -17,6 +18,8 @@ struct Model {
     liveness: Liveness,
     silent_stores: Vec<NodeId>,
     first_generation_size_bytes: u64,
+    /// The threads of the stores that run more than the initial 2.
+    worker_counts: BTreeMap<NodeId, u8>,
     round_index: usize,
     min_new_shard_index: u32,
     /// The reports of shards that exist, although `state` lacks them or has abandoned them.
@@ -36,11 +39,12 @@ impl Model {
     fn new(store_count: usize, replica_count: u32, min_shard_count: u32) -> Self {
         let mut model = Self {
             settings: PlacementSettings::default(),
-            config: RegionConfig { replica_count, worker_count: 2, min_shard_count },
+            config: RegionConfig { replica_count, is_replica_count_fixed: true, worker_count: 2, min_shard_count },
             state: RegionState::default(),
             liveness: Liveness::new(Instant::default(), 5000),
             silent_stores: Vec::new(),
             first_generation_size_bytes: 0,
+            worker_counts: BTreeMap::new(),
             round_index: 0,
             min_new_shard_index: 0,
             unlisted_reports: Vec::new(),
@@ -77,6 +81,8 @@ impl Model {
             node: *node,
             state: get_state(node),
             lag_entries: 0,
+            lag_bytes: 0,
+            is_suspended: false,
         });
         let size_bytes = if entry.generation == 1 { self.first_generation_size_bytes } else { 0 };
         Some(ShardReport {
@@ -97,11 +103,12 @@ impl Model {
             self.state.iterate_shards().filter_map(|(shard, entry)| self.create_report(shard, entry)).collect();
         reports.append(&mut self.unlisted_reports);
         for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.silent_stores.contains(node)) {
-            for worker in 0..self.config.worker_count {
+            let worker_count = self.worker_counts.get(node).copied().unwrap_or(2);
+            for worker in 0..worker_count {
                 let report = WorkerReport {
                     node: store.node.clone(),
                     disk: DiskId(1),
-                    worker_count: self.config.worker_count,
+                    worker_count,
                     map_version: 0,
                     topology_version: 0,
                     is_disk_full: false,
@@ -114,6 +121,7 @@ impl Model {
         let records = self.get_planner().plan_round(self.config, self.round_index);
         let record_count = records.len();
         records.into_iter().for_each(|record| self.state.insert_record(record));
+        self.config = self.state.config.unwrap_or(self.config);
         record_count
     }
 
@@ -216,6 +224,69 @@ fn change_the_replica_count_in_both_directions() {
     }
 }
 
+fn describe_tolerance(model: &Model) -> (u32, u32) {
+    let status = crate::status::describe_region(&model.state, &model.liveness);
+    (status.tolerated_store_failures, status.tolerated_zone_failures)
+}
+
+#[test]
+fn let_the_replica_count_follow_the_stores_but_not_their_failures() {
+    let mut model = Model::new(3, 3, 1);
+    model.config.is_replica_count_fixed = false;
+    assert_eq!(describe_tolerance(&model), (1, 1));
+    // Stores 0, 3 and 6 are in one zone.
+    for (index, is_decommissioned, expected_count) in [(3, false, 3), (6, false, 3), (4, false, 5), (6, true, 5)] {
+        model.set_store(index, is_decommissioned);
+        model.run_until_stable();
+        assert_eq!(model.config.replica_count, expected_count, "index={index}");
+        model.assert_spread(expected_count as usize / 2);
+    }
+    assert_eq!(describe_tolerance(&model), (2, 1));
+
+    model.silent_stores.push(get_node(2));
+    model.run_until_stable();
+    assert_eq!((model.config.replica_count, describe_tolerance(&model)), (5, (1, 0)));
+    model.set_store(2, true);
+    model.run_until_stable();
+    assert_eq!((model.config.replica_count, describe_tolerance(&model)), (3, (1, 0)));
+    model.assert_spread(2);
+}
+
+#[test]
+fn keep_three_replicas_if_one_zone_would_hold_three_of_five() {
+    let mut model = Model::new(7, 5, 1);
+    model.config.is_replica_count_fixed = false;
+    [4, 5].into_iter().for_each(|index| model.set_store(index, true));
+    model.run_until_stable();
+    assert_eq!((model.config.replica_count, describe_tolerance(&model)), (3, (1, 1)));
+}
+
+#[test]
+fn survive_the_loss_of_any_zone_with_five_to_nine_stores() {
+    for store_count in 5..=9 {
+        let model = Model::new(store_count, 5, 1);
+        model.assert_spread(2);
+        assert_eq!(describe_tolerance(&model), (2, 1), "store_count={store_count}");
+    }
+}
+
+#[test]
+fn add_replicas_to_the_system_shards_first() {
+    let mut model = Model::new(3, 3, 200);
+    model.config.is_replica_count_fixed = false;
+    (3..5).for_each(|index| model.set_store(index, false));
+    for _ in 0..100 {
+        model.run_round();
+        let list_counts = |is_data| {
+            let shards = model.state.iterate_shards().filter(move |(shard, _)| shard.is_data() == is_data);
+            shards.filter(|(_, entry)| entry.generation <= 1).map(|(_, entry)| entry.record.target.len())
+        };
+        assert!(list_counts(false).min() >= list_counts(true).max());
+    }
+    model.run_until_stable();
+    model.assert_spread(2);
+}
+
 #[test]
 fn add_and_open_new_shards_as_data_grows() {
     let mut model = Model::new(3, 3, 1);
@@ -285,4 +356,26 @@ fn keep_the_replicas_of_a_shard_whose_forming_an_override_may_have_lost() {
     model.unlisted_reports.extend(model.create_report(shard, &formed_entry));
     model.run_until_stable();
     assert_eq!(model.state.shards[&shard].record.target.len(), 3);
+}
+
+#[test]
+fn use_more_threads_once_every_store_runs_them() {
+    for (min_shard_count, expected_count) in [(1, 6), (40, 20)] {
+        let mut model = Model::new(3, 3, min_shard_count);
+        let count_shards = |model: &Model| {
+            let data_shards = model.state.iterate_shards().filter(|(shard, _)| shard.is_data());
+            [0, 1, 2, 3].map(|worker| data_shards.clone().filter(|(shard, _)| shard.worker == worker).count())
+        };
+        model.worker_counts.extend([(get_node(0), 4), (get_node(1), 3)]);
+        model.run_until_stable();
+        model.silent_stores.push(get_node(2));
+        model.run_until_stable();
+        assert_eq!(count_shards(&model), [expected_count, expected_count, 0, 0]);
+
+        model.silent_stores.clear();
+        model.worker_counts.insert(get_node(2), 4);
+        model.run_until_stable();
+        assert_eq!(count_shards(&model), [expected_count, expected_count, expected_count, 0]);
+        model.assert_spread(1);
+    }
 }

@@ -194,6 +194,9 @@ impl<'a> ReadRequest<'a> {
         let source = &Source { ignores_order: pipeline.ignores_documents(), ..*source };
         let mut scan = source.resume_scan(scan, &selection)?;
         scan.needs_documents = !pipeline.ignores_documents();
+        if let Some(path) = pipeline.find_distinct_path() {
+            scan.allow_omitting_repetitions(source, path);
+        }
         let is_resumable = scan.is_resumable() && pipeline.is_stateless();
         // The scan pauses only between input documents, so all results of one input are in the batch or pending.
         let read_input = &mut |sink: &mut DocumentSink<'_>| {

@@ -20,6 +20,8 @@ enum Condition<'a> {
     Range(Comparison, Value<'a>),
     Prefix(&'a Regex),
     Exists,
+    /// Unlike the others, it holds for all values at the path.
+    NotIn(&'a [Value<'a>]),
 }
 
 impl Constraint<'_> {
@@ -27,7 +29,7 @@ impl Constraint<'_> {
     #[inline]
     pub fn estimate_work_ns(&self) -> usize {
         10 + match self.condition {
-            Condition::In(values) => 3 * values.len(),
+            Condition::In(values) | Condition::NotIn(values) => 3 * values.len(),
             // It is compared with another bound, and a decimal takes 24 bytes and a microsecond.
             Condition::Range(_, Value::Decimal(_)) => 1000,
             Condition::Range(_, Value::Document(bound)) => 40 * bound.as_bytes().len(),
@@ -64,6 +66,18 @@ pub(super) fn collect_constraints<'a>(
                 }
             }
             Filter::Field(path, predicate) => add_constraint(None, *path, convert_predicate(predicate), true),
+            Filter::Not(negated) if let Filter::Field(path, predicate) = &**negated => {
+                let (condition, is_conjunct) = match predicate {
+                    Predicate::Compare(Comparison::Equal, value) => {
+                        (Condition::NotIn(std::slice::from_ref(value)), true)
+                    }
+                    Predicate::In(values) => (Condition::NotIn(values), true),
+                    // A missing field has the key of null. A nested one can be missing in an array, which has other keys.
+                    Predicate::Exists if !path.contains(&b'.') => (Condition::Equal(Value::Null), false),
+                    _ => continue,
+                };
+                add_constraint(None, *path, Some(condition), is_conjunct)
+            }
             Filter::Expression(expression) => expression.visit_equalities(scope, &mut |path, value| {
                 add_constraint(None, path, has_only_own_key(value).then_some(Condition::Equal(value)), false)
             }),
@@ -107,6 +121,8 @@ pub(super) enum FieldBounds<'a> {
     /// The lower and the upper bound.
     Range([Option<(Comparison, &'a Value<'a>)>; 2]),
     Prefix(&'a Regex),
+    /// All keys but those of these values.
+    Complement(&'a [Value<'a>]),
 }
 
 /// What the constraints say about one index field.
@@ -120,6 +136,7 @@ pub(super) struct FieldAccess<'a> {
 
 pub(super) struct FieldProperties<'a> {
     pub path: &'a [u8],
+    pub is_primary: bool,
     pub is_multikey: bool,
     pub has_collation: bool,
     pub has_query_collation: bool,
@@ -144,6 +161,13 @@ pub(super) fn choose_field_access<'a>(
         let values = match &constraint.condition {
             Condition::Equal(value) => std::slice::from_ref(value),
             Condition::In(values) => values,
+            Condition::NotIn(values) => {
+                let is_usable = !field.is_primary && !field.is_multikey && values.iter().all(is_comparable);
+                if is_usable && matches!(bounds, FieldBounds::Unbounded) {
+                    bounds = FieldBounds::Complement(values);
+                }
+                continue;
+            }
             condition => {
                 is_present = true;
                 match *condition {
@@ -172,7 +196,7 @@ pub(super) fn choose_field_access<'a>(
     }
     let (bounds, satisfied_count) = match (points, range) {
         (Some((values, is_satisfied)), _) => (FieldBounds::Points(values), usize::from(is_satisfied)),
-        (None, [None, None]) => (bounds, 0),
+        (None, [None, None]) => (bounds, usize::from(matches!(bounds, FieldBounds::Complement(_)))),
         (None, _) => (FieldBounds::Range(range), is_range_conjunct.into_iter().map(usize::from).sum()),
     };
     FieldAccess { bounds, satisfied_count, is_present }

@@ -1,30 +1,35 @@
 //! Chooses the key ranges that a selection reads.
 //!
-//! The choice depends only on the selection and the definitions, with fixed selectivity estimates, so it is
-//! deterministic and too cheap to cache. The ranges contain every matching document, and may contain others.
+//! The first choice depends only on the selection and the definitions, with fixed selectivity estimates, so it is too
+//! cheap to cache. If another index serves a condition or an order that it does not, a `trial` on the data decides.
+//! The ranges contain every matching document, and may contain others.
 
 mod constraint;
 mod ranges;
+mod trial;
 
 use constraint::{
     Constraint, Constraints, FieldBounds, FieldProperties, choose_field_access, collect_constraints,
     find_alternative_key,
 };
 use hearthdb_document::key_encoding::KeyBuffer;
-use hearthdb_document::{Filter, KeyField, Result, Scope, Selection};
+use hearthdb_document::{Comparison, Filter, KeyField, Predicate, Result, Scope, Selection, Value};
 pub(crate) use ranges::build_comparison_range;
 use smallvec::SmallVec;
+pub(crate) use trial::choose_plan;
 
 use crate::keyspace::KeyRange;
 use crate::metadata::{Collection, Index};
 
 /// Bounds the product of the `$in` lists of a compound index.
 const MAX_POINT_COMBINATIONS: usize = 1000;
+const MAX_ALTERNATIVE_COUNT: usize = 3;
 
 // The estimated fractions of a collection that conditions select.
 const UNIQUE_SELECTIVITY: f64 = 1e-6;
 const EQUALITY_SELECTIVITY: f64 = 0.01;
 const BOUND_SELECTIVITY: f64 = 0.3;
+const COMPLEMENT_SELECTIVITY: f64 = 0.9;
 // The cost of a document, relative to reading it in a collection scan.
 const FETCH_COST_FACTOR: f64 = 2.0;
 const SORT_COST_FACTOR: f64 = 3.0;
@@ -60,6 +65,13 @@ pub(crate) struct Plan {
     pub is_collection_scan: bool,
 }
 
+impl Plan {
+    #[inline]
+    pub fn get_range_bytes(&self) -> usize {
+        self.ranges.iter().map(|range| size_of::<KeyRange>() + range.get_key_bytes()).sum()
+    }
+}
+
 /// One way to read a selection from one index.
 struct Candidate<'a> {
     index: &'a Index<'a>,
@@ -68,16 +80,26 @@ struct Candidate<'a> {
     order: Order,
     is_reverse: bool,
     satisfied_count: usize,
+    /// Each range has at most one row.
+    is_unique_lookup: bool,
     cost: f64,
 }
 
+/// Returns the plan with the lowest estimated cost. Adds to `alternatives` those that may be faster on the actual data.
 pub(crate) fn plan_selection(
     collection: &Collection<'_>,
     selection: &Selection<'_>,
     hint: Hint<'_>,
     scope: &Scope<'_>,
+    alternatives: &mut Vec<Plan>,
 ) -> Result<Plan> {
     let conjuncts = selection.filter.get_conjuncts();
+    if let ([Filter::Field(b"_id", Predicate::Compare(Comparison::Equal, id))], Hint::None) = (conjuncts, hint)
+        && selection.sort.fields.is_empty()
+        && collection.collation.as_deref() == scope.collation
+    {
+        return plan_id_lookup(collection, *id, scope);
+    }
     let mut constraints = Constraints::new();
     scope.environment.charge_work(20 * conjuncts.len())?;
     collect_constraints(conjuncts, scope, &mut constraints);
@@ -94,19 +116,20 @@ pub(crate) fn plan_selection(
             return Ok(plan);
         }
     }
-    let mut plan = Plan {
-        ranges: KeyRanges::new(),
-        is_reverse: candidate.is_reverse,
-        order: candidate.order,
-        is_exact: candidate.satisfied_count == conjuncts.len(),
-        has_duplicates: candidate.has_duplicates(),
-        is_collection_scan: candidate.is_collection_scan(),
-    };
-    candidate.append_ranges(&mut plan.ranges, scope)?;
-    if !plan.is_reverse {
-        plan.ranges.reverse();
+    let plan = planner.build_plan(&candidate)?;
+    if matches!(hint, Hint::None) && !(plan.is_exact && plan.order == Order::Sorted) && !candidate.is_unique_lookup {
+        *alternatives = planner.plan_alternatives(&candidate, &constraints)?;
     }
     Ok(plan)
+}
+
+/// Returns what the comparison of candidates would, for the most frequent kind of filter.
+#[inline]
+fn plan_id_lookup(collection: &Collection<'_>, id: Value<'_>, scope: &Scope<'_>) -> Result<Plan> {
+    let mut key = KeyBuffer::from_slice(&collection.get_primary_index().prefix);
+    scope.append_key(&mut key, id, false)?;
+    let ranges = KeyRanges::from_buf([KeyRange { start: key, end: None }]);
+    Ok(Plan { ranges, is_exact: true, ..Plan::default() })
 }
 
 struct Planner<'a> {
@@ -124,6 +147,7 @@ impl<'a> Planner<'a> {
     fn get_field_properties(&self, index: &Index<'a>, position: usize) -> FieldProperties<'a> {
         FieldProperties {
             path: index.pattern.fields[position].path,
+            is_primary: index.is_primary,
             is_multikey: index.is_multikey_field(position),
             has_collation: index.collation.is_some(),
             has_query_collation: self.has_query_collation(index),
@@ -153,6 +177,43 @@ impl<'a> Planner<'a> {
         Ok(best)
     }
 
+    #[inline(always)]
+    fn build_plan(&self, candidate: &Candidate<'_>) -> Result<Plan> {
+        let mut plan = Plan {
+            ranges: KeyRanges::new(),
+            is_reverse: candidate.is_reverse,
+            order: candidate.order,
+            is_exact: candidate.satisfied_count == self.selection.filter.get_conjuncts().len(),
+            has_duplicates: candidate.has_duplicates(),
+            is_collection_scan: candidate.is_collection_scan(),
+        };
+        candidate.append_ranges(&mut plan.ranges, self.scope)?;
+        if !plan.is_reverse {
+            plan.ranges.reverse();
+        }
+        Ok(plan)
+    }
+
+    /// Plans the indexes that bound a field that `best` does not, or that can stop at the limit where `best` must sort.
+    fn plan_alternatives(&self, best: &Candidate<'a>, constraints: &'a [Constraint<'a>]) -> Result<Vec<Plan>> {
+        let mut candidates = Vec::new();
+        for index in self.collection.indexes.iter().filter(|index| index.id != best.index.id) {
+            let candidate = self.build_candidate(index, constraints)?;
+            let bounds_other_field =
+                candidate.iter_bounded_paths().any(|path| best.iter_bounded_paths().all(|other| other != path));
+            let avoids_sort = self.selection.limit != usize::MAX
+                && best.order == Order::Unsorted
+                && candidate.order != Order::Unsorted;
+            if (bounds_other_field || avoids_sort)
+                && self.contains_all_matches(index, &self.selection.filter, constraints)?
+            {
+                candidates.push(candidate);
+            }
+        }
+        candidates.sort_by(|left, right| left.cost.total_cmp(&right.cost));
+        candidates.iter().take(MAX_ALTERNATIVE_COUNT).map(|candidate| self.build_plan(candidate)).collect()
+    }
+
     /// Returns whether a sparse or partial index has entries for all documents that match `filter`.
     fn contains_all_matches(
         &self,
@@ -178,6 +239,7 @@ impl<'a> Planner<'a> {
             order: Order::Sorted,
             is_reverse: false,
             satisfied_count: 0,
+            is_unique_lookup: false,
             cost: 1.0,
         };
         let mut combination_count = 1;
@@ -202,12 +264,14 @@ impl<'a> Planner<'a> {
                     BOUND_SELECTIVITY * BOUND_SELECTIVITY
                 }
                 FieldBounds::Range(_) => BOUND_SELECTIVITY,
+                FieldBounds::Complement(_) => COMPLEMENT_SELECTIVITY,
             };
             candidate.bounds.push(access.bounds);
             candidate.satisfied_count += access.satisfied_count;
             let FieldBounds::Points(values) = access.bounds else { break };
             combination_count *= values.len();
             if index.is_unique && position + 1 == index.pattern.fields.len() {
+                candidate.is_unique_lookup = true;
                 candidate.cost = candidate.cost.min(combination_count as f64 * UNIQUE_SELECTIVITY);
             }
         }
@@ -258,6 +322,10 @@ impl<'a> Planner<'a> {
 impl Candidate<'_> {
     fn is_collection_scan(&self) -> bool {
         self.index.is_primary && self.bounds.is_empty()
+    }
+
+    fn iter_bounded_paths(&self) -> impl Iterator<Item = &[u8]> {
+        self.index.pattern.fields[..self.bounds.len()].iter().map(|field| field.path)
     }
 
     #[inline]

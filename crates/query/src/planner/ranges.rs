@@ -52,6 +52,22 @@ pub(super) fn append_ranges(
             keys.truncate(distinct_count);
             keys.into_iter().try_for_each(|key| append_ranges(ranges, key, (index, bounds), position + 1, scope))?;
         }
+        FieldBounds::Complement(values) => {
+            let mut keys = Vec::new();
+            for &value in values {
+                let key = encode_point(value)?;
+                scope.environment.retain_memory(2 * (size_of::<KeyRange>() + measure_heap_bytes(&key)))?;
+                keys.push(key);
+            }
+            let distinct_count = scope.environment.sort_distinct_keys(&mut keys)?;
+            let mut remainder = KeyRange::from_prefix(prefix);
+            for key in keys.into_iter().take(distinct_count) {
+                let mut next_start = key.clone();
+                advance_past_prefix(&mut next_start);
+                ranges.push(KeyRange { start: std::mem::replace(&mut remainder.start, next_start), end: Some(key) });
+            }
+            ranges.push(remainder);
+        }
         FieldBounds::Range(comparisons) => {
             let mut range: Option<KeyRange> = None;
             for (comparison, &value) in comparisons.into_iter().flatten() {

@@ -1,15 +1,14 @@
 //! Elections: a pre-vote round, then a vote round, both under the restart quorum rule.
 //!
-//! A candidate wins with a majority of recovered voters, or with all voters. A voter without data never campaigns and
-//! is never part of a majority. It only abstains, so that the unanimous vote of the others can complete, and only if
-//! the voters without entries are too few to have committed anything among themselves.
+//! A candidate wins with a quorum as `is_quorum` defines it. A voter without data never campaigns and is never part of
+//! a majority. It only abstains, so that the unanimous vote of the others can complete, and only if the voters without
+//! entries are too few to have committed anything among themselves.
 
 use super::quorum_override::OverridePermission;
 use super::{Group, Role};
 use crate::host::Host;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId};
-use hearthdb_protocol::probe::is_quorum;
 use hearthdb_protocol::replication::{LogPosition, MessageBody, ReplicaState, VoteReply, VoteRequest};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -31,6 +30,18 @@ impl Campaign {
     /// Returns the node's reply in this round or the one before it.
     pub fn find_recent_reply(&self, node: NodeId) -> Option<&VoteReply> {
         self.replies.get(&node).or(self.previous_replies.get(&node))
+    }
+
+    /// Returns the state in which `voter` counts toward this round's quorum, if it does.
+    ///
+    /// The vote of a replica that is not recovered counts only if the same incarnation answered the pre-vote, which
+    /// shows that it was running when the vote round began. `is_quorum` explains why that matters.
+    fn find_counted_state(&self, candidate: NodeId, voter: NodeId) -> Option<ReplicaState> {
+        let reply = self.replies.get(&voter).filter(|reply| reply.is_granted)?;
+        let is_known =
+            self.previous_replies.get(&voter).is_some_and(|previous| previous.incarnation == reply.incarnation);
+        (self.is_pre_vote || voter == candidate || reply.state == ReplicaState::Recovered || is_known)
+            .then_some(reply.state)
     }
 }
 
@@ -79,11 +90,17 @@ impl Group {
         host.timer_deadline = host.timer_deadline.min(self.campaign_time);
     }
 
-    /// Schedules a campaign in this voter's turn. The order depends on the shard, which spreads a failed node's groups.
+    /// Schedules a campaign in this voter's turn. The turns start with the successor that the leader has named, or else
+    /// with a voter that depends on the shard. Both spread a failed node's groups.
     pub(super) fn schedule_failover(&mut self, host: &mut Host, previous_leader: Option<NodeId>) {
         let candidates = self.entries.get_membership().voters.iter().filter(|&&node| Some(node) != previous_leader);
-        let position = candidates.clone().position(|&node| node == host.node);
-        let rank = position.map_or(0, |position| (position + self.shard.index as usize) % candidates.count());
+        let find_position = |node| candidates.clone().position(|&candidate| candidate == node);
+        let count = candidates.clone().count();
+        let offset = match self.preferred_successor.and_then(find_position) {
+            Some(first_position) => count - first_position,
+            None => self.shard.index as usize,
+        };
+        let rank = find_position(host.node).map_or(0, |position| (position + offset) % count);
         let stagger = host.config.campaign_stagger;
         let delay = stagger * rank as u32 + stagger / 8 + host.generate_jitter(stagger / 8);
         self.schedule_campaign(host, delay);
@@ -95,6 +112,8 @@ impl Group {
         delay + host.generate_jitter(delay)
     }
 
+    /// Starts one round. A pre-vote changes no term, so a replica that cannot win does not depose a working leader.
+    /// The requests wait for the sync of the new term, which this replica must not forget once others have seen it.
     fn start_campaign(&mut self, host: &mut Host, is_pre_vote: bool) {
         let timeout = if is_pre_vote {
             self.pre_vote_count = self.pre_vote_count.saturating_add(1);
@@ -174,6 +193,8 @@ impl Group {
         }
     }
 
+    /// Grants at most one vote per term, and only to a candidate whose log ends no earlier than this one. Every quorum
+    /// contains an intact replica of each committed entry, so the winner holds all of them.
     pub(super) fn handle_vote_request(&mut self, host: &mut Host, from: NodeId, term: u64, request: VoteRequest) {
         self.send_removal_if_excluded(host, from);
         if let Some(incarnation) = request.recovered_incarnation {
@@ -289,14 +310,17 @@ impl Group {
         if !reply.has_entries && self.commit_index > 0 { ReplicaState::Empty } else { reply.state }
     }
 
+    /// Returns how the current round is won, if it is.
     fn count_votes(&self, host: &Host) -> Option<Victory> {
         let Role::Candidate(campaign) = &self.role else { return None };
-        let voters = &self.entries.get_membership().voters;
+        let membership = self.entries.get_membership();
+        let voters = &membership.voters;
         let find_grant = |node: &NodeId| campaign.replies.get(node).filter(|reply| reply.is_granted);
         let grants = voters.iter().filter_map(find_grant);
-        let recovered_count = grants.clone().filter(|reply| reply.state == ReplicaState::Recovered).count();
-        let empty_count = grants.clone().filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
-        if is_quorum(voters.len(), grants.count(), recovered_count) && empty_count <= voters.len() / 2 {
+        let empty_count = grants.filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
+        if membership.has_quorum(|voter| campaign.find_counted_state(host.node, voter))
+            && empty_count <= voters.len() / 2
+        {
             // A learner campaigns only for an override, which is not needed if the voters have a quorum.
             return voters.contains(&host.node).then_some(Victory::Quorum);
         }

@@ -2,9 +2,11 @@
 //!
 //! # Invariants
 //! - `slots` describes every entry after `base`, and their frames never decrease.
-//! - `cache` holds a suffix of those entries that includes all that are not applied. The others are only on disk.
+//! - `cache` holds a suffix of those entries that includes all that are not applied. The others are only on disk,
+//!   except that an entry without data can be rebuilt from its slot and `memberships`.
 
 use crate::log::FrameNumber;
+use bytes::Bytes;
 use hearthdb_protocol::replication::{Entry, LogPosition, Membership, SnapshotMetadata};
 use std::collections::VecDeque;
 
@@ -99,6 +101,45 @@ impl EntryLog {
 
     pub fn get_cached_entry(&self, index: u64) -> Option<&Entry> {
         self.cache.get(index.checked_sub(self.get_first_cached_index())? as usize)
+    }
+
+    fn is_without_data(&self, index: u64) -> bool {
+        self.get_slot(index).is_some() && self.count_bytes(index - 1, index) == ENTRY_OVERHEAD_BYTES
+    }
+
+    pub fn is_in_memory(&self, index: u64) -> bool {
+        self.get_cached_entry(index).is_some() || self.is_without_data(index)
+    }
+
+    /// Returns the entry if `is_in_memory` holds for it.
+    pub fn copy_entry(&self, index: u64) -> Option<Entry> {
+        self.get_cached_entry(index).cloned().or_else(|| {
+            let term = self.get_term(index).filter(|_| self.is_without_data(index))?;
+            let membership = self.memberships.iter().find(|(entry_index, _)| *entry_index == index);
+            Some(Entry {
+                term,
+                data: Bytes::new(),
+                membership: membership.map(|(_, membership)| membership.clone().into()),
+            })
+        })
+    }
+
+    /// Returns the first frame after `previous_frame` with an entry from `first_index` on that is not in memory.
+    pub fn find_evicted_frame(&self, first_index: u64, previous_frame: FrameNumber) -> Option<FrameNumber> {
+        let first_index = first_index.max(self.find_last_index(previous_frame) + 1);
+        self.get_frame((first_index..self.get_first_cached_index()).find(|&index| !self.is_without_data(index))?)
+    }
+
+    /// Returns the last index after which at most `max_count` entries follow, none of them with data.
+    pub fn find_last_data_index(&self, max_count: usize) -> u64 {
+        let indexes = (self.get_base_index() + 1..=self.get_last_index()).rev().take(max_count);
+        self.get_last_index() - indexes.take_while(|&index| self.is_without_data(index)).count() as u64
+    }
+
+    /// Records that the entries after `previous_index` have been written again, in `frame`.
+    pub fn move_suffix(&mut self, previous_index: u64, frame: FrameNumber) {
+        let kept_count = (previous_index - self.get_base_index()) as usize;
+        self.slots.range_mut(kept_count..).for_each(|slot| slot.frame = frame);
     }
 
     /// Returns the membership in effect, which is the newest one whether or not it is committed.

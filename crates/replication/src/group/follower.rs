@@ -1,4 +1,9 @@
 //! A replica's handling of its leader's messages.
+//!
+//! # Invariants
+//! - Log matching: if two logs have an entry with the same index and term, they are equal up to that entry. A follower
+//!   keeps this by accepting entries only after the position that the leader names as their predecessor.
+//! - A committed entry is never truncated. A leader that demands it has lost data, and `handle_divergence` deals with it.
 
 use super::{Group, Role};
 use crate::ReplicationEvent;
@@ -32,6 +37,8 @@ impl Group {
         self.cancel_quorum_override();
     }
 
+    /// Appends the entries that this log lacks, and acknowledges them once they are synced. Entries that it already has
+    /// are skipped rather than replaced, because a delayed message must not truncate what a later one has added.
     pub(super) fn handle_append(&mut self, host: &mut Host, leader: NodeId, append: Append) {
         let backlog_bytes = self.entries.count_bytes(self.applied_index, self.commit_index);
         if backlog_bytes.max(host.log.get_pending_bytes()) > 2 * host.config.max_backlog_bytes {
@@ -51,6 +58,7 @@ impl Group {
                 self.append_entry(host, entry, append.commit_index);
             }
         }
+        // The entries after `index` have not been compared with the leader's, so its commit index says nothing about them.
         self.advance_follower_commit(host, append.commit_index.min(index));
         self.send_after_sync(host, leader, self.create_reply(AppendResult::Accepted { index }));
     }
@@ -110,6 +118,8 @@ impl Group {
         );
     }
 
+    /// A heartbeat may overtake appends, so it names the committed entry with its term instead of assuming that the
+    /// logs match. It also tells a recovering replica when its registration is committed.
     pub(super) fn handle_heartbeat(&mut self, host: &mut Host, leader: NodeId, heartbeat: Heartbeat) {
         let should_reply = heartbeat.is_reply_requested || self.state != ReplicaState::Recovered;
         if self.entries.contains_position(heartbeat.commit) {
@@ -118,7 +128,8 @@ impl Group {
         if self.state == ReplicaState::Recovering && heartbeat.recovered_incarnation == Some(self.incarnation) {
             self.state = ReplicaState::Recovered;
         }
-        self.replicated_index = heartbeat.replicated_index;
+        (self.replicated_index, self.missing_bytes) = (heartbeat.replicated_index, heartbeat.missing_bytes);
+        self.preferred_successor = heartbeat.preferred_successor;
         if should_reply {
             self.send_message(host, leader, self.create_reply(AppendResult::Unchanged));
         }

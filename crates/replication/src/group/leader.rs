@@ -7,11 +7,9 @@ use crate::host::Host;
 use crate::{LeaderError, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::{Instant, NodeId};
-use hearthdb_protocol::probe::is_quorum;
 use hearthdb_protocol::replication::{
-    AppendResult, Entry, FollowerReply, LogPosition, MessageBody, QuorumOverride, ReplicaState,
+    AppendResult, Entry, FollowerReply, LogPosition, Membership, MessageBody, QuorumOverride, ReplicaState, VoterStatus,
 };
-use smallvec::SmallVec;
 
 /// Failed snapshot transfers after which a leader that cannot commit without them lets another replica try.
 const MAX_BLOCKING_SNAPSHOT_FAILURES: u32 = 2;
@@ -33,6 +31,8 @@ impl Leadership {
 }
 
 impl Group {
+    /// Appends the term's first entry. Its commit also commits the earlier terms' entries, so only then does this leader
+    /// know the commit index and serve. If the leader is not registered yet, that entry registers it.
     pub(super) fn become_leader(&mut self, host: &mut Host, victory: Victory) {
         tracing::info!(shard = %self.shard, term = self.term, "elected leader");
         metrics::counter!("hearthdb_elections_won_total").increment(1);
@@ -40,11 +40,11 @@ impl Group {
         let others = self.entries.get_membership().iterate_nodes().filter(|&node| node != host.node);
         self.role = Role::Leader(Leadership {
             first_index: last_index + 1,
-            followers: others.map(|node| Progress::new(node, last_index)).collect(),
+            followers: others.map(|node| Progress::new(node, last_index, host.now)).collect(),
             removed_nodes: Vec::new(),
             quorum_deadline: host.now + host.config.election_timeout * 2,
         });
-        (self.pre_vote_count, self.vote_count) = (0, 0);
+        (self.pre_vote_count, self.vote_count, self.missing_bytes) = (0, 0, 0);
         self.cancel_quorum_override();
         let lost_nodes = if let Victory::Override { lost_nodes } = &victory { &lost_nodes[..] } else { &[] };
         let mut membership = self.exclude_nodes(lost_nodes);
@@ -55,6 +55,8 @@ impl Group {
                 membership.learners.retain(|learner| *learner != host.node);
                 membership.voters.push(host.node);
             }
+            // The survivors may be the very voters that were suspended.
+            membership.inactive_voters.clear();
             let surviving_term = self.entries.get_last_position().term;
             membership.overrides.push(QuorumOverride { term: self.term, surviving_term });
             self.append_membership(host, membership);
@@ -82,6 +84,16 @@ impl Group {
         self.get_followers().iter().find(|progress| progress.node == node)
     }
 
+    /// Returns the followers that could win an election now.
+    pub fn list_possible_successors<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = NodeId> + 'a {
+        let membership = self.entries.get_membership();
+        let nodes =
+            self.get_followers().iter().filter(|progress| progress.is_caught_up(host)).map(|progress| progress.node);
+        nodes.filter(|node| {
+            membership.voters.contains(node) && membership.get_voter_status(*node) == VoterStatus::Active
+        })
+    }
+
     pub fn append_proposal(&mut self, host: &mut Host, data: Bytes) -> u64 {
         self.schedule_send(host);
         self.append_entry(host, Entry { term: self.term, data, membership: None }, self.commit_index)
@@ -94,6 +106,7 @@ impl Group {
         let last_index = self.entries.get_last_index();
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.find_follower(from) else { return };
+        host.is_catch_up_requested |= progress.mode == Mode::CatchUp;
         progress.record_contact(host.now, &reply, last_index);
         match reply.result {
             AppendResult::Accepted { index } if index <= last_index => progress.record_acknowledgement(index),
@@ -104,6 +117,10 @@ impl Group {
         }
         self.register_follower(host, from);
         self.advance_leader_commit(host);
+        // The heartbeat timer starts a suspension. Its second step, and a resumption, follow without that delay.
+        if !self.entries.get_membership().inactive_voters.is_empty() {
+            self.advance_suspensions(host);
+        }
         self.schedule_send(host);
     }
 
@@ -112,6 +129,8 @@ impl Group {
         self.entries.get_base_index().max(self.unreadable_index)
     }
 
+    /// Looks further back for the point at which the logs agree, or requests a snapshot if that point is truncated.
+    /// One lost append causes a rejection of each later one in flight, and all but the first of those are ignored.
     fn handle_rejection(
         &mut self,
         host: &mut Host,
@@ -156,24 +175,29 @@ impl Group {
         }
     }
 
-    /// Commits the entries of this term that a majority of recovered voters hold, or that all voters hold.
+    /// Commits the entries up to the highest index that a quorum has synced.
+    ///
+    /// As in Raft, that entry must be of the leader's own term. An entry of an earlier term can be on a quorum and still
+    /// be overwritten by a candidate whose last entry has a later term, so it commits only along with a newer one.
     pub(super) fn advance_leader_commit(&mut self, host: &mut Host) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let membership = self.entries.get_membership();
-        let mut unanimous_index = u64::MAX;
-        let mut recovered_indexes = SmallVec::<[u64; 8]>::new();
-        for &voter in &membership.voters {
-            let progress = leadership.find_follower(voter);
-            let (index, state) =
-                progress.map_or((self.durable_index, self.state), |progress| (progress.match_index, progress.state));
-            unanimous_index = unanimous_index.min(index);
-            recovered_indexes.push(if state == ReplicaState::Recovered { index } else { 0 });
-        }
-        recovered_indexes.sort_unstable();
-        let index = recovered_indexes[(recovered_indexes.len() - 1) / 2].max(unanimous_index);
-        if index <= self.commit_index || index < leadership.first_index {
+        let own_match = (self.durable_index, self.state, 0);
+        let get_match = |voter| match leadership.followers.iter().find(|progress| progress.node == voter) {
+            Some(progress) => (progress.match_index, progress.state, progress.get_first_counted_index(membership)),
+            None => own_match,
+        };
+        let is_committed = |index: u64| {
+            membership.has_quorum(|voter| {
+                let (match_index, state, first_counted_index) = get_match(voter);
+                (first_counted_index..=match_index).contains(&index).then_some(state)
+            })
+        };
+        let min_index = leadership.first_index.max(self.commit_index + 1);
+        let match_indexes = membership.voters.iter().map(|&voter| get_match(voter).0);
+        let Some(index) = match_indexes.filter(|&index| index >= min_index && is_committed(index)).max() else {
             return;
-        }
+        };
         self.commit_index = index;
         if self.state != ReplicaState::Recovered {
             let registration = membership.find_registration(host.node);
@@ -197,19 +221,14 @@ impl Group {
         if node == host.node { Some(self.state) } else { self.get_follower(node)?.get_reachable_state(host) }
     }
 
-    pub(super) fn is_quorum_reachable(&self, host: &Host, voters: &[NodeId]) -> bool {
-        let states = voters.iter().filter_map(|&node| self.get_voter_state(host, node));
-        is_quorum(
-            voters.len(),
-            states.clone().count(),
-            states.filter(|&state| state == ReplicaState::Recovered).count(),
-        )
+    pub(super) fn is_quorum_reachable(&self, host: &Host, membership: &Membership) -> bool {
+        membership.has_quorum(|voter| self.get_voter_state(host, voter))
     }
 
     /// Runs once per heartbeat interval. A leader that cannot commit makes way for one that may.
     pub fn handle_heartbeat_timer(&mut self, host: &mut Host) {
         self.evict_entries(host);
-        let has_quorum = self.is_quorum_reachable(host, &self.entries.get_membership().voters);
+        let has_quorum = self.is_quorum_reachable(host, self.entries.get_membership());
         let Role::Leader(leadership) = &mut self.role else { return };
         if has_quorum {
             leadership.quorum_deadline = host.now + host.config.election_timeout;
@@ -231,6 +250,7 @@ impl Group {
             tracing::warn!(shard = %self.shard, "transferring leadership because snapshots that the quorum needs keep failing");
             return self.resign_leadership(host, Some(successor));
         }
+        self.advance_suspensions(host);
         self.send_heartbeats(host);
     }
 
@@ -254,6 +274,7 @@ impl Group {
             .map(|progress| progress.node)
     }
 
+    /// Resigns in favor of `target`, which must have been sent the whole log, or it could not win the election.
     pub fn transfer_leadership(&mut self, host: &mut Host, target: NodeId) -> Result<(), LeaderError> {
         if !matches!(self.role, Role::Leader(_)) {
             return Err(LeaderError::NotLeader);

@@ -7,7 +7,7 @@ use super::progress::Mode;
 use super::{EntryLog, Group};
 use crate::ReplicationEvent;
 use crate::host::Host;
-use crate::log::FrameNumber;
+use crate::log::{FrameNumber, Record};
 use crate::restore::StoredGroup;
 use hearthdb_base::NodeId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -16,6 +16,8 @@ use rand::Rng;
 use std::time::Duration;
 
 const CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+/// Enough for the elections, registrations and suspensions of a long outage.
+const MAX_REWRITTEN_ENTRY_COUNT: usize = 32;
 
 impl Group {
     /// Returns `None` if the log has no state record of the group.
@@ -153,10 +155,30 @@ impl Group {
         self.get_followers().iter().any(|progress| progress.mode != Mode::Pipeline && progress.is_reachable(host))
     }
 
+    /// Moves the unreplicated entries at the end of the log out of the frames up to `frame`, if they have no data.
+    /// Returns whether there were any.
+    ///
+    /// A failure appends such entries even to an idle group. If other groups' writes truncated them, the failed replica
+    /// would need a snapshot of data that has not changed. One frame holds all copies, so a crash keeps all or none.
+    fn rewrite_entries_without_data(&mut self, host: &mut Host, frame: FrameNumber) -> bool {
+        let previous_index = self.entries.find_last_data_index(MAX_REWRITTEN_ENTRY_COUNT).max(self.replicated_index);
+        if previous_index >= self.entries.find_last_index(frame) {
+            return false;
+        }
+        for index in previous_index + 1..=self.entries.get_last_index() {
+            let entry = self.entries.copy_entry(index).expect("an entry without data is in memory");
+            let commit_index = self.commit_index.min(index);
+            self.write_record(host, Record::Entry { shard: self.shard, index, commit_index, entry });
+        }
+        self.entries.move_suffix(previous_index, self.last_frame);
+        true
+    }
+
     /// Makes the group independent of the frames up to `frame`, whose entries a checkpoint covers.
     pub fn release_frames(&mut self, host: &mut Host, frame: FrameNumber) {
+        let is_rewritten = self.rewrite_entries_without_data(host, frame);
         let index = self.entries.find_last_index(frame);
-        if index > self.entries.get_base_index() || self.state_frame <= frame {
+        if is_rewritten || index > self.entries.get_base_index() || self.state_frame <= frame {
             self.entries.truncate_prefix(self.entries.get_metadata(index));
             self.write_state(host);
         }

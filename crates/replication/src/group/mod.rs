@@ -18,9 +18,10 @@ mod quorum_override;
 mod registration;
 mod sender;
 mod status;
+mod suspension;
 
 pub use entry_log::EntryLog;
-pub use sender::CatchUpState;
+pub use quorum_override::is_separated_by_override;
 
 use crate::host::Host;
 use crate::log::{FrameNumber, Record, StateRecord};
@@ -30,7 +31,6 @@ use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::{Entry, GroupMessage, Incarnation, LogPosition, MessageBody, ReplicaState};
 use leader::Leadership;
 use quorum_override::OverridePermission;
-use rand::Rng;
 use rustc_hash::FxHashMap;
 
 pub type Groups = FxHashMap<ShardId, Group>;
@@ -47,7 +47,7 @@ enum Role {
 
 pub struct Group {
     pub shard: ShardId,
-    term: u64,
+    pub term: u64,
     /// Whether this replica has voted in `term` or knows its leader. No vote is repeated, even to the same candidate.
     has_voted: bool,
     state: ReplicaState,
@@ -62,12 +62,16 @@ pub struct Group {
     checkpoint_index: u64,
     /// Every replica holds the entries up to here, as last reported by a leader.
     replicated_index: u64,
+    /// The committed bytes that this replica lacked at the leader's last heartbeat.
+    missing_bytes: u64,
     /// The entries up to here failed to be read from the disk.
     unreadable_index: u64,
     /// The frames of the newest record and of the newest state record. 0 if there is none.
     last_frame: FrameNumber,
     state_frame: FrameNumber,
     campaign_time: Instant,
+    /// The voter that campaigns first if the leader fails, as the leader has chosen it.
+    pub preferred_successor: Option<NodeId>,
     /// The rounds that this replica has started since it last knew a leader. They increase its timeouts.
     pre_vote_count: u32,
     vote_count: u32,
@@ -85,7 +89,7 @@ impl Group {
             term: 0,
             has_voted: false,
             state: ReplicaState::Empty,
-            incarnation: Incarnation(host.random.random()),
+            incarnation: host.incarnation,
             removal: None,
             role: Role::Follower { leader: None, contact_time: None },
             entries: EntryLog::default(),
@@ -94,10 +98,12 @@ impl Group {
             applied_index: 0,
             checkpoint_index: 0,
             replicated_index: 0,
+            missing_bytes: 0,
             unreadable_index: 0,
             last_frame: 0,
             state_frame: 0,
             campaign_time: host.now,
+            preferred_successor: None,
             pre_vote_count: 0,
             vote_count: 0,
             override_permission: None,
@@ -216,10 +222,24 @@ impl Group {
         }
     }
 
+    /// Frees the applied entries that every replica holds, and the oldest of the others beyond the group's limit.
     fn evict_entries(&mut self, host: &Host) {
-        let followers = self.get_followers().iter().filter(|progress| progress.is_reachable(host));
-        let replicated_index = followers.map(|progress| progress.match_index).min().unwrap_or(u64::MAX);
-        self.entries.evict_entries(self.applied_index, replicated_index, host.config.max_in_flight_bytes / 4);
+        self.update_replicated_index();
+        self.entries.evict_entries(self.applied_index, self.replicated_index, host.max_group_retained_bytes);
+    }
+
+    fn update_replicated_index(&mut self) {
+        if let Role::Leader(Leadership { followers, .. }) = &self.role {
+            self.replicated_index = followers
+                .iter()
+                .map(|progress| progress.estimate_match_index(self.replicated_index))
+                .fold(self.commit_index, u64::min);
+        }
+    }
+
+    /// Returns the bytes of applied entries in memory.
+    pub fn count_retained_bytes(&self) -> u64 {
+        self.entries.count_bytes(self.entries.get_first_cached_index() - 1, self.applied_index)
     }
 
     /// Adopts `term` if it is later than the current one.

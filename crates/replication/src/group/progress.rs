@@ -8,9 +8,10 @@ use hearthdb_protocol::replication::{FollowerReply, Incarnation, Membership, Rep
 pub(super) enum Mode {
     /// The end of the follower's log is unknown. One empty append per heartbeat looks for it.
     Search { is_sent: bool },
-    /// Entries are sent from memory without waiting for acknowledgements.
+    /// Entries are sent as they are proposed, without waiting for acknowledgements.
     Pipeline,
-    /// Entries are read from the disk and sent one batch at a time.
+    /// `CatchUpSender` sends the entries on the bulk channel. The two channels do not keep each other's order, so the
+    /// mode changes from and to `Pipeline` only while no entry is in flight.
     CatchUp,
     /// The store is sending a snapshot.
     Snapshot,
@@ -29,6 +30,8 @@ pub(super) struct Progress {
     pub next_index: u64,
     pub is_recovery_announced: bool,
     pub contact_time: Option<Instant>,
+    /// When any incarnation last replied as recovered, or else when this leader began to track the follower.
+    pub recovered_time: Instant,
     /// The heartbeats since `match_index` last advanced, while entries were in flight.
     pub stalled_heartbeat_count: u32,
     /// The snapshots requested since `match_index` last advanced.
@@ -37,7 +40,7 @@ pub(super) struct Progress {
 
 impl Progress {
     /// Assumes that the follower's log ends at `last_index`.
-    pub fn new(node: NodeId, last_index: u64) -> Self {
+    pub fn new(node: NodeId, last_index: u64, now: Instant) -> Self {
         Self {
             node,
             mode: Mode::Pipeline,
@@ -48,6 +51,7 @@ impl Progress {
             next_index: last_index + 1,
             is_recovery_announced: false,
             contact_time: None,
+            recovered_time: now,
             stalled_heartbeat_count: 0,
             snapshot_count: 0,
         }
@@ -65,6 +69,12 @@ impl Progress {
         self.mode == Mode::Pipeline && self.get_reachable_state(host) == Some(ReplicaState::Recovered)
     }
 
+    /// Returns how much of the log the follower probably holds. Until it has acknowledged anything to this leader, that
+    /// is `replicated_index`, which an earlier leader has reported. No commit may rely on this.
+    pub fn estimate_match_index(&self, replicated_index: u64) -> u64 {
+        if self.match_index == 0 { replicated_index } else { self.match_index }
+    }
+
     pub fn has_entries_in_flight(&self) -> bool {
         self.next_index - 1 > self.match_index
     }
@@ -73,6 +83,16 @@ impl Progress {
     pub fn find_registration_index(&self, membership: &Membership) -> Option<u64> {
         let registration = membership.find_registration(self.node)?;
         (Some(registration.incarnation) == self.incarnation).then_some(registration.position.index)
+    }
+
+    /// Returns the lowest index whose commit may rely on this follower. Unless it is recovered, that is its registration,
+    /// because the entries from there on were appended while `incarnation` was running. `is_quorum` explains why that matters.
+    pub fn get_first_counted_index(&self, membership: &Membership) -> u64 {
+        if self.state == ReplicaState::Recovered {
+            0
+        } else {
+            self.find_registration_index(membership).unwrap_or(u64::MAX)
+        }
     }
 
     /// Returns the incarnation if it has completed its recovery but has not reported that yet.
@@ -99,11 +119,14 @@ impl Progress {
     pub fn record_contact(&mut self, now: Instant, reply: &FollowerReply, last_index: u64) {
         if self.incarnation.is_some_and(|incarnation| incarnation != reply.incarnation) {
             let mode = if self.mode == Mode::Snapshot { Mode::Snapshot } else { Mode::Search { is_sent: false } };
-            *self = Self { mode, ..Self::new(self.node, last_index) };
+            *self = Self { mode, ..Self::new(self.node, last_index, self.recovered_time) };
         }
         self.incarnation = Some(reply.incarnation);
         self.state = self.state.max(reply.state);
         self.contact_time = Some(now);
+        if self.state == ReplicaState::Recovered {
+            self.recovered_time = now;
+        }
     }
 
     pub fn record_acknowledgement(&mut self, index: u64) {

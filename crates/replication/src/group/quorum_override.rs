@@ -27,7 +27,8 @@ pub(super) struct OverridePermission {
     pub expiry_time: Instant,
 }
 
-fn is_separated_by_override(earlier_term: u64, later_term: u64) -> bool {
+/// Returns whether a quorum override took place between two terms of one group.
+pub fn is_separated_by_override(earlier_term: u64, later_term: u64) -> bool {
     later_term >= earlier_term + MIN_TERM_JUMP / 2
 }
 

@@ -13,13 +13,18 @@
 use super::{Group, Role};
 use crate::host::Host;
 use hearthdb_base::NodeId;
-use hearthdb_protocol::replication::{Incarnation, LogPosition, Membership, MessageBody, Registration, ReplicaState};
+use hearthdb_protocol::replication::{
+    Incarnation, LogPosition, Membership, MessageBody, Registration, ReplicaState, VoterStatus,
+};
 
 impl Group {
     /// Makes `membership`, which becomes the next entry, register `incarnation`. Returns false if it already does.
     pub(super) fn add_registration(&self, membership: &mut Membership, node: NodeId, incarnation: Incarnation) -> bool {
         if membership.find_registration(node).is_some_and(|registration| registration.incarnation == incarnation) {
             return false;
+        }
+        if !membership.inactive_voters.is_empty() && membership.get_voter_status(node) == VoterStatus::Active {
+            metrics::counter!("hearthdb_recoveries_during_suspension_total").increment(1);
         }
         let position = LogPosition { term: self.term, index: self.entries.get_last_index() + 1 };
         membership.registrations.retain(|registration| registration.node != node);

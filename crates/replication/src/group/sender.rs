@@ -10,16 +10,20 @@ use crate::log::FrameNumber;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::{Append, Entry, GroupMessage, Heartbeat, MessageBody};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
 /// The heartbeats without an acknowledgement after which the leader checks for a lost message.
 const LOSS_CHECK_HEARTBEAT_COUNT: u32 = 2;
-/// The heartbeats after which an unacknowledged catch-up batch stops delaying the peer's other groups.
+/// The heartbeats after which unacknowledged catch-up batches stop occupying the peer's window.
 const CATCH_UP_TIMEOUT_HEARTBEAT_COUNT: u32 = 10;
 
-pub enum CatchUpState {
-    InFlight,
-    /// The next entry to send is in this frame.
-    Waiting(FrameNumber),
+/// A follower in `Mode::CatchUp`.
+pub struct CatchUpLag {
+    pub node: NodeId,
+    pub in_flight_bytes: u64,
+    pub unsent_bytes: u64,
+    /// The entry to send next. `None` while the follower must first acknowledge those in flight.
+    pub next_index: Option<u64>,
 }
 
 /// The part of a leader's state that its messages are built from.
@@ -29,6 +33,7 @@ struct Sender<'a> {
     commit_index: u64,
     replicated_index: u64,
     min_previous_index: u64,
+    preferred_successor: Option<NodeId>,
     entries: &'a EntryLog,
 }
 
@@ -45,7 +50,12 @@ impl Sender<'_> {
         let body = MessageBody::Heartbeat(Heartbeat {
             commit: self.entries.get_position(self.commit_index),
             replicated_index: self.replicated_index,
+            missing_bytes: match progress.match_index {
+                0 => 0,
+                match_index => self.entries.count_bytes(match_index, self.commit_index),
+            },
             recovered_incarnation: progress.get_recovered_incarnation(self.entries.get_membership(), self.commit_index),
+            preferred_successor: self.preferred_successor,
             is_reply_requested: progress
                 .contact_time
                 .is_none_or(|time| host.now - time > host.config.election_timeout / 2),
@@ -70,11 +80,11 @@ impl Sender<'_> {
                 progress.mode = Mode::Search { is_sent: true };
                 self.send_append(host, progress, SmallVec::new());
             }
-            Mode::Pipeline if progress.next_index < self.entries.get_first_cached_index() => {
+            Mode::Pipeline if !self.needs_catch_up(host, progress) => self.fill_window(host, progress),
+            Mode::Pipeline if !progress.has_entries_in_flight() => {
                 progress.mode = Mode::CatchUp;
                 host.is_catch_up_requested = true;
             }
-            Mode::Pipeline => self.fill_window(host, progress),
             _ => {}
         }
         if !progress.is_recovery_announced
@@ -83,6 +93,50 @@ impl Sender<'_> {
             progress.is_recovery_announced = true;
             self.send_heartbeat(host, progress);
         }
+    }
+
+    /// Returns whether the follower's backlog would delay other groups' commits on the interactive channel. Entries that
+    /// are not committed do not count, because their commit may be waiting for this follower.
+    fn needs_catch_up(&self, host: &Host, progress: &Progress) -> bool {
+        progress.next_index < self.entries.get_first_cached_index()
+            || (progress.next_index <= self.commit_index
+                && self.entries.count_bytes(progress.next_index - 1, self.commit_index)
+                    > host.config.max_append_bytes as u64)
+    }
+
+    fn get_catch_up_lag(&self, host: &Host, progress: &Progress) -> Option<CatchUpLag> {
+        if progress.mode != Mode::CatchUp || progress.next_index <= self.min_previous_index {
+            return None;
+        }
+        // Under load there are always new entries. Holding the last ones back lets the window drain, which ends the mode.
+        let is_draining = progress.has_entries_in_flight() && !self.needs_catch_up(host, progress);
+        let last_index = self.entries.get_last_index();
+        Some(CatchUpLag {
+            node: progress.node,
+            in_flight_bytes: self.count_in_flight_bytes(progress),
+            unsent_bytes: self.entries.count_bytes(progress.next_index - 1, last_index),
+            next_index: (!is_draining && progress.next_index <= last_index).then_some(progress.next_index),
+        })
+    }
+
+    /// Sends the next entries that `get_entry` has, up to `max_append_bytes`. Returns their size, if there were any.
+    fn send_batch(
+        &self,
+        host: &mut Host,
+        progress: &mut Progress,
+        get_entry: impl Fn(u64) -> Option<Entry>,
+    ) -> Option<u64> {
+        let (previous_index, mut batch) = (progress.next_index - 1, SmallVec::new());
+        for index in progress.next_index..=self.entries.get_last_index() {
+            let has_room = batch.is_empty()
+                || self.entries.count_bytes(previous_index, index) <= host.config.max_append_bytes as u64;
+            let Some(entry) = has_room.then(|| get_entry(index)).flatten() else { break };
+            batch.push(entry);
+        }
+        (!batch.is_empty()).then(|| {
+            self.send_append(host, progress, batch);
+            self.entries.count_bytes(previous_index, progress.next_index - 1)
+        })
     }
 
     fn count_in_flight_bytes(&self, progress: &Progress) -> u64 {
@@ -103,15 +157,7 @@ impl Sender<'_> {
         while progress.next_index <= self.entries.get_last_index()
             && self.count_in_flight_bytes(progress) < host.config.max_in_flight_bytes
         {
-            let (mut batch, mut batch_bytes) = (SmallVec::new(), 0);
-            while let Some(entry) = self.entries.get_cached_entry(progress.next_index + batch.len() as u64) {
-                batch_bytes += entry.data.len();
-                if batch_bytes > host.config.max_append_bytes && !batch.is_empty() {
-                    break;
-                }
-                batch.push(entry.clone());
-            }
-            self.send_append(host, progress, batch);
+            self.send_batch(host, progress, |index| self.entries.copy_entry(index)).expect("the next entry is cached");
         }
     }
 
@@ -135,15 +181,22 @@ impl Sender<'_> {
 }
 
 impl Group {
-    fn split_sender(&mut self) -> (Sender<'_>, &mut [Progress]) {
-        let sender = Sender {
-            shard: self.shard,
-            term: self.term,
-            commit_index: self.commit_index,
-            replicated_index: self.replicated_index,
+    fn get_sender(&self) -> Sender<'_> {
+        let Self { shard, term, commit_index, replicated_index, preferred_successor, ref entries, .. } = *self;
+        Sender {
+            shard,
+            term,
+            commit_index,
+            replicated_index,
             min_previous_index: self.get_min_previous_index(),
-            entries: &self.entries,
-        };
+            preferred_successor,
+            entries,
+        }
+    }
+
+    /// Like `get_sender`, but borrows only `entries`.
+    fn split_sender(&mut self) -> (Sender<'_>, &mut [Progress]) {
+        let sender = Sender { entries: &self.entries, ..self.get_sender() };
         match &mut self.role {
             Role::Leader(leadership) => (sender, &mut leadership.followers),
             _ => (sender, &mut []),
@@ -163,8 +216,7 @@ impl Group {
     }
 
     pub(super) fn send_heartbeats(&mut self, host: &mut Host) {
-        self.replicated_index =
-            self.get_followers().iter().map(|progress| progress.match_index).fold(self.commit_index, u64::min);
+        self.update_replicated_index();
         let (sender, followers) = self.split_sender();
         for progress in followers {
             sender.check_for_loss(host, progress);
@@ -174,37 +226,31 @@ impl Group {
         }
     }
 
-    /// Returns the followers that receive entries from the disk.
-    pub fn list_catch_ups(&self) -> impl Iterator<Item = (NodeId, CatchUpState)> + '_ {
-        let followers = self.get_followers().iter().filter(|progress| progress.mode == Mode::CatchUp);
-        followers.filter(|progress| progress.next_index > self.get_min_previous_index()).filter_map(|progress| {
-            if progress.has_entries_in_flight() {
-                return Some((progress.node, CatchUpState::InFlight));
-            }
-            Some((progress.node, CatchUpState::Waiting(self.entries.get_frame(progress.next_index)?)))
-        })
+    pub fn list_catch_ups<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = CatchUpLag> + 'a {
+        self.get_followers().iter().filter_map(|progress| self.get_sender().get_catch_up_lag(host, progress))
     }
 
-    /// Sends `node` those of `stored_entries` that continue its log. They are in disk order, each with its index, and
-    /// may include entries that were replaced later.
-    pub fn send_catch_up(&mut self, host: &mut Host, node: NodeId, stored_entries: Vec<(u64, Entry)>) {
+    /// Sends `node` its next batch from `stored_entries`, or from memory if that is empty. Returns the batch's size.
+    pub fn send_catch_up_batch(
+        &mut self,
+        host: &mut Host,
+        node: NodeId,
+        stored_entries: &BTreeMap<u64, Entry>,
+    ) -> Option<u64> {
         let (sender, followers) = self.split_sender();
-        let Some(progress) = followers.iter_mut().find(|progress| progress.node == node) else { return };
-        if progress.mode != Mode::CatchUp
-            || progress.has_entries_in_flight()
-            || progress.next_index <= sender.min_previous_index
-        {
-            return;
-        }
-        let mut batch = SmallVec::new();
-        for (index, entry) in stored_entries {
-            if index == progress.next_index + batch.len() as u64 && sender.entries.get_term(index) == Some(entry.term) {
-                batch.push(entry);
-            }
-        }
-        if !batch.is_empty() {
-            sender.send_append(host, progress, batch);
-        }
+        let progress = followers.iter_mut().find(|progress| progress.node == node)?;
+        sender.get_catch_up_lag(host, progress)?.next_index?;
+        let last_index = stored_entries.last_key_value().map_or(u64::MAX, |(index, _)| *index);
+        let get_entry = |index| stored_entries.get(&index).cloned().or_else(|| sender.entries.copy_entry(index));
+        let sent_bytes =
+            sender.send_batch(host, progress, |index| (index <= last_index).then(|| get_entry(index))?)?;
+        metrics::counter!("hearthdb_catch_up_sent_bytes_total").increment(sent_bytes);
+        Some(sent_bytes)
+    }
+
+    /// Makes followers that need an applied entry up to `index` get a snapshot instead.
+    pub fn mark_entries_unavailable(&mut self, index: u64) {
+        self.unreadable_index = self.unreadable_index.max(index.min(self.applied_index));
     }
 
     /// Makes followers that need an evicted entry up to `frame` get a snapshot instead.

@@ -58,18 +58,32 @@ pub struct StateRecord {
     pub last_index: u64,
 }
 
-/// Zero-initialized bytes whose address is valid for direct I/O.
+/// Bytes whose address is valid for direct I/O.
+#[derive(Default)]
 pub struct AlignedBuffer {
     storage: Vec<u8>,
     range: Range<usize>,
 }
 
 impl AlignedBuffer {
+    /// The bytes are zero.
     pub fn new(length: usize) -> Self {
         let storage = vec![0_u8; length + DIRECT_IO_ALIGNMENT];
         let address = storage.as_ptr().addr();
         let start = address.next_multiple_of(DIRECT_IO_ALIGNMENT) - address;
         Self { storage, range: start..start + length }
+    }
+
+    /// Leaves the contents unspecified.
+    fn set_length(&mut self, length: usize) {
+        if self.range.start + length > self.storage.len() {
+            *self = Self::new(length + length / 4);
+        }
+        self.range.end = self.range.start + length;
+    }
+
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.storage.len()
     }
 }
 
@@ -87,10 +101,13 @@ impl DerefMut for AlignedBuffer {
     }
 }
 
-pub fn encode_frame(salt: u64, number: FrameNumber, records: &[Record]) -> AlignedBuffer {
+/// Replaces the contents of `buffer`.
+pub fn encode_frame(salt: u64, number: FrameNumber, records: &[Record], buffer: &mut AlignedBuffer) {
     let payload_bytes = postcard::serialize_with_flavor(records, postcard::ser_flavors::Size::default())
         .expect("records are serializable");
-    let mut buffer = AlignedBuffer::new((HEADER_BYTES + payload_bytes).next_multiple_of(DIRECT_IO_ALIGNMENT));
+    buffer.set_length((HEADER_BYTES + payload_bytes).next_multiple_of(DIRECT_IO_ALIGNMENT));
+    // An earlier frame's data must not reach the file again, where it would outlive its erasure.
+    buffer[HEADER_BYTES + payload_bytes..].fill(0);
     let (header, payload) = buffer.split_at_mut(HEADER_BYTES);
     let payload = postcard::to_slice(records, payload).expect("the buffer holds the measured size");
     let (checked_header, mut header_checksum) = header.split_at_mut(CHECKED_HEADER_BYTES);
@@ -101,7 +118,6 @@ pub fn encode_frame(salt: u64, number: FrameNumber, records: &[Record]) -> Align
     fields.put_u64_le(number);
     fields.put_u64_le(payload_bytes as u64);
     header_checksum.put_u32_le(crc32c::crc32c(checked_header));
-    buffer
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -136,5 +152,23 @@ impl FrameHeader {
         }
         let records = postcard::from_bytes(payload).ok()?;
         Some((records, (HEADER_BYTES + payload.len()).next_multiple_of(DIRECT_IO_ALIGNMENT)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encode_the_same_bytes_into_a_used_buffer() {
+        let mut used_buffer = AlignedBuffer::default();
+        for data_bytes in [5000, 10, 20_000, 4500] {
+            let entry = Entry { term: 1, data: vec![7; data_bytes].into(), membership: None };
+            let records = [Record::Entry { shard: ShardId::CATALOG, index: 1, commit_index: 0, entry }];
+            let mut new_buffer = AlignedBuffer::default();
+            [&mut used_buffer, &mut new_buffer].into_iter().for_each(|buffer| encode_frame(3, 4, &records, buffer));
+            assert_eq!(*used_buffer, *new_buffer);
+            assert_eq!(used_buffer.as_ptr().addr() % DIRECT_IO_ALIGNMENT, 0);
+        }
     }
 }

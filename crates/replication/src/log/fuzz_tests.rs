@@ -1,4 +1,4 @@
-use super::format::{FrameHeader, Record, StateRecord, encode_frame};
+use super::format::{AlignedBuffer, FrameHeader, Record, StateRecord, encode_frame};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::replication::{Entry, Membership, SnapshotMetadata};
 
@@ -11,10 +11,12 @@ fn fuzz_log_frames() {
     let entry = Entry { term: 1, data: "batch".into(), membership: Some(membership.clone().into()) };
     let base = SnapshotMetadata { position: membership.position, membership };
     let state = StateRecord { shard, term: 1, has_voted: true, has_data: true, removal: None, base, last_index: 3 };
-    let frame = encode_frame(
+    let mut frame = AlignedBuffer::default();
+    encode_frame(
         SALT,
         1,
         &[Record::Entry { shard, index: 3, commit_index: 2, entry }, Record::State(state.into())],
+        &mut frame,
     );
     let unpadded_length = 36 + u64::from_le_bytes(frame[24..32].try_into().unwrap()) as usize;
     hearthdb_fuzz::run_target([&frame[..unpadded_length]], |input| {

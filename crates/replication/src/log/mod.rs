@@ -18,6 +18,7 @@ pub use replay::{ReplayedLog, replay_log};
 pub use segment::LogDirectory;
 
 use crate::ReplicationConfig;
+use format::AlignedBuffer;
 use hearthdb_base::file_system::is_disk_full_error;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::worker::Context;
@@ -36,6 +37,9 @@ const FULL_PACING_BYTES_PER_SECOND: f64 = 16e6;
 const RATE_WINDOW_SECONDS: f64 = 0.05;
 /// The most that one frame adds to the average, so that a single client's large writes do not count as concurrency.
 const MAX_RATE_SAMPLE_BYTES: u64 = 64 << 10;
+const MAX_REUSED_BUFFER_BYTES: usize = 2 << 20;
+/// Reading across unneeded frames up to this size costs less than a second request to the disk.
+const MAX_READ_GAP_BYTES: u64 = 16 << 10;
 
 struct Segment {
     file: SegmentFile,
@@ -84,7 +88,8 @@ enum WriteState {
     Failed(Vec<Record>),
 }
 
-type WriteResult = Result<u64, (io::Error, Vec<Record>)>;
+/// The frame, or the error and the frame's records.
+type WriteResult = Result<AlignedBuffer, (io::Error, Vec<Record>)>;
 
 pub struct SharedLog {
     /// Never empty. The last segment receives the writes.
@@ -103,16 +108,18 @@ pub struct SharedLog {
     /// A read up to this frame has failed, so it should be truncated soon.
     damaged_frame: FrameNumber,
     write_state: WriteState,
+    /// Reused, because allocating and zeroing one for each write took a fifth of a log job's CPU time.
+    frame_buffer: AlignedBuffer,
     write_start_time: Instant,
     next_write_time: Instant,
     bytes_per_second: f64,
-    written_bytes: u64,
     failure_count: u32,
     is_disk_full: bool,
     failure: Option<String>,
     sync_counter: metrics::Counter,
     sync_time_counter: metrics::Counter,
     byte_counter: metrics::Counter,
+    read_byte_counter: metrics::Counter,
 }
 
 impl SharedLog {
@@ -150,16 +157,17 @@ impl SharedLog {
             durable_frame: active.get_end_frame() - 1,
             damaged_frame: 0,
             write_state: WriteState::Idle,
+            frame_buffer: AlignedBuffer::default(),
             write_start_time: Instant::default(),
             next_write_time: Instant::default(),
             bytes_per_second: 0.0,
-            written_bytes: 0,
             failure_count: 0,
             is_disk_full: false,
             failure: None,
             sync_counter: metrics::counter!("hearthdb_log_syncs_total"),
             sync_time_counter: metrics::counter!("hearthdb_log_sync_microseconds_total"),
             byte_counter: metrics::counter!("hearthdb_log_written_bytes_total"),
+            read_byte_counter: metrics::counter!("hearthdb_log_read_bytes_total"),
             segments,
         })
     }
@@ -189,8 +197,9 @@ impl SharedLog {
         (self.bytes_per_second / FULL_PACING_BYTES_PER_SECOND).min(1.0)
     }
 
-    pub fn get_written_bytes(&self) -> u64 {
-        self.written_bytes
+    /// Returns the least time between the starts of two writes.
+    pub fn get_write_interval(&self, config: &ReplicationConfig) -> Duration {
+        config.max_sync_interval.mul_f64(self.get_load())
     }
 
     pub fn get_next_write_time(&self) -> Instant {
@@ -209,7 +218,7 @@ impl SharedLog {
         matches!(self.write_state, WriteState::Running(_))
     }
 
-    pub fn is_write_due(&self, now: Instant) -> bool {
+    fn is_write_due(&self, now: Instant) -> bool {
         !self.is_write_running() && now >= self.next_write_time
     }
 
@@ -274,7 +283,7 @@ impl SharedLog {
         let decay = (-(now - self.write_start_time).as_secs_f64() / RATE_WINDOW_SECONDS).max(-1.0) + 1.0;
         let sample_bytes = self.pending_bytes.min(MAX_RATE_SAMPLE_BYTES);
         self.bytes_per_second = self.bytes_per_second * decay + sample_bytes as f64 / RATE_WINDOW_SECONDS;
-        self.next_write_time = now + config.max_sync_interval.mul_f64(self.get_load());
+        self.next_write_time = now + self.get_write_interval(config);
         self.write_start_time = now;
 
         self.pending_frame += 1;
@@ -286,8 +295,10 @@ impl SharedLog {
     fn start_write(&mut self, context: &mut dyn Context, records: Vec<Record>) {
         let active = self.get_active_segment();
         let (file, offset, frame) = (active.file.clone(), active.get_used_bytes(), active.get_end_frame());
-        let write_frame =
-            move || -> WriteResult { file.write_frame(offset, frame, &records).map_err(|error| (error, records)) };
+        let mut buffer = std::mem::take(&mut self.frame_buffer);
+        let write_frame = move || -> WriteResult {
+            file.write_frame(offset, frame, &records, &mut buffer).map(|()| buffer).map_err(|error| (error, records))
+        };
         self.write_state = WriteState::Running(context.spawn_job(Job::new(JobClass::Log, write_frame)));
     }
 
@@ -296,7 +307,14 @@ impl SharedLog {
             return self.pool.handle_job(context, now, output);
         }
         match *output.downcast::<WriteResult>().expect("the output of a log write") {
-            Ok(frame_bytes) => self.finish_write(now, frame_bytes),
+            Ok(frame) => {
+                self.finish_write(now, frame.len() as u64);
+                if frame.get_capacity_bytes() <= MAX_REUSED_BUFFER_BYTES {
+                    self.frame_buffer = frame;
+                } else {
+                    hearthdb_base::drop_in_background(frame);
+                }
+            }
             Err((error, records)) => {
                 if !self.is_disk_full {
                     tracing::error!(%error, frame = self.durable_frame + 1, "log write failed");
@@ -319,7 +337,6 @@ impl SharedLog {
         active.frame_ends.push(end_offset);
         active.file.capacity_bytes = active.file.capacity_bytes.max(end_offset);
         self.durable_frame += 1;
-        self.written_bytes += frame_bytes;
         self.write_state = WriteState::Idle;
         self.failure_count = 0;
         self.is_disk_full = false;
@@ -331,15 +348,44 @@ impl SharedLog {
         self.byte_counter.increment(frame_bytes);
     }
 
-    /// Returns a job that reads durable frames from `first_frame` on, and the last of them. It reads at least one
-    /// frame, and otherwise at most `max_bytes`. The job's output is an `io::Result<Vec<Record>>`.
-    pub fn create_read_job(&self, first_frame: FrameNumber, max_bytes: u64) -> (Job, FrameNumber) {
-        let segment = &self.segments[self.segments.partition_point(|segment| segment.get_end_frame() <= first_frame)];
-        let start = segment.get_frame_offset(first_frame);
-        let frame_count = segment.frame_ends.partition_point(|&end| end <= start + max_bytes);
-        let end_frame = (segment.first_frame + frame_count as u64).max(first_frame + 1);
-        let (file, end) = (segment.file.clone(), segment.get_frame_offset(end_frame));
-        (Job::new(JobClass::Read, move || file.read_records(start..end)), end_frame - 1)
+    /// Returns a job that reads durable frames of one segment, and the last of them. `find_frame` returns the first
+    /// frame to read after a given one, and must have one after frame 0. The job reads at least that frame, and otherwise
+    /// at most `max_bytes`. Its output is an `io::Result<Vec<Record>>`.
+    pub fn create_read_job(
+        &self,
+        max_bytes: u64,
+        find_frame: impl Fn(FrameNumber) -> Option<FrameNumber>,
+    ) -> (Job, FrameNumber) {
+        let mut frame = find_frame(0).expect("there is a frame to read");
+        let segment = &self.segments[self.segments.partition_point(|segment| segment.get_end_frame() <= frame)];
+        let get_range = |frame| segment.get_frame_offset(frame)..segment.get_frame_offset(frame + 1);
+        let (mut ranges, mut range) = (Vec::new(), get_range(frame));
+        let mut read_bytes = range.end - range.start;
+        while let Some(next_frame) = find_frame(frame).filter(|&next_frame| next_frame < segment.get_end_frame()) {
+            let next_range = get_range(next_frame);
+            let is_merged = next_range.start - range.end <= MAX_READ_GAP_BYTES;
+            read_bytes += next_range.end - if is_merged { range.end } else { next_range.start };
+            if read_bytes > max_bytes {
+                break;
+            }
+            if is_merged {
+                range.end = next_range.end;
+            } else {
+                ranges.push(std::mem::replace(&mut range, next_range));
+            }
+            frame = next_frame;
+        }
+        ranges.push(range);
+        let (file, byte_counter) = (segment.file.clone(), self.read_byte_counter.clone());
+        let read_ranges = move || -> io::Result<Vec<Record>> {
+            let mut records = Vec::new();
+            for range in ranges {
+                byte_counter.increment(range.end - range.start);
+                records.extend(file.read_records(range)?);
+            }
+            Ok(records)
+        };
+        (Job::new(JobClass::Read, read_ranges), frame)
     }
 
     pub fn mark_damaged(&mut self, frame: FrameNumber) {

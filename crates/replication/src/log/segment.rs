@@ -31,14 +31,20 @@ pub struct SegmentFile {
 }
 
 impl SegmentFile {
-    /// Writes and syncs one frame, and returns its length.
-    pub fn write_frame(&self, offset: u64, number: FrameNumber, records: &[Record]) -> io::Result<u64> {
-        let frame = encode_frame(self.name.salt, number, records);
-        self.file.write_all_at(&frame, offset)?;
+    /// Writes and syncs one frame, which `buffer` holds afterwards.
+    pub fn write_frame(
+        &self,
+        offset: u64,
+        number: FrameNumber,
+        records: &[Record],
+        buffer: &mut AlignedBuffer,
+    ) -> io::Result<()> {
+        encode_frame(self.name.salt, number, records, buffer);
+        self.file.write_all_at(buffer, offset)?;
         if !is_planted(PlantedBug::NoFsync) {
             self.file.sync_data()?;
         }
-        Ok(frame.len() as u64)
+        Ok(())
     }
 
     /// Durably overwrites the file from `start` on. A hole would make later syncs wait for the file system's journal.

@@ -37,6 +37,7 @@ pub fn create_small_config() -> ReplicationConfig {
         max_segment_bytes: 64 << 10,
         checkpoint_log_bytes: 128 << 10,
         max_retained_log_bytes: 512 << 10,
+        max_retained_memory_bytes: 8 << 10,
         ..ReplicationConfig::for_region("log/0".to_owned())
     }
 }

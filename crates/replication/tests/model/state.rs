@@ -9,12 +9,13 @@
 //! that was appended after its start, which allows more than the implementation does.
 
 use crate::{Model, Mutation};
+use hearthdb_protocol::replication::{Agreement, VoterStatus, is_quorum};
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
 pub const MAX_NODES: usize = 7;
 pub const MAX_CAMPAIGNS: usize = 4;
-pub const MAX_ENTRIES: usize = 5;
+pub const MAX_ENTRIES: usize = 6;
 
 /// The first `length` entries of the log of the campaign that appended the last of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,11 +48,18 @@ pub struct Node {
     pub votes: [u8; MAX_CAMPAIGNS],
     pub acknowledged_lengths: [u8; MAX_CAMPAIGNS],
     pub recovered_acknowledged_lengths: [u8; MAX_CAMPAIGNS],
+    /// Per campaign: bit `n` is set if the node's acknowledgement counts toward a unanimous commit of `n` entries.
+    pub counted_bits: [u8; MAX_CAMPAIGNS],
+    /// The number of campaigns when this incarnation started.
+    pub start_campaign_count: u8,
     /// The length of each campaign's log when this incarnation started.
     pub start_lengths: [u8; MAX_CAMPAIGNS],
     /// Per campaign: bit `n` is set if the node is a voter after `n` entries. Storing memberships with the nodes makes
     /// states that differ only in the nodes' names equal after sorting.
     pub voter_bits: [u8; MAX_CAMPAIGNS],
+    /// Per campaign: bit `n` is set if the voter is excluded or suspended after `n` entries.
+    pub inactive_bits: [u8; MAX_CAMPAIGNS],
+    pub suspended_bits: [u8; MAX_CAMPAIGNS],
     /// Per campaign: bit `n` is set if this incarnation is the node's registered one after `n` entries.
     pub registered_bits: [u8; MAX_CAMPAIGNS],
 }
@@ -59,6 +67,25 @@ pub struct Node {
 impl Node {
     pub fn is_voter(&self, campaign: usize, length: u8) -> bool {
         self.voter_bits[campaign] >> length & 1 == 1
+    }
+
+    pub fn get_status(&self, campaign: usize, length: u8) -> VoterStatus {
+        match [self.inactive_bits, self.suspended_bits].map(|bits| bits[campaign] >> length & 1) {
+            [0, _] => VoterStatus::Active,
+            [_, 0] => VoterStatus::Excluded,
+            _ => VoterStatus::Suspended,
+        }
+    }
+
+    pub fn set_status(&mut self, campaign: usize, length: u8, status: VoterStatus) {
+        let set_bit = |bits: &mut u8, is_set: bool| *bits = *bits & !(1 << length) | u8::from(is_set) << length;
+        set_bit(&mut self.inactive_bits[campaign], status != VoterStatus::Active);
+        set_bit(&mut self.suspended_bits[campaign], status == VoterStatus::Suspended);
+    }
+
+    /// Returns everything that the log's memberships say about the node.
+    pub fn get_membership_bits(&mut self) -> [&mut [u8; MAX_CAMPAIGNS]; 4] {
+        [&mut self.voter_bits, &mut self.inactive_bits, &mut self.suspended_bits, &mut self.registered_bits]
     }
 
     pub fn is_registered(&self, campaign: usize, length: u8) -> bool {
@@ -104,6 +131,10 @@ impl State {
     pub fn new(model: &Model) -> Self {
         let mut nodes = [Node { disk: INITIAL_DISK, ..Node::default() }; MAX_NODES];
         nodes[..model.initial_voter_count].iter_mut().for_each(|node| node.voter_bits[0] = 1);
+        for node in nodes[..model.initial_voter_count].iter_mut().rev().take(model.initial_suspended_count.unwrap_or(0))
+        {
+            node.set_status(0, 0, VoterStatus::Suspended);
+        }
         nodes[0].campaign = Some(0);
         let mut campaigns = [Campaign::default(); MAX_CAMPAIGNS];
         campaigns[0] = Campaign { term: 1, is_elected: true, commit_index: Some(0), ..Campaign::default() };
@@ -155,13 +186,19 @@ impl State {
 
     /// Applies the quorum rule to the campaign's newest membership. `get_answer` returns whether a node agrees, and
     /// whether it did so while recovered.
-    pub fn has_quorum(&self, campaign: usize, get_answer: impl Fn(&Node) -> (bool, bool)) -> bool {
-        let is_voter = |node: &Node| node.is_voter(campaign, self.campaigns[campaign].length);
-        hearthdb_protocol::probe::is_quorum(
-            self.count_names(is_voter),
-            self.count_names(|node| is_voter(node) && get_answer(node).0),
-            self.count_names(|node| is_voter(node) && get_answer(node) == (true, true)),
-        )
+    pub fn has_quorum(&self, model: &Model, campaign: usize, get_answer: impl Fn(&Node) -> (bool, bool)) -> bool {
+        let length = self.campaigns[campaign].length;
+        let is_first_instance = |index: usize| self.list_instances(index).all(|instance| instance >= index);
+        let voters = (0..self.node_count).filter(|&index| self.nodes[index].is_voter(campaign, length));
+        is_quorum(voters.filter(|&index| is_first_instance(index)).map(|index| {
+            let agreement = match self.list_instances(index).map(|instance| get_answer(&self.nodes[instance])).max() {
+                Some((true, true)) => Agreement::Recovered,
+                Some((true, false)) => Agreement::Recovering,
+                _ => Agreement::None,
+            };
+            let is_active = model.mutation == Mutation::InactiveVoterCounts && agreement == Agreement::Recovered;
+            (if is_active { VoterStatus::Active } else { self.nodes[index].get_status(campaign, length) }, agreement)
+        }))
     }
 
     pub fn find_violation(&self, model: &Model) -> Option<&'static str> {
@@ -180,9 +217,9 @@ impl State {
                     && self.get_nodes().iter().any(|node| node.campaign == Some(index as u8));
                 let get_probe_answer = |node: &Node| {
                     let is_counted = node.disk.removal_index == 0 && !self.is_superseded(model, node, index);
-                    (is_counted && node.disk.term <= earlier.term, !node.is_recovering)
+                    (is_counted && node.disk.term <= earlier.term && !node.is_recovering, true)
                 };
-                if is_serving && later.commit_index.is_some() && self.has_quorum(index, get_probe_answer) {
+                if is_serving && later.commit_index.is_some() && self.has_quorum(model, index, get_probe_answer) {
                     return Some("probes confirm a replaced leader");
                 }
             }

@@ -1,17 +1,22 @@
 //! The key-value accesses of the Pulsewell workload.
 
-use crate::harness::{Harness, Operation};
+use crate::harness::{Harness, Operation, SHARD_COUNT};
 use crate::{Arguments, Workload};
 use hearthdb_storage::{KeyspaceId, ScanRange, Snapshot, WriteBatch};
 use rand::prelude::*;
-use rand_distr::{LogNormal, Zipf};
+use rand_distr::{Exp1, LogNormal, Zipf};
+use std::time::Duration;
 
 const HABIT_COUNT: u64 = 12;
+const OUTCOME_BYTES: usize = 30;
+const MEAN_EDIT_DISTANCE: f64 = 20.0;
+const NEW_LEADER_ROUND_COUNT: usize = 6;
 const WAKE_COUNT: u64 = 500;
 const MOVE_COUNT: u64 = 100;
 
 #[derive(Clone, Copy)]
 enum Table {
+    Outcomes,
     Profile,
     Habits,
     Checkins,
@@ -21,7 +26,7 @@ enum Table {
 }
 
 fn encode_key(table: Table, fields: &[u64]) -> Vec<u8> {
-    let mut key = vec![2, table as u8];
+    let mut key = vec![table as u8, 2];
     for field in fields {
         key.push(0x20);
         key.extend(field.to_be_bytes());
@@ -71,6 +76,13 @@ impl Generator {
         batch.put(keyspace, &encode_key(Table::Habits, &[habit]), &self.generate_document(236));
     }
 
+    /// Rewrites one of 256 buckets, which has a record for each of its sessions that has written the database.
+    fn put_outcome(&mut self, batch: &mut WriteBatch, keyspace: KeyspaceId, commit_count: u64) {
+        let mut bucket = vec![0; OUTCOME_BYTES * (1 + commit_count / 400).min(4) as usize];
+        self.random.fill_bytes(&mut bucket);
+        batch.put(keyspace, &[0, Table::Outcomes as u8, self.random.random()], &bucket);
+    }
+
     fn put_profile(&mut self, batch: &mut WriteBatch, keyspace: KeyspaceId) {
         batch.put(keyspace, &encode_key(Table::Profile, &[0]), &self.generate_document(436));
     }
@@ -92,6 +104,7 @@ fn read_last_rows(harness: &mut Harness, snapshot: &dyn Snapshot, prefix: Vec<u8
 struct Journal {
     day_counts: [u64; HABIT_COUNT as usize],
     entry_count: u64,
+    transaction_count: u64,
 }
 
 fn run_transaction(
@@ -102,6 +115,11 @@ fn run_transaction(
     is_leader: bool,
 ) {
     let snapshot = is_leader.then(|| harness.get_snapshot(database));
+    journal.transaction_count += 1;
+    if let Some(snapshot) = &snapshot {
+        let key = [0, Table::Outcomes as u8, generator.random.random()];
+        harness.read(Operation::Get, |mode| snapshot.get_in_group(&key, 2, mode));
+    }
     match generator.random.random_range(0..100) {
         0..45 => {
             let habit = generator.random.random_range(0..HABIT_COUNT);
@@ -114,6 +132,7 @@ fn run_transaction(
                 read_row(harness, &*snapshot, encode_key(Table::CheckinsByDay, &[habit, day]), false);
             }
             harness.apply_batch(database, |batch, keyspace| {
+                generator.put_outcome(batch, keyspace, journal.transaction_count);
                 generator.put_habit(batch, keyspace, habit);
                 generator.put_checkin(batch, keyspace, habit, day);
             });
@@ -125,19 +144,22 @@ fn run_transaction(
                 read_row(harness, &*snapshot, encode_key(Table::Entries, &[journal.entry_count]), false);
             }
             harness.apply_batch(database, |batch, keyspace| {
+                generator.put_outcome(batch, keyspace, journal.transaction_count);
                 generator.put_profile(batch, keyspace);
                 generator.put_entry(batch, keyspace, journal.entry_count, true);
             });
             journal.entry_count += 1;
         }
         70..80 => {
-            let age =
-                Zipf::new(journal.entry_count as f64, 1.2).expect("valid parameters").sample(&mut generator.random);
-            let id = journal.entry_count - age as u64;
+            let distance = generator.random.sample::<f64, _>(Exp1) * MEAN_EDIT_DISTANCE;
+            let id = (journal.entry_count - 1).saturating_sub(distance as u64);
             if let Some(snapshot) = snapshot {
                 read_row(harness, &*snapshot, encode_key(Table::Entries, &[id]), true);
             }
-            harness.apply_batch(database, |batch, keyspace| generator.put_entry(batch, keyspace, id, false));
+            harness.apply_batch(database, |batch, keyspace| {
+                generator.put_outcome(batch, keyspace, journal.transaction_count);
+                generator.put_entry(batch, keyspace, id, false);
+            });
         }
         _ => {
             let Some(snapshot) = snapshot else { return };
@@ -179,21 +201,45 @@ pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
     }
     harness.report_phase("load", database_count);
 
-    let journal = Journal { day_counts: [day_count; _], entry_count };
+    let journal = Journal { day_counts: [day_count; _], entry_count, transaction_count: 0 };
     let (mut journals, is_leader) = (vec![journal; database_count as usize], arguments.workload == Workload::Leader);
     let ranks = Zipf::new(database_count as f64, 0.8).expect("there are databases");
-    for _ in 0..arguments.transactions {
-        let database = ranks.sample(&mut generator.random) as u64 - 1;
-        run_transaction(harness, &mut generator, database, &mut journals[database as usize], is_leader);
+    let mut ranked_databases = Vec::from_iter(0..database_count);
+    ranked_databases.shuffle(&mut generator.random);
+    let mut run_round = |harness: &mut Harness, transaction_count: u64, is_leader: bool| {
+        for _ in 0..transaction_count {
+            arguments.cold_rate.inspect(|rate| harness.advance_cold_time(Duration::from_secs(1) / rate.get()));
+            let database = ranked_databases[ranks.sample(&mut generator.random) as usize - 1];
+            run_transaction(harness, &mut generator, database, &mut journals[database as usize], is_leader);
+        }
+    };
+    for remaining_round_count in (0..arguments.rounds).rev() {
+        run_round(harness, arguments.transactions, is_leader);
+        let report = if remaining_round_count == 0 { Harness::report_phase } else { Harness::report_round };
+        report(harness, "transactions", arguments.transactions);
     }
-    harness.report_phase("transactions", arguments.transactions);
+    // Each of these rounds is about two seconds of a new leader's load, at 0.25 transactions per database and second.
+    for _ in 0..if is_leader { 0 } else { NEW_LEADER_ROUND_COUNT } {
+        run_round(harness, database_count.div_ceil(2), true);
+        harness.report_round("new leader", database_count.div_ceil(2));
+    }
+    harness.report_phase("checkpoint", 1);
 
     harness.restart_engine();
     let wake_count = WAKE_COUNT.min(database_count);
-    for database in (0..wake_count).map(|index| index * database_count / wake_count) {
+    // The neighbour of each database loads the blocks of the keyspace table, which a running store has cached.
+    let databases = Vec::from_iter((0..wake_count).map(|index| index * database_count / wake_count));
+    for database in &databases {
+        let snapshot = harness.get_snapshot(database + SHARD_COUNT);
+        harness.read(Operation::Get, |mode| snapshot.estimate_size_bytes(mode));
+    }
+    harness.report_phase("descriptors", wake_count);
+    for database in databases {
+        harness.clear_page_cache_model();
         run_transaction(harness, &mut generator, database, &mut journals[database as usize], true);
     }
-    harness.report_phase("first transactions", wake_count);
+    harness.report_round("first transactions", wake_count);
+    harness.report_phase("their checkpoint", wake_count);
 
     let move_count = MOVE_COUNT.min(database_count);
     (database_count - move_count..database_count)

@@ -1,9 +1,13 @@
 //! Measures the storage engine on real files, on one thread, without a cluster.
 //!
 //! `cargo run --release -p hearthdb-runtime --example storage_benchmark -- --help`
+//!
+//! The write path of one replica in the `wide` shape, at a quarter of its scale:
+//! `follower --databases 25000 --database-kb 64 --memory-mib 512 --log-mib 64 --rounds 4 --transactions 750000`
 
 mod harness;
 mod journals;
+mod page_cache;
 
 use clap::{Parser, ValueEnum};
 use harness::{Harness, Operation};
@@ -11,7 +15,7 @@ use hearthdb_storage::StorageSettings;
 use rand::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Workload {
@@ -31,12 +35,25 @@ struct Arguments {
     /// Evicts the engine's files from the page cache after every job.
     #[arg(long)]
     cold: bool,
+    /// Counts the disk reads of jobs as if each started with an empty page cache. That adds to their time.
+    #[arg(long)]
+    count_job_reads: bool,
+    /// Advances the engine's clock as if this many transactions ran per second, and counts the disk reads as if the page
+    /// cache were emptied four times per second.
+    #[arg(long)]
+    cold_rate: Option<std::num::NonZeroU32>,
     #[arg(long, default_value_t = 500)]
     databases: u64,
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u64).range(8..))]
     database_kb: u64,
     #[arg(long, default_value_t = 1_000_000)]
     transactions: u64,
+    /// Repeats the transactions. The later rounds show the steady state of the merges.
+    #[arg(long, default_value_t = 1)]
+    rounds: u64,
+    /// Requests a shard's checkpoint once this much was applied after its oldest change, as the Raft log does.
+    #[arg(long, default_value_t = 256)]
+    log_mib: u64,
     #[arg(long, default_value_t = 1024)]
     memory_mib: usize,
 }
@@ -74,9 +91,13 @@ fn run_directory(harness: &mut Harness, arguments: &Arguments) {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let settings = StorageSettings { memory_budget_bytes: arguments.memory_mib << 20, ..Default::default() };
+    let settings = StorageSettings {
+        memory_budget_bytes: arguments.memory_mib << 20,
+        scrub_bytes_per_second: 0,
+        ..Default::default()
+    };
     let directory = tempfile::tempdir()?;
-    let mut harness = Harness::open(directory.path(), settings, arguments.cold)?;
+    let mut harness = Harness::open(directory.path(), settings, &arguments)?;
     match arguments.workload {
         Workload::Leader | Workload::Follower => journals::run_journals(&mut harness, &arguments),
         Workload::Tiny => run_tiny_databases(&mut harness, &arguments),

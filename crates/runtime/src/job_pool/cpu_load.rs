@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-const MIN_SPARE_PERCENT: u64 = 25;
+/// Polling workers leave no time on their CPUs, and the default layouts leave about a fifth of the CPUs without one.
+const MIN_SPARE_PERCENT: u64 = 15;
 
 static HAS_SPARE_TIME: AtomicBool = AtomicBool::new(false);
 
@@ -19,16 +20,6 @@ pub fn has_spare_cpu_time() -> bool {
     });
     LazyLock::force(&SAMPLER);
     HAS_SPARE_TIME.load(Ordering::Relaxed)
-}
-
-/// Moves the calling thread to the idle class, which an unprivileged thread can never leave.
-#[allow(unsafe_code)]
-pub fn enter_idle_class() -> std::io::Result<()> {
-    // SAFETY: All zeros is a valid `sched_param`, and the call only reads it. Id 0 is the calling thread.
-    match unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } {
-        0 => Ok(()),
-        _ => Err(std::io::Error::last_os_error()),
-    }
 }
 
 fn sample_load() {

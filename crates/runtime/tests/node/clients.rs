@@ -115,3 +115,32 @@ fn hold_parts_until_they_are_read_or_the_client_is_aborted() {
     front.run_action(move |context| context.abort_client(idle_client));
     assert_eq!(Arc::strong_count(&owner), 1);
 }
+
+#[test]
+fn read_all_input_that_one_readiness_event_reports() {
+    let front = TestNode::start(build_front_options());
+    for length in [1, 16 << 10, 256 << 10, 1 << 20] {
+        let (mut socket, connection, _) = connect_client(&front);
+        // The input and the end of the stream arrive while the loop is busy.
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                receiver.recv().unwrap();
+                socket.write_all(&vec![7; length]).unwrap();
+            });
+            front.run_action(move |_| {
+                sender.send(()).unwrap();
+                std::thread::sleep(OBSERVATION_TIME / 4);
+            });
+        });
+        let mut received_length = 0;
+        loop {
+            match front.receive_event() {
+                ReportedEvent::ClientData(data) => received_length += data.len(),
+                ReportedEvent::ClientDisconnected(id) if id == connection => break,
+                event => panic!("expected data or a disconnection, received {event:?}"),
+            }
+        }
+        assert_eq!(received_length, length);
+    }
+}

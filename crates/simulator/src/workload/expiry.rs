@@ -59,14 +59,7 @@ impl Client {
         let lifetime = simulation.draw_number(0..4 * (self.profile.max_idle_time + self.profile.max_think_time));
         let date_ms = compute_unix_time_ms(simulation.get_time() + lifetime);
         let value = self.allocate_value();
-        simulation
-            .history
-            .borrow_mut()
-            .databases
-            .get_mut(&self.database)
-            .unwrap()
-            .expiry_dates_ms
-            .insert(value, date_ms);
+        simulation.get_database_history(&self.database).expiry_dates_ms.insert(value, date_ms);
         let date = DateTime::from_millis(date_ms);
         (value, doc! {"$push": {"values": value}, "$inc": {"length": 1}, "$set": {"expiresAt": date}})
     }

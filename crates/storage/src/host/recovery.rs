@@ -3,6 +3,7 @@
 use super::Host;
 use super::cleanup::Cleanup;
 use super::health::Health;
+use super::received::ReceivedSegments;
 use super::replica::{Replica, Role};
 use crate::EngineOptions;
 use crate::error::{Result, StorageError};
@@ -10,6 +11,8 @@ use crate::image::ImageShard;
 use crate::resources::Resources;
 use crate::shard_directory::{Manifest, ManifestState, ShardDirectory};
 use crate::staging::StagedParts;
+use crate::working_set::WorkingSets;
+use crate::working_set::spill::Spill;
 use hearthdb_base::Instant;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -61,10 +64,16 @@ impl Host {
             active_bytes: 0,
             unwritten_bytes: 0,
             resident_keyspace_count: 0,
+            working_sets: WorkingSets::new(
+                resources.sizes.shared_bytes / 2,
+                resources.sizes.max_working_set_bytes,
+                Spill::open(&resources)?,
+            ),
             has_failed_write: false,
             cleanup: Cleanup::default(),
             health: Health::new(resources.clone(), file_system.get_available_bytes()?),
             events: VecDeque::new(),
+            segment_writes: VecDeque::new(),
             should_schedule: true,
             next_tick: Instant::default(),
             clock: Default::default(),
@@ -110,6 +119,7 @@ impl Host {
         let stored = Arc::new(ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?);
         let mut replica = Replica::open(directory, stored, manifest.checkpoint);
         replica.staged_parts = StagedParts::load(&replica.stored)?;
+        replica.received = ReceivedSegments::load(&replica.directory, &replica.stored)?;
         self.cleanup.delete_later(obsolete_paths);
         Ok(replica)
     }

@@ -4,6 +4,7 @@
 //! while the worker's thread goes on. When the job ends, its result replaces the stored state and those changes at once.
 
 use super::export::ReplicaExport;
+use super::received::ReceivedSegments;
 use super::scheduler::TICK_INTERVAL;
 use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
@@ -12,14 +13,18 @@ use crate::image::checkpoint::{WriteOutput, write_checkpoint};
 use crate::image::erasure::Clock;
 use crate::image::lazy_image::LazyImage;
 use crate::image::readers::EvictedKeyspaces;
+use crate::image::segment::Segment;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::result_cache::CachedKeyspace;
+use crate::move_segment::SegmentEntry;
 use crate::shard_directory::{Manifest, ShardDirectory};
 use crate::staging::StagedParts;
-use crate::{Checkpoint, FormatError, KeyspaceId};
+use crate::table::Table;
+use crate::{Checkpoint, FormatError, KeyspaceId, SegmentId, StorageSettings};
 use bytes::Bytes;
+use hearthdb_base::{Instant, Job};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::mem;
 use std::sync::Arc;
 
@@ -28,6 +33,15 @@ use std::sync::Arc;
 const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
 /// Each staged commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
 const MAX_LAYER_COUNT: usize = 16;
+/// Decoding a shorter descriptor for each snapshot that needs it costs less than keeping it in memory.
+const MIN_RESIDENT_TABLE_COUNT: usize = 16;
+/// A smaller checkpoint takes too little time to delay requests.
+const MIN_LARGE_CHANGE_BYTES: usize = 4 << 20;
+
+pub(super) fn get_max_unwritten_tick_count(settings: &StorageSettings) -> u32 {
+    let erasure_tick_count = settings.get_erasure_step_interval().div_duration_f64(TICK_INTERVAL).ceil();
+    MAX_UNWRITTEN_TICK_COUNT.min(erasure_tick_count as u32)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -56,15 +70,19 @@ pub(super) struct Replica {
     pub stored: Arc<ImageShard>,
     /// The position of `stored`.
     pub written: Checkpoint,
-    /// The keyspaces of `stored` that snapshots have used.
-    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<CachedKeyspace>>,
+    /// The keyspaces of `stored` that snapshots have read, if they have many tables.
+    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<LazyImage>>,
+    /// The other keyspaces of `stored`, once for each snapshot that may still exist.
+    private_images: VecDeque<Arc<LazyImage>>,
     /// Oldest first. Only an export adds a second element.
     frozen: VecDeque<Arc<FrozenChanges>>,
     active: ChangeSet,
     pub staged_parts: StagedParts,
+    pub received: ReceivedSegments,
     applied: Checkpoint,
     /// The ticks since something changed that is not frozen, or `None` if nothing did.
-    unwritten_tick_count: Option<u32>,
+    pub unwritten_tick_count: Option<u32>,
+    pub ticks_since_large_write: usize,
     is_checkpoint_requested: bool,
     has_directory: bool,
     /// Orders the replicas by when their last write started.
@@ -90,11 +108,14 @@ impl Replica {
             stored,
             written: checkpoint.clone(),
             resident_keyspaces: FxHashMap::default(),
+            private_images: VecDeque::new(),
             frozen: VecDeque::new(),
             active: ChangeSet::default(),
             staged_parts: StagedParts::default(),
+            received: ReceivedSegments::default(),
             applied: checkpoint,
             unwritten_tick_count: None,
+            ticks_since_large_write: 0,
             is_checkpoint_requested: false,
             has_directory: true,
             last_write_number: 0,
@@ -108,7 +129,9 @@ impl Replica {
     pub fn mark_damaged(&mut self) -> Self {
         let replica =
             Self::open(self.directory.clone(), Arc::new(ImageShard::new(self.directory.clone())), self.written.clone());
-        mem::replace(self, Self { role: Role::Damaged, ..replica })
+        // The log still counts toward quorums, and so the segments that it names stay.
+        let (received, has_directory) = (mem::take(&mut self.received), self.has_directory);
+        mem::replace(self, Self { role: Role::Damaged, received, has_directory, ..replica })
     }
 
     /// Returns the bytes of memory that the batch adds.
@@ -123,6 +146,43 @@ impl Replica {
         self.applied.applied_index = log_index;
         self.unwritten_tick_count.get_or_insert(0);
         Ok(self.active.memory_bytes - initial_bytes)
+    }
+
+    /// Returns the bytes of memory that the entry adds.
+    pub fn ingest_segment(&mut self, log_index: u64, entry: SegmentEntry, now: Instant) -> usize {
+        let segment = Segment::new(&self.directory, entry.number);
+        if !self.received.mark_ingested(&segment, log_index, now) {
+            metrics::counter!("hearthdb_storage_missing_segments_total").increment(1);
+            let reason = format!("{}, which log entry {log_index} names, is missing", segment.path);
+            self.directory.report_error(StorageError::Damaged(reason));
+        }
+        if self.directory.get_damage().is_some() {
+            return 0;
+        }
+        self.apply_batch(log_index, &[]).expect("an empty batch is valid");
+        let tables = &mut self.active.keyspaces.entry(entry.keyspace).or_default().ingested_tables;
+        let mut added_bytes = 0;
+        for (offset, summary) in entry.tables {
+            added_bytes += size_of::<Table>() + summary.first_key.len() + summary.last_key.len();
+            tables.push(segment.get_table(offset, summary));
+        }
+        metrics::counter!("hearthdb_storage_ingested_segments_total").increment(1);
+        self.active.received_segments.push((segment, entry.usage));
+        self.active.memory_bytes += added_bytes;
+        added_bytes
+    }
+
+    /// Returns whether the segment is stored, or `None` if a job will decide that.
+    pub fn queue_segment_write(&mut self, id: SegmentId, pieces: Vec<Bytes>) -> Option<bool> {
+        if !self.has_directory {
+            self.request_checkpoint();
+        }
+        self.received.queue_write(id, pieces, &self.stored)
+    }
+
+    /// A start deletes a generation without a manifest, so segments wait for the first checkpoint.
+    pub fn start_segment_job(&mut self) -> Option<Job> {
+        if self.has_directory { self.received.start_job(&self.directory) } else { None }
     }
 
     pub fn get_applied_index(&self) -> u64 {
@@ -143,17 +203,29 @@ impl Replica {
 
     pub fn get_snapshot(&mut self, keyspace: KeyspaceId) -> LayeredSnapshot {
         let mut snapshot = LayeredSnapshot::new(&self.directory);
-        if let Some(changes) = self.active.keyspaces.get_mut(&keyspace) {
-            snapshot.add_changes(changes.get_active_rows().clone(), changes);
+        snapshot.add_changes(&self.active, keyspace);
+        self.frozen.iter().rev().for_each(|frozen| snapshot.add_changes(&frozen.changes, keyspace));
+        self.release_private_images();
+        let stored = self.resident_keyspaces.get(&keyspace).cloned().unwrap_or_else(|| {
+            let image = Arc::new(LazyImage::new(self.stored.clone(), keyspace));
+            self.private_images.push_back(image.clone());
+            image
+        });
+        snapshot.add_stored(stored)
+    }
+
+    /// Frees the oldest ones whose snapshots have ended, while they are still in the CPU cache.
+    fn release_private_images(&mut self) {
+        for _ in 0..2 {
+            let Some(image) = self.private_images.pop_front() else { return };
+            if image.count_loaded_tables() >= MIN_RESIDENT_TABLE_COUNT
+                && let Entry::Vacant(entry) = self.resident_keyspaces.entry(image.get_keyspace())
+            {
+                entry.insert(image);
+            } else if Arc::strong_count(&image) > 1 {
+                self.private_images.push_back(image);
+            }
         }
-        for changes in self.frozen.iter().rev().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
-            snapshot.add_changes(changes.get_frozen_rows().clone(), changes);
-        }
-        let stored = self
-            .resident_keyspaces
-            .entry(keyspace)
-            .or_insert_with(|| Arc::new(CachedKeyspace::new(LazyImage::new(self.stored.clone(), keyspace))));
-        snapshot.add_stored(stored.clone())
     }
 
     pub fn start_export(&mut self) -> ReplicaExport {
@@ -168,12 +240,19 @@ impl Replica {
         self.active.memory_bytes
     }
 
+    pub fn has_large_changes(&self) -> bool {
+        self.active.memory_bytes >= MIN_LARGE_CHANGE_BYTES
+    }
+
     pub fn get_unwritten_bytes(&self) -> usize {
         self.active.memory_bytes + self.frozen.iter().map(|frozen| frozen.changes.memory_bytes).sum::<usize>()
     }
 
     pub fn get_size_bytes(&self) -> u64 {
-        self.stored.get_disk_bytes() + self.get_unwritten_bytes() as u64
+        let change_sets = self.frozen.iter().map(|frozen| &frozen.changes).chain([&self.active]);
+        let received_segments = change_sets.flat_map(|changes| &changes.received_segments);
+        let received_bytes: u64 = received_segments.map(|(_, usage)| usage.data_bytes).sum();
+        self.stored.get_disk_bytes() + received_bytes + self.get_unwritten_bytes() as u64
     }
 
     /// Returns whether there is anything to freeze.
@@ -188,15 +267,18 @@ impl Replica {
 
     pub fn handle_tick(&mut self) {
         self.is_waiting_for_tick = false;
+        self.ticks_since_large_write += 1;
         if let Some(tick_count) = &mut self.unwritten_tick_count {
             *tick_count += 1;
-            let erasure_interval = self.directory.resources.options.settings.get_erasure_step_interval();
             self.is_checkpoint_requested |=
-                *tick_count >= MAX_UNWRITTEN_TICK_COUNT || TICK_INTERVAL * *tick_count >= erasure_interval;
+                *tick_count >= get_max_unwritten_tick_count(&self.directory.resources.options.settings);
         }
     }
 
     fn freeze_changes(&mut self) {
+        if self.has_large_changes() {
+            self.ticks_since_large_write = 0;
+        }
         let (changes, checkpoint) = (mem::take(&mut self.active), self.applied.clone());
         self.push_frozen(changes, checkpoint);
         (self.unwritten_tick_count, self.is_checkpoint_requested) = (None, false);
@@ -254,6 +336,10 @@ impl Replica {
 
     /// A job must drop the result.
     pub fn evict_resident_keyspaces(&mut self) -> EvictedKeyspaces {
-        EvictedKeyspaces { shard: self.stored.clone(), keyspaces: mem::take(&mut self.resident_keyspaces) }
+        EvictedKeyspaces {
+            shard: self.stored.clone(),
+            keyspaces: mem::take(&mut self.resident_keyspaces),
+            private_images: mem::take(&mut self.private_images),
+        }
     }
 }

@@ -3,10 +3,11 @@
 use super::Host;
 use super::cleanup::CleanupOutput;
 use super::health::HealthOutput;
-use super::replica::{FinishedWrite, Replica, Role};
+use super::replica::{FinishedWrite, Replica, Role, get_max_unwritten_tick_count};
 use crate::error::{Result, StorageError};
 use crate::image::erasure::PassUrgency;
 use crate::shard_directory::ShardDirectory;
+use crate::working_set::spill_files::SpillOutput;
 use crate::{Engine, EngineEvent, Pressure};
 use hearthdb_base::{Instant, Job, JobClass};
 use std::sync::Arc;
@@ -14,11 +15,15 @@ use std::time::Duration;
 
 pub(super) const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_WRITE_JOB_COUNT: usize = 2;
+/// The shards then take turns after at most twice this much log, which a restart reads in about a second. That is
+/// less than `checkpoint_log_bytes`, which would request all of their checkpoints at once.
+const MAX_ACTIVE_BYTES: usize = 384 << 20;
 
 pub(super) enum FinishedJob {
     Write { directory: Arc<ShardDirectory>, reason: WriteReason, result: Result<FinishedWrite> },
     Cleanup(CleanupOutput),
     Health(HealthOutput),
+    Spill(SpillOutput),
 }
 
 /// In ascending order of priority.
@@ -32,7 +37,22 @@ pub(super) enum WriteReason {
 impl Host {
     /// Writing starts at 40% of the bound, which leaves room for what is applied meanwhile.
     pub(super) fn needs_memory(&self) -> bool {
-        self.active_bytes > self.resources.sizes.max_unwritten_bytes / 5 * 2
+        self.active_bytes > (self.resources.sizes.max_unwritten_bytes / 5 * 2).min(MAX_ACTIVE_BYTES)
+    }
+
+    /// Shards that started to change together would reach the age limit together. This writes the oldest one early
+    /// whenever no large checkpoint has started for one shard's share of that limit.
+    fn pace_checkpoints(&mut self) {
+        let idle_tick_count = self.replicas.values().map(|replica| replica.ticks_since_large_write).min().unwrap_or(0);
+        let max_tick_count = get_max_unwritten_tick_count(&self.resources.options.settings) as usize;
+        let is_large = |replica: &&mut Replica| replica.has_large_changes();
+        let large_replicas = Vec::from_iter(self.replicas.values_mut().filter(is_large));
+        if idle_tick_count * large_replicas.len() >= max_tick_count {
+            large_replicas
+                .into_iter()
+                .max_by_key(|replica| replica.unwritten_tick_count)
+                .map(Replica::request_checkpoint);
+        }
     }
 
     pub(super) fn handle_tick(&mut self, now: Instant) {
@@ -45,17 +65,24 @@ impl Host {
                 replica.request_checkpoint();
             }
         }
-        if !self.resources.can_cache_results() {
-            self.evict_resident_keyspaces();
-        }
+        self.pace_checkpoints();
+        self.divide_memory();
+        let reserved_bytes = self.resources.options.settings.min_free_disk_bytes + self.unwritten_bytes as u64;
+        let spare_disk_bytes =
+            if is_disk_full { 0 } else { self.health.available_bytes.saturating_sub(reserved_bytes) };
+        self.working_sets.spill.handle_tick(now, &self.resources, spare_disk_bytes);
+        self.working_sets.handle_tick();
         self.cleanup.handle_tick();
         let disk_bytes = self.iterate_replicas().map(|replica| replica.stored.get_disk_bytes()).sum();
-        self.health.handle_tick(self.unwritten_bytes, disk_bytes);
+        self.health.handle_tick(self.unwritten_bytes, disk_bytes, &self.working_sets);
     }
 
     pub(super) fn start_next_job(&mut self) -> Option<Job> {
         let job = self.cleanup.start_job(&self.resources, &self.writing_generations, self.clock.now);
-        job.or_else(|| self.start_write_job()).or_else(|| self.health.start_job(&self.replicas))
+        job.or_else(|| self.start_write_job()).or_else(|| self.health.start_job(&self.replicas)).or_else(|| {
+            let write = self.working_sets.spill.files.start_job()?;
+            Some(Job::new(JobClass::Background, move || FinishedJob::Spill(write())))
+        })
     }
 
     fn can_write(&self, replica: &Replica) -> bool {
@@ -134,6 +161,7 @@ impl Host {
         match job {
             FinishedJob::Write { directory, reason, result } => self.finish_write(&directory, reason, result),
             FinishedJob::Cleanup(output) => self.cleanup.finish_job(output, &mut self.events),
+            FinishedJob::Spill(output) => self.working_sets.spill.files.finish_job(output),
             FinishedJob::Health(output) => self.health.finish_job(output),
         }
     }
@@ -165,6 +193,7 @@ impl Host {
             import.role = Role::Serving;
             import.staged_parts = staged_parts.expect("the installing write loads the staged parts");
             let replaced = self.replicas.insert(shard, import);
+            self.cleanup.drop_later(self.working_sets.remove_shard(shard));
             self.retire_replica(replaced);
             self.events.push_back(EngineEvent::ImportInstalled { shard, checkpoint });
         } else if has_manifest && reason != WriteReason::Maintenance {

@@ -11,7 +11,7 @@ use crate::shard_directory::{ObsoletePath, ShardDirectory};
 use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
-use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, OpenOptions, is_transient_error};
+use hearthdb_base::file_system::{AlignedBuffer, File, OpenOptions, is_transient_error};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -19,18 +19,20 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 /// The bytes that one checksum of the footer covers.
-pub(super) const EXTENT_BYTES: usize = 1 << 20;
+pub(crate) const EXTENT_BYTES: usize = 1 << 20;
+/// Checkpoints number their segments below this. The others arrive with a move, and are numbered by the shard's leader.
+pub(crate) const FIRST_RECEIVED_NUMBER: u64 = 1 << 36;
 const NAME_SUFFIX: &str = ".segment";
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Footer {
+pub(crate) struct Footer {
     /// The keyspaces that had tables in the segment when it was written.
     pub keyspaces: Vec<KeyspaceId>,
     pub extent_checksums: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct SegmentUsage {
+pub(crate) struct SegmentUsage {
     /// The offset of the footer.
     pub data_bytes: u64,
     pub footer_bytes: u64,
@@ -128,20 +130,11 @@ impl Segment {
 
     /// Reads past the page cache. `range` ends before the footer.
     pub(super) fn read_uncached(&self, range: Range<u64>) -> Result<Bytes> {
-        let (skipped_bytes, length) = (range.start as usize % DIRECT_IO_ALIGNMENT, (range.end - range.start) as usize);
-        let aligned_length = (skipped_bytes + length).next_multiple_of(DIRECT_IO_ALIGNMENT);
-        let mut buffer = vec![0; aligned_length + DIRECT_IO_ALIGNMENT];
-        let buffer_start = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
-        let mut read_file = || {
-            // A segment without a name is no longer part of its shard, and is read only because the scrub is slow.
-            let file = match self.open_path(OpenOptions { is_direct: true, ..OpenOptions::default() }) {
-                Err(error) => self.pinned_file.get().cloned().ok_or(error)?,
-                Ok(file) => file,
-            };
-            file.read_exact_at(&mut buffer[buffer_start..][..aligned_length], range.start - skipped_bytes as u64)
-        };
-        read_file().map_err(|error| self.describe_error(error, range.start))?;
-        Ok(Bytes::from(buffer).slice(buffer_start + skipped_bytes..).slice(..length))
+        // A segment without a name is no longer part of its shard, and is read only because the scrub is slow.
+        let file = self.open_path(OpenOptions { is_direct: true, ..OpenOptions::default() });
+        let file = file.or_else(|error| self.pinned_file.get().cloned().ok_or(error));
+        let result = file.and_then(|file| AlignedBuffer::new(range.clone()).read_from(&*file));
+        result.map_err(|error| self.describe_error(error, range.start))
     }
 
     fn describe_error(&self, error: impl Into<StorageError>, offset: u64) -> StorageError {
@@ -175,7 +168,8 @@ impl Segment {
         }
         match self.directory.resources.open_files.get(&self.cache_id) {
             Some(file) if file.read_cached_at(buffer, offset)? => Ok(()),
-            _ => Err(StorageError::WouldBlock),
+            Some(_) => Err(StorageError::Pending),
+            None => Err(StorageError::WouldBlock),
         }
     }
 }
@@ -201,6 +195,10 @@ impl TableSource for Segment {
         if let Ok(file) = self.open_file() {
             file.prefetch_range(range.start, range.end - range.start);
         }
+    }
+
+    fn is_open(&self) -> bool {
+        self.directory.resources.open_files.contains_key(&self.cache_id)
     }
 
     fn get_name(&self) -> &str {

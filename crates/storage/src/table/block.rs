@@ -9,8 +9,8 @@
 
 use crate::FormatError;
 use crate::codec::{Decoder, append_checksum, describe_truncation, put_varint, verify_checksum};
-use crate::cpu_cache::prefetch_memory;
 use bytes::Bytes;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use std::ops::Range;
 
 const TOMBSTONE_FLAG: u32 = 1 << 31;
@@ -162,6 +162,11 @@ impl Block {
     #[inline]
     pub fn get_value(&self, row_index: usize) -> Option<&[u8]> {
         Some(&self.contents[self.get_value_range(row_index)?])
+    }
+
+    /// `bytes` must lie in this block.
+    pub fn share_bytes(&self, bytes: &[u8]) -> Bytes {
+        self.contents.slice_ref(bytes)
     }
 
     pub fn share_key(&self, row_index: usize) -> Bytes {

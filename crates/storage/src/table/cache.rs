@@ -17,6 +17,9 @@ use std::sync::{Arc, OnceLock};
 /// Decoding more would hold the worker's thread for more than about 0.2 ms.
 const MAX_NON_BLOCKING_RAW_BYTES: u64 = 512 << 10;
 
+/// Freeing this many bytes of blocks takes about a millisecond.
+const MAX_SHRINK_STEP_BYTES: u64 = 32 << 20;
+
 /// Counts what one read has decoded from one run, because a cached block costs nothing and any other costs its size.
 #[derive(Default)]
 pub(crate) struct DecodeBudget {
@@ -42,6 +45,12 @@ impl Weighter<BlockKey, Arc<Block>> for BlockWeighter {
 #[derive(Default)]
 pub(crate) struct PinnedBlock(OnceLock<(Arc<Block>, Arc<AtomicUsize>)>);
 
+impl PinnedBlock {
+    pub fn is_set(&self) -> bool {
+        self.0.get().is_some()
+    }
+}
+
 impl Clone for PinnedBlock {
     fn clone(&self) -> Self {
         Self::default()
@@ -61,16 +70,26 @@ pub(crate) struct BlockCache {
     pinned_bytes: Arc<AtomicUsize>,
     max_pinned_bytes: usize,
     next_id: AtomicU64,
+    /// The non-blocking reads of a block that was not cached, and those of them that failed.
+    read_count: AtomicU64,
+    failed_read_count: AtomicU64,
     miss_count: Counter,
 }
 
 impl BlockCache {
+    /// For a job that reads ascending keys once, and would otherwise displace the blocks that requests need.
+    pub fn for_sequential_reads(sizes: Sizes) -> Self {
+        Self::new(Sizes { max_cache_bytes: 256 * sizes.block_bytes, max_pinned_bytes: 0, ..sizes })
+    }
+
     pub fn new(sizes: Sizes) -> Self {
         Self {
-            blocks: build_cache(sizes.cache_bytes / sizes.block_bytes, sizes.cache_bytes, BlockWeighter),
+            blocks: build_cache(sizes.max_cache_bytes / sizes.block_bytes, sizes.max_cache_bytes, BlockWeighter),
             pinned_bytes: Arc::default(),
             max_pinned_bytes: sizes.max_pinned_bytes,
             next_id: AtomicU64::new(0),
+            read_count: AtomicU64::new(0),
+            failed_read_count: AtomicU64::new(0),
             miss_count: metrics::counter!("hearthdb_storage_cache_misses_total"),
         }
     }
@@ -78,6 +97,17 @@ impl BlockCache {
     /// Returns a `Table::cache_id` for a new source.
     pub fn allocate_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Moves the capacity towards `capacity_bytes`. It shrinks in steps, because the caller frees the evicted blocks.
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        let min_bytes = self.blocks.weight().saturating_sub(MAX_SHRINK_STEP_BYTES);
+        self.blocks.set_capacity(min_bytes.max(capacity_bytes as u64));
+    }
+
+    /// Returns how many blocks a worker has tried to read since the last call, and how many of them needed the disk.
+    pub fn take_read_counts(&self) -> (u64, u64) {
+        (self.read_count.swap(0, Ordering::Relaxed), self.failed_read_count.swap(0, Ordering::Relaxed))
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
@@ -118,8 +148,12 @@ impl BlockCache {
         if mode == ReadMode::NonBlocking && budget.decoded_bytes > MAX_NON_BLOCKING_RAW_BYTES {
             return Err(StorageError::WouldBlock);
         }
-        let stored = table.source.read_range(range, mode)?;
-        let block = Arc::new(Block::decode(&stored).map_err(|error| table.describe_damage(error))?);
+        let stored = table.source.read_range(range, mode);
+        if mode == ReadMode::NonBlocking {
+            self.read_count.fetch_add(1, Ordering::Relaxed);
+            self.failed_read_count.fetch_add(stored.is_err().into(), Ordering::Relaxed);
+        }
+        let block = Arc::new(Block::decode(&stored?).map_err(|error| table.describe_damage(error))?);
         self.miss_count.increment(1);
         self.blocks.insert(key, block.clone());
         Ok(block)

@@ -6,4 +6,5 @@ mod erasure;
 mod fuzz;
 mod model;
 mod resource_use;
+mod spill;
 mod staging;

@@ -1,6 +1,6 @@
 //! Bounds on the memory, disk space and files of the engine.
 
-use crate::driver::{ALL_ROWS, Driver, SHARD, generate_bytes, get_options, read_rows};
+use crate::driver::{ALL_ROWS, Driver, SHARD, generate_bytes, get_options, get_shard, read_rows};
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_storage::*;
 use rand::prelude::*;
@@ -84,4 +84,88 @@ fn non_blocking_scan_refuses_to_skip_many_tombstones() {
         );
         driver.write_checkpoint();
     }
+}
+
+#[test]
+fn caches_shrink_while_the_process_exceeds_the_budget() {
+    let options = get_options(&MemoryFileSystem::new(0), 144 << 20);
+    let (meter, mut driver) = (options.settings.heap_meter.clone(), Driver::open(options));
+    // Only a cache can return a value of this size without blocking.
+    let (value, keyspaces) = (vec![7; 600 << 10], || (0..32).map(KeyspaceId));
+    keyspaces().for_each(|keyspace| driver.apply_batch(|batch| batch.put(keyspace, b"key", &value)));
+    driver.write_checkpoint();
+    let mut count_readable = |mode| {
+        keyspaces().filter(|keyspace| driver.engine.get_snapshot(SHARD, *keyspace).get(b"key", mode).is_ok()).count()
+    };
+    for (allocated_bytes, has_headroom) in [(1 << 20, true), (1 << 30, false), (2 << 20, true)] {
+        meter.set_allocated_bytes(allocated_bytes);
+        assert_eq!(count_readable(ReadMode::Blocking), 32);
+        let cached_count = count_readable(ReadMode::NonBlocking);
+        assert_eq!(cached_count == 32, has_headroom, "cached_count={cached_count}");
+    }
+}
+
+#[test]
+fn small_changes_to_many_keyspaces_are_rewritten_rarely_and_end_up_compressed() {
+    let (disk, mut random) = (MemoryFileSystem::new(0), SmallRng::seed_from_u64(0));
+    let mut driver = Driver::open(get_options(&disk, 128 << 20));
+    let (keyspace_count, round_count, value_bytes) = (400, 40u64, 1500);
+    for round in 0..round_count {
+        for keyspace in (0..keyspace_count).map(KeyspaceId) {
+            let value = generate_bytes(&mut random, value_bytes as usize / 3).repeat(3);
+            driver.apply_batch(|batch| batch.put(keyspace, &round.to_be_bytes(), &value));
+        }
+        driver.write_checkpoint();
+    }
+    let (applied_bytes, written_bytes) = (keyspace_count * round_count * value_bytes, disk.get_written_bytes());
+    assert!(written_bytes < 4 * applied_bytes, "written_bytes={written_bytes} applied_bytes={applied_bytes}");
+    assert!(disk.get_used_bytes() < applied_bytes * 3 / 4, "used_bytes={}", disk.get_used_bytes());
+    assert!((0..keyspace_count).all(|keyspace| driver.read_keyspace(keyspace).unwrap().len() as u64 == round_count));
+}
+
+#[test]
+fn shards_that_change_together_take_turns_to_write() {
+    let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
+    let (shards, mut checkpoint_seconds) = ([0, 1, 2].map(get_shard), Vec::new());
+    let mut batch = WriteBatch::default();
+    batch.put(KeyspaceId(1), b"key", &vec![0; 1 << 20]);
+    let batch = batch.into_bytes();
+    for second in 1..=65 {
+        for shard in shards {
+            driver.engine.create_shard(shard);
+            driver.engine.apply(shard, second, &batch).unwrap();
+        }
+        driver.advance_time(1);
+        checkpoint_seconds.extend(driver.events.drain(..).map(|_| second));
+    }
+    assert_eq!(checkpoint_seconds, [10, 20, 30, 40, 50, 60]);
+}
+
+#[test]
+fn non_blocking_read_refuses_to_index_many_rows_until_a_job_has() {
+    let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
+    driver.apply_batch(|batch| (0..5000u64).for_each(|row| batch.put(KeyspaceId(1), &row.to_be_bytes(), b"old")));
+    let old_snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+    assert_eq!(old_snapshot.get(&[0; 8], ReadMode::NonBlocking), Err(ReadError::WouldBlock));
+    driver.apply_batch(|batch| batch.put(KeyspaceId(1), &[0; 8], b"new"));
+    let new_snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+    assert_eq!(old_snapshot.get(&[0; 8], ReadMode::Blocking), Ok(Some("old".into())));
+    let rows = read_rows(&*new_snapshot, ALL_ROWS, ReadMode::NonBlocking).unwrap();
+    assert_eq!((rows.len(), &rows[0].1[..]), (5000, &b"new"[..]));
+}
+
+#[test]
+fn drop_frees_a_segment_that_a_small_keyspace_shares() {
+    let (disk, mut random) = (MemoryFileSystem::new(0), SmallRng::seed_from_u64(0));
+    let mut driver = Driver::open(get_options(&disk, 1 << 30));
+    driver.apply_batch(|batch| {
+        batch.put(KeyspaceId(1), b"key", b"value");
+        batch.put(KeyspaceId(2), b"key", &generate_bytes(&mut random, 1 << 20));
+    });
+    driver.write_checkpoint();
+    driver.apply_batch(|batch| batch.drop_keyspace(KeyspaceId(2)));
+    driver.write_checkpoint();
+    let size_bytes = driver.engine.get_shard_size_bytes(SHARD);
+    assert!(size_bytes < 5000, "size_bytes={size_bytes}");
+    assert_eq!(driver.read_keyspace(1).unwrap().len(), 1);
 }

@@ -52,6 +52,7 @@ impl StoreWorker {
         }
         let condition = self.get_condition();
         let host = &mut self.host;
+        host.replication.set_bandwidth_budget(host.bandwidth.clone());
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
         // A map shows that the region exists, even if the other founders have left it.
         self.founding.take_if(|_| host.get_map().version > 0);
@@ -100,7 +101,7 @@ impl StoreWorker {
                 return;
             }
         }
-        let Some(reason) = self.explain_unreadiness() else {
+        let Some(reason) = self.explain_unreadiness(now) else {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;
         };
@@ -112,13 +113,15 @@ impl StoreWorker {
     }
 
     /// A worker is ready when each of its replicas counts towards a majority, so that another node may be restarted.
-    fn explain_unreadiness(&self) -> Option<String> {
+    fn explain_unreadiness(&self, now: Instant) -> Option<String> {
         let host = &self.host;
         if self.shutdown.is_some() {
             Some("the node is shutting down".to_owned())
         } else if let Some(founding) = &self.founding {
             let names: Vec<_> = founding.silent_nodes.iter().map(|node| host.get_node_name(*node)).collect();
             Some(format!("the first start needs all configured nodes: missing=[{}]", names.join(", ")))
+        } else if let Some(reason) = self.snapshot_receiver.explain_missing_space(host, now) {
+            Some(reason)
         } else if host.settings.node.role == NodeRole::Catalog {
             explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)
         } else if let Some(shards) = self.placement_client.get_assigned_shards() {

@@ -7,5 +7,5 @@ mod usage;
 
 pub(crate) use disk_usage::DiskUsageScan;
 pub(crate) use operations::{KilledRequests, list_operations};
-pub(crate) use trace::RequestTimer;
-pub(crate) use usage::{CpuUsage, select_largest};
+pub(crate) use trace::{RequestTimer, SampledStage};
+pub(crate) use usage::{CpuUsage, MIN_RECORDED_TIME, select_largest};

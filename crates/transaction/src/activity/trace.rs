@@ -3,7 +3,31 @@
 use hearthdb_base::Instant;
 use hearthdb_protocol::activity::{MIN_TRACED_DURATION, OperationState, RequestTrace};
 use hearthdb_protocol::message::Response;
+use metrics::{Histogram, histogram};
+use std::cell::Cell;
 use std::time::Duration;
+
+/// A prime, so that the samples do not follow a pattern in the requests.
+const SAMPLE_INTERVAL: u32 = 17;
+
+/// One stage of `hearthdb_request_stage_seconds`.
+pub(crate) struct SampledStage {
+    histogram: Histogram,
+    request_count: Cell<u32>,
+}
+
+impl SampledStage {
+    pub fn new(stage: &'static str) -> Self {
+        Self { histogram: histogram!("hearthdb_request_stage_seconds", "stage" => stage), request_count: Cell::new(0) }
+    }
+
+    /// Calls `measure` for one in `SAMPLE_INTERVAL` requests.
+    pub fn record_duration(&self, measure: impl FnOnce() -> Duration) {
+        if self.request_count.replace((self.request_count.get() + 1) % SAMPLE_INTERVAL) == 0 {
+            self.histogram.record(measure());
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct RequestTimer {

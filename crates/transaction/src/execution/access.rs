@@ -14,7 +14,10 @@ use hearthdb_base::JobClass;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::worker::catch_panic;
-use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
+use hearthdb_query::{
+    Interrupt, KeyValueAccess, KnownDefinitions, METADATA_KEY, QueryCache, QueryLimits, StatementContext,
+    StatementOutput,
+};
 use hearthdb_storage::{ReadError, ReadMode, ScanRange};
 
 /// The estimated cost of a scanned row without its bytes. A written byte costs 1 ns, and a read one a quarter of that.
@@ -39,6 +42,8 @@ pub(crate) struct Access<'a> {
     view: &'a View,
     read_write_set: &'a mut ReadWriteSet,
     meter: &'a WorkMeter,
+    /// Describes `view`.
+    pub known_definitions: Option<&'a mut KnownDefinitions>,
     /// `None` on the worker's thread.
     job: Option<JobResources<'a>>,
     /// The memory of the writes of earlier statements, which is charged to their transaction.
@@ -55,7 +60,17 @@ impl<'a> Access<'a> {
         meter: &'a WorkMeter,
     ) -> Self {
         let initial_write_bytes = read_write_set.writes.get_memory_bytes();
-        Self { settings, view, read_write_set, meter, job: None, initial_write_bytes, reserved_bytes: 0, stop: None }
+        Self {
+            settings,
+            view,
+            read_write_set,
+            meter,
+            known_definitions: None,
+            job: None,
+            initial_write_bytes,
+            reserved_bytes: 0,
+            stop: None,
+        }
     }
 
     pub(super) fn move_to_job(&mut self, class: JobClass, control: &'a StatementControl, grant: &'a mut MemoryGrant) {
@@ -150,6 +165,10 @@ impl<'a> Access<'a> {
         Ok(())
     }
 
+    pub fn is_disk_read_pending(&self) -> bool {
+        matches!(self.stop, Some(Stop::Interrupted(Interruption::WouldBlock { is_pending: true })))
+    }
+
     fn get_read_mode(&self) -> ReadMode {
         if self.job.is_some() { ReadMode::Blocking } else { ReadMode::NonBlocking }
     }
@@ -166,7 +185,8 @@ impl<'a> Access<'a> {
 
     fn record_read_error(&mut self, error: &ReadError) -> Interrupt {
         self.interrupt(match error {
-            ReadError::WouldBlock => Interruption::WouldBlock,
+            ReadError::WouldBlock => Interruption::WouldBlock { is_pending: false },
+            ReadError::Pending => Interruption::WouldBlock { is_pending: true },
             _ => Interruption::ReadFailed,
         })
     }
@@ -221,6 +241,15 @@ impl KeyValueAccess for Access<'_> {
         self.read_write_set.reads.add_key(key);
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
         Ok(value)
+    }
+
+    fn get_known_definitions(&mut self) -> Option<&mut KnownDefinitions> {
+        let ReadWriteSet { reads, writes, has_read_definitions, .. } = self.read_write_set;
+        let known = self.known_definitions.as_deref_mut().filter(|_| !writes.changes_definitions())?;
+        if !std::mem::replace(has_read_definitions, true) {
+            reads.add_key(METADATA_KEY);
+        }
+        Some(known)
     }
 
     fn scan(

@@ -1,17 +1,19 @@
 //! One attempt of the source to bring the target's copy to the prepared state.
 
 use super::extend_checksum;
+use super::queue::CopyTicket;
 use crate::resources::Charge;
 use crate::serving::ServingCopy;
 use crate::shard::{JobContinuation, Shard};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
-use hearthdb_protocol::transfer::{AttemptId, TransferPart, TransferRequest, TransferResponse, TransferSeal};
-use hearthdb_storage::{ExportChunk, ReadError, Snapshot};
+use hearthdb_protocol::transfer::{
+    AttemptId, TransferHeader, TransferPart, TransferRequest, TransferResponse, TransferSeal,
+};
+use hearthdb_storage::{ExportChunk, ReadError, ReadMode, Snapshot};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,27 +21,34 @@ use std::time::Duration;
 const FREEZE_TIMEOUT: Duration = Duration::from_secs(1);
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// How often an attempt checks whether the worker has bandwidth for it.
-const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
+/// An estimate that is too low costs nothing but a burst, because the excess is charged with the chunks.
+const ESTIMATED_COMPRESSION_RATIO: u64 = 2;
+/// The size of a part with changes. Also the most that remains to be sent when writes freeze, unless they outpace the copy.
 const PART_BYTES: usize = 256 << 10;
 const MAX_PARTS_IN_FLIGHT: usize = 16;
-/// Limits the rate of all moves from one worker to this much per round trip.
-const MAX_WORKER_BYTES_IN_FLIGHT: usize = 6 << 20;
 /// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_BYTES: usize = 16 << 20;
 /// An attempt fails if its unsent changes grow beyond this.
 const MAX_CHANGE_BYTES: usize = 256 << 20;
 
-pub(super) type ExportResult = Result<ExportChunk, ReadError>;
+pub(super) enum AttemptJob {
+    Estimate(Result<u64, ReadError>),
+    Export(Result<ExportChunk, ReadError>),
+}
 
 enum Phase {
-    /// `reservation` is present while a job exports the chunk at `position`.
+    /// A job estimates the size of the database.
+    Estimate,
+    SourceQueue {
+        estimated_bytes: u64,
+    },
+    /// The header is unconfirmed.
+    TargetQueue,
     Snapshot {
         snapshot: Arc<dyn Snapshot>,
         position: Option<Bytes>,
-        reservation: Option<Charge>,
+        is_exporting: bool,
     },
     Changes {
         started_at: Instant,
@@ -73,9 +82,9 @@ pub(super) struct Attempt {
     pub id: AttemptId,
     /// The home that the attempt prepares.
     pub home: Home,
-    /// Until the first part is built.
-    name: Option<String>,
     phase: Phase,
+    /// From the estimate until the target has confirmed all chunks.
+    ticket: Option<CopyTicket>,
     unconfirmed_parts: Vec<UnconfirmedPart>,
     next_part_index: u32,
     checksum: u32,
@@ -91,15 +100,14 @@ fn compute_next_epoch(shard: &Shard<'_>, epoch: u64) -> u64 {
 
 impl Attempt {
     pub fn start(shard: &mut Shard<'_>, copy: &mut ServingCopy, id: AttemptId, target: ShardId) -> Self {
-        // The answer is ignored. The call opens the connection that the seal will use, before writes are frozen.
-        let request =
-            LifecycleRequest { database: shard.database, operation: LifecycleOperation::Describe { epoch: 0 } };
-        shard.context.start_call(target, Request::Lifecycle(request), PART_TIMEOUT);
+        let snapshot = shard.context.get_snapshot(copy.get_identity().keyspace);
+        let estimate_size = move || AttemptJob::Estimate(snapshot.estimate_size_bytes(ReadMode::Blocking));
+        shard.spawn_job(Job::new(JobClass::Background, estimate_size), JobContinuation::Export(id));
         Self {
             id,
             home: Home { shard: target, epoch: compute_next_epoch(shard, copy.get_epoch()) },
-            name: Some(copy.get_name().to_owned()),
-            phase: Phase::Snapshot { snapshot: copy.start_change_capture(shard), position: None, reservation: None },
+            phase: Phase::Estimate,
+            ticket: None,
             unconfirmed_parts: Vec::new(),
             next_part_index: 0,
             checksum: 0,
@@ -112,19 +120,46 @@ impl Attempt {
         matches!(self.phase, Phase::Frozen { .. })
     }
 
-    pub fn handle_export(&mut self, shard: &mut Shard<'_>, result: ExportResult) {
-        let chunk = match result {
-            Ok(chunk) => chunk,
-            Err(error) => return self.failure = Some(error.to_string()),
-        };
-        match (&mut self.phase, chunk.next_position) {
-            (Phase::Snapshot { position, reservation, .. }, next_position @ Some(_)) => {
-                (*position, *reservation) = (next_position, None);
-            }
-            _ => self.phase = Phase::Changes { started_at: shard.now },
+    /// Returns whether the attempt has sent no data yet.
+    pub fn is_queued(&self) -> bool {
+        matches!(self.phase, Phase::Estimate | Phase::SourceQueue { .. } | Phase::TargetQueue)
+    }
+
+    pub fn describe_progress(&self) -> &'static str {
+        match self.phase {
+            Phase::Estimate | Phase::SourceQueue { .. } => "queued behind other moves at the source",
+            Phase::TargetQueue => "waiting for the target to admit the copy",
+            _ => "copying",
         }
-        let (size_bytes, name) = (chunk.data.len(), self.name.take());
-        self.add_part(shard, size_bytes, TransferPart { name, chunk: Some(chunk.data), ..TransferPart::default() });
+    }
+
+    pub fn handle_job(&mut self, shard: &mut Shard<'_>, job: AttemptJob) {
+        match job {
+            AttemptJob::Estimate(Ok(raw_bytes)) => {
+                let estimated_bytes = raw_bytes / ESTIMATED_COMPRESSION_RATIO;
+                let queues = &shard.resources.copy_queues;
+                self.ticket = Some(queues.add_copy(Some(self.home.shard), estimated_bytes, shard.now));
+                self.phase = Phase::SourceQueue { estimated_bytes };
+            }
+            AttemptJob::Export(Ok(ExportChunk { data, next_position })) => {
+                let (size_bytes, is_last_chunk) = (data.len(), next_position.is_none());
+                match &mut self.phase {
+                    Phase::Snapshot { position, is_exporting, .. } if !is_last_chunk => {
+                        (*position, *is_exporting) = (next_position, false);
+                    }
+                    _ => self.phase = Phase::Changes { started_at: shard.now },
+                }
+                if let Some(ticket) = &mut self.ticket {
+                    ticket.charge_chunk(shard.context.get_bandwidth_budget(), size_bytes, shard.now);
+                }
+                self.add_part(
+                    shard,
+                    size_bytes,
+                    TransferPart { chunk: Some(data), is_last_chunk, ..Default::default() },
+                );
+            }
+            AttemptJob::Estimate(Err(error)) | AttemptJob::Export(Err(error)) => self.failure = Some(error.to_string()),
+        }
     }
 
     pub fn handle_response(&mut self, call: CallId, result: Result<Response, CallError>, now: Instant) {
@@ -132,13 +167,21 @@ impl Attempt {
         let Some(index) = self.unconfirmed_parts.iter().position(is_match) else { return };
         match result {
             Ok(Response::Transfer(TransferResponse::Stored)) => drop(self.unconfirmed_parts.remove(index)),
+            Ok(Response::Transfer(TransferResponse::Queued)) => {
+                let part = &mut self.unconfirmed_parts[index];
+                (part.delivery, part.expires_at) = (Delivery::RetryAt(now), now + PART_TIMEOUT);
+            }
             Ok(Response::Transfer(TransferResponse::Busy)) if now < self.unconfirmed_parts[index].expires_at => {
                 self.unconfirmed_parts[index].delivery = Delivery::RetryAt(now + BUSY_RETRY_DELAY);
             }
             Ok(Response::Transfer(TransferResponse::Busy)) => {
                 self.failure = Some("the target is overloaded or its disk is full".into());
             }
-            Ok(_) => self.failure = Some("the target rejected the copy, for example after a leader change".into()),
+            Ok(_) => {
+                self.failure = Some(
+                    "the target rejected the copy, for example after a leader change or for lack of disk space".into(),
+                )
+            }
             Err(_) => self.failure = Some("the target is unreachable".into()),
         }
     }
@@ -148,24 +191,33 @@ impl Attempt {
         if let Some(failure) = self.failure.take() {
             return Err(failure);
         }
-        if copy.get_captured_changes().get_size_bytes() > MAX_CHANGE_BYTES {
+        if !self.is_queued() && copy.get_captured_changes().get_size_bytes() > MAX_CHANGE_BYTES {
             return Err("the database is written faster than it can be copied".into());
         }
-        let mut deadline = None;
+        if matches!(self.phase, Phase::TargetQueue) && self.unconfirmed_parts.is_empty() {
+            let snapshot = copy.start_change_capture(shard);
+            self.phase = Phase::Snapshot { snapshot, position: None, is_exporting: false };
+        }
+        // This also keeps the ticket active.
+        let budget = shard.context.get_bandwidth_budget();
+        let mut deadline = self.ticket.as_ref().and_then(|ticket| ticket.get_wait_deadline(budget, shard.now));
         match &mut self.phase {
-            Phase::Snapshot { snapshot, position, reservation: reservation @ None }
-                if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
-            {
-                if shard.resources.transfer_bytes.get_total() < MAX_WORKER_BYTES_IN_FLIGHT {
-                    *reservation = Some(shard.resources.transfer_bytes.add_charge(PART_BYTES));
-                    let (snapshot, position) = (snapshot.clone(), position.take());
-                    let export = move || -> ExportResult { snapshot.export_chunk(position, PART_BYTES) };
-                    shard.spawn_job(Job::new(JobClass::Background, export), JobContinuation::Export(self.id));
-                } else {
-                    deadline = Some(shard.now + BANDWIDTH_POLL_INTERVAL);
-                }
+            &mut Phase::SourceQueue { estimated_bytes } if deadline.is_none() => {
+                // The header also opens the connection that the seal will use, before writes are frozen.
+                let header = Some(Box::new(TransferHeader { name: copy.get_name().to_owned(), estimated_bytes }));
+                self.add_part(shard, 0, TransferPart { header, ..TransferPart::default() });
+                self.phase = Phase::TargetQueue;
             }
-            Phase::Snapshot { .. } => {}
+            Phase::Snapshot { snapshot, position, is_exporting: is_exporting @ false }
+                if deadline.is_none() && self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
+            {
+                *is_exporting = true;
+                let (snapshot, position) = (snapshot.clone(), position.take());
+                let chunk_bytes = shard.context.get_move_sizes().chunk_bytes;
+                let export_chunk = move || AttemptJob::Export(snapshot.export_chunk(position, chunk_bytes));
+                shard.spawn_job(Job::new(JobClass::Background, export_chunk), JobContinuation::Export(self.id));
+            }
+            Phase::Estimate | Phase::SourceQueue { .. } | Phase::TargetQueue | Phase::Snapshot { .. } => {}
             &mut Phase::Changes { started_at } => self.send_changes(shard, copy, started_at),
             Phase::Frozen { .. } if self.unconfirmed_parts.is_empty() => return Ok(AttemptStatus::Prepared),
             Phase::Frozen { deadline } if shard.now >= *deadline => {
@@ -185,11 +237,12 @@ impl Attempt {
         if !self.unconfirmed_parts.is_empty() {
             return;
         }
+        self.ticket = None;
         let max_seal_bytes = if shard.now - started_at < CATCH_UP_TIMEOUT { PART_BYTES } else { MAX_SEAL_BYTES };
         let changes = copy.get_captured_changes();
         let change_bytes = changes.get_size_bytes();
         if change_bytes > max_seal_bytes {
-            while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_WORKER_BYTES_IN_FLIGHT / PART_BYTES {
+            while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT {
                 let part = TransferPart { changes: changes.remove_first(PART_BYTES), ..TransferPart::default() };
                 self.add_part(shard, PART_BYTES, part);
             }
@@ -204,7 +257,9 @@ impl Attempt {
     }
 
     fn add_part(&mut self, shard: &mut Shard<'_>, size_bytes: usize, part: TransferPart) {
-        self.checksum = extend_checksum(self.checksum, &part);
+        if part.header.is_none() {
+            self.checksum = extend_checksum(self.checksum, &part);
+        }
         self.unconfirmed_parts.push(UnconfirmedPart {
             request: TransferRequest {
                 database: shard.database,

@@ -1,4 +1,4 @@
-//! Paces the bulk data of incoming moves, so that it cannot delay the shard's commits.
+//! Paces the changes and the small chunks of incoming moves, which go through the log, so that they cannot delay the shard's commits.
 //!
 //! A commit is replicated behind every earlier log entry. So only a little bulk data is in the log unapplied at any
 //! time, and the rest waits here. The sources send more only when parts are confirmed, so moves beyond the shard's
@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 
 /// No further part enters the log while this much is unapplied.
 const MAX_UNAPPLIED_BYTES: usize = 768 << 10;
+/// A larger chunk becomes part of a segment, and never enters the log.
+const MAX_LOGGED_CHUNK_BYTES: usize = 128 << 10;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
@@ -21,7 +23,8 @@ pub(crate) struct TransferIntake {
 }
 
 fn compute_part_bytes(request: &TransferRequest) -> usize {
-    super::list_fields(&request.part).flatten().map(|field| field.len()).sum()
+    let logged_chunk = request.part.chunk.as_deref().filter(|chunk| chunk.len() <= MAX_LOGGED_CHUNK_BYTES);
+    super::list_changed_fields(&request.part).chain([logged_chunk]).flatten().map(<[u8]>::len).sum()
 }
 
 impl TransferIntake {

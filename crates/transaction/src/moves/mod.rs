@@ -1,6 +1,6 @@
 //! Moves a database between the leaders of two shards, while it serves.
 //!
-//! 1. The source sends a snapshot in chunks, then the changes since.
+//! 1. Once both have admitted the copy, the source sends a snapshot in chunks, then the changes since.
 //! 2. When few changes remain, it freezes writes and sends the rest with a seal.
 //! 3. The target stores that on a quorum and answers "prepared".
 //! 4. The source proposes the record "moved". That log entry is the decision.
@@ -16,23 +16,25 @@
 
 mod attempt;
 mod intake;
+mod queue;
 mod source;
 mod target;
 
-use bytes::Bytes;
 use hearthdb_protocol::transfer::TransferPart;
 pub(crate) use intake::TransferIntake;
+pub(crate) use queue::CopyQueues;
 pub(crate) use source::OutgoingMove;
 pub(crate) use target::IncomingMove;
 
-fn list_fields(part: &TransferPart) -> impl Iterator<Item = Option<&Bytes>> {
-    let changes = part.changes.iter().flat_map(|(key, value)| [Some(key), value.as_ref()]);
-    std::iter::once(part.chunk.as_ref()).chain(changes)
+fn list_changed_fields(part: &TransferPart) -> impl Iterator<Item = Option<&[u8]>> {
+    part.changes.iter().flat_map(|(key, value)| [Some(&key[..]), value.as_deref()])
 }
 
 fn extend_checksum(checksum: u32, part: &TransferPart) -> u32 {
-    list_fields(part).fold(checksum, |checksum, field| {
+    // A chunk ends with its own checksum, which the target verifies.
+    let chunk_checksum = part.chunk.as_ref().map(|chunk| &chunk[chunk.len().saturating_sub(size_of::<u32>())..]);
+    [chunk_checksum].into_iter().chain(list_changed_fields(part)).fold(checksum, |checksum, field| {
         let length = field.map_or(u64::MAX, |bytes| bytes.len() as u64);
-        crc32c::crc32c_append(crc32c::crc32c_append(checksum, &length.to_le_bytes()), field.map_or(&[], |bytes| bytes))
+        crc32c::crc32c_append(crc32c::crc32c_append(checksum, &length.to_le_bytes()), field.unwrap_or_default())
     })
 }

@@ -1,13 +1,13 @@
 //! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
 
-use super::attempt::{Attempt, AttemptStatus, ExportResult};
+use super::attempt::{Attempt, AttemptStatus};
 use crate::database::Database;
 use crate::record::DatabaseRecord;
 use crate::shard::{Shard, Validity};
 use hearthdb_base::{Instant, JobOutput, ShardId};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::service::{CallError, Caller};
+use hearthdb_protocol::service::{CallError, Caller, SegmentResult};
 use hearthdb_protocol::transfer::AttemptId;
 use std::time::Duration;
 
@@ -19,7 +19,6 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Writes run at least this long between two attempts. The delay doubles up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
-const MAX_WORKER_ATTEMPT_COUNT: usize = 256;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct OutgoingMove {
@@ -54,8 +53,8 @@ impl OutgoingMove {
     fn report_progress(&mut self, shard: &mut Shard<'_>) {
         let reason = match (&self.last_failure, &self.attempt) {
             (Some(failure), _) => format!("retrying, because {failure}"),
-            (None, Some(_)) => "copying".into(),
-            (None, None) => "queued behind other moves at the source".into(),
+            (None, Some(attempt)) => attempt.describe_progress().into(),
+            (None, None) => "waiting for a leader transfer at the source".into(),
         };
         self.send_response(shard, LifecycleResponse::Moving { reason });
     }
@@ -100,8 +99,12 @@ impl Database {
     }
 
     pub fn handle_export(&mut self, shard: &mut Shard<'_>, id: AttemptId, output: JobOutput) {
+        let output = match output.downcast::<SegmentResult>() {
+            Ok(result) => return self.handle_segment(shard, id, *result),
+            Err(output) => output,
+        };
         if let Some(attempt) = self.get_attempt().filter(|attempt| attempt.id == id) {
-            attempt.handle_export(shard, *output.downcast::<ExportResult>().expect("an export job returns a chunk"));
+            attempt.handle_job(shard, *output.downcast().expect("the job belongs to an attempt"));
             self.advance_move(shard);
         }
     }
@@ -139,7 +142,8 @@ impl Database {
             outgoing.send_response(shard, outcome);
             self.outgoing = None;
         } else if outgoing.move_id <= self.record.last_cancelled_move
-            || (outgoing.attempt.is_none() && shard.now - outgoing.requested_at >= REQUEST_TIMEOUT)
+            || (outgoing.attempt.as_ref().is_none_or(Attempt::is_queued)
+                && shard.now - outgoing.requested_at >= REQUEST_TIMEOUT)
         {
             self.end_move(shard);
         } else {
@@ -152,9 +156,7 @@ impl Database {
         let attempt = match &mut outgoing.attempt {
             Some(attempt) => attempt,
             None if shard.now < outgoing.deadline => return,
-            None if shard.state.is_draining
-                || shard.resources.move_attempts.get_total() >= MAX_WORKER_ATTEMPT_COUNT =>
-            {
+            None if shard.state.is_draining => {
                 outgoing.deadline = shard.now + QUEUE_POLL_INTERVAL;
                 return;
             }

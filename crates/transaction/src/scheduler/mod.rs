@@ -15,6 +15,7 @@ mod part_pacer;
 pub(crate) use budget::{MAX_INLINE_DURATION, ThreadSharing};
 pub(crate) use part_pacer::{LastSmallCommit, PartPacer};
 
+use crate::activity::MIN_RECORDED_TIME;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Cancellation, Task, TaskId};
 use budget::CpuBudget;
@@ -31,6 +32,8 @@ use std::time::Duration;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Likewise for memory, which is free again within milliseconds.
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Likewise for the disk: about one read of an SSD.
+const DISK_POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// Above this many tasks, new reads, writes and transactions are rejected.
 const MAX_TASK_COUNT: usize = 4096;
 /// More than twice the router's longest resend interval.
@@ -70,7 +73,10 @@ impl Entry {
     /// Returns the previous state, whose duration it adds to the request's trace.
     fn replace_state(&mut self, state: TaskState, now: Instant) -> TaskState {
         let duration = now - std::mem::replace(&mut self.state_changed_at, now);
-        let is_disk_read = matches!(&self.state, TaskState::Job(stage) if stage.is_disk_read());
+        let is_disk_read = match &self.state {
+            TaskState::Job(stage) => stage.is_disk_read(),
+            state => matches!(state, TaskState::Waiting(OperationState::Running)),
+        };
         let operation_state = self.get_operation_state();
         self.task.progress.timer.record_state(operation_state, is_disk_read, duration);
         std::mem::replace(&mut self.state, state)
@@ -85,8 +91,15 @@ pub(crate) struct TaskStatus<'a> {
     pub plan_summary: Option<String>,
 }
 
-/// Most databases have left the CPU's cache since their previous request, and have no task. The methods that each
-/// request calls then read only the first three fields, which `repr(C)` keeps adjacent.
+/// The state of a scheduler without tasks.
+#[derive(Clone, Copy)]
+pub(crate) struct SchedulerSummary {
+    full_credit_at: Instant,
+    pub used_us: u32,
+}
+
+/// Most databases have no task. The methods that each request calls then read only the first three fields, which
+/// `repr(C)` keeps adjacent.
 #[repr(C)]
 pub(crate) struct TaskScheduler {
     tasks: BTreeMap<TaskId, Box<Entry>>,
@@ -117,6 +130,18 @@ impl TaskScheduler {
             budget: CpuBudget::new(now),
             used_time: Duration::ZERO,
         }
+    }
+
+    pub fn restore_summary(&mut self, summary: SchedulerSummary, now: Instant) {
+        self.budget = CpuBudget::from_full_credit_time(summary.full_credit_at, now);
+        self.used_time = Duration::from_micros(summary.used_us.into());
+    }
+
+    /// Returns `None` if there are tasks, or if the database has used enough time to appear in reports.
+    pub fn build_summary(&self) -> Option<SchedulerSummary> {
+        let is_unused = self.is_empty() && self.used_time < MIN_RECORDED_TIME;
+        let full_credit_at = is_unused.then(|| self.budget.get_full_credit_time())??;
+        Some(SchedulerSummary { full_credit_at, used_us: self.used_time.as_micros() as u32 })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -232,13 +257,14 @@ impl TaskScheduler {
             Blocked::WaitUntil(time) | Blocked::PacedUntil(time) => (OperationState::WaitingForDatabase, Some(time)),
             Blocked::Poll => (OperationState::WaitingForDatabase, Some(now + POLL_INTERVAL)),
             Blocked::UnsentReplies => (OperationState::WaitingForMemory, Some(now + MEMORY_POLL_INTERVAL)),
+            Blocked::DiskRead => (OperationState::Running, Some(now + DISK_POLL_INTERVAL)),
             Blocked::Yield => return self.defer_task(task, now),
             Blocked::RetrySlot => return self.insert_task(task, TaskState::WaitingForRetrySlot, now),
-            Blocked::Prefetch(_) if task.progress.prefetch_count == MAX_IMMEDIATE_PREFETCH_COUNT => {
+            Blocked::Prefetch { .. } if task.progress.prefetch_count == MAX_IMMEDIATE_PREFETCH_COUNT => {
                 task.progress.prefetch_count = 0;
                 (OperationState::WaitingForDatabase, Some(now + POLL_INTERVAL))
             }
-            Blocked::Prefetch(job) => {
+            Blocked::Prefetch { job, .. } => {
                 task.progress.prefetch_count += 1;
                 return self.queue_prefetch(task, job, now);
             }

@@ -165,6 +165,7 @@ impl ServingCopy {
                 batch.purge_keyspace(keyspace);
             }
         });
+        self.executor.record_commit(&writes, proposal);
         self.size.record_commit(&writes);
         self.expiry.record_commit(&writes);
         self.retry_queues.record_commit(&writes, proposal);

@@ -29,9 +29,10 @@ impl ServingCopy {
         self.executor.add_maintenance(Maintenance::Continue);
     }
 
-    /// Returns when the next document expires, if that is known, in milliseconds since the Unix epoch.
-    pub fn get_next_expiry_ms(&self) -> Option<i64> {
-        self.expiry.get_next_time_ms()
+    /// Returns when the next document expires, in milliseconds since the Unix epoch, if that is known here and not
+    /// to the shard's `Sweep`.
+    pub fn get_unscheduled_expiry_ms(&self) -> Option<i64> {
+        self.expiry.get_unscheduled_time_ms()
     }
 
     pub(super) fn take_maintenance_task(&mut self) -> Option<Task> {

@@ -4,6 +4,7 @@ mod capacity;
 mod commit;
 mod expiry;
 mod maintenance;
+mod prefetch;
 mod read;
 mod repair;
 mod schema;
@@ -32,6 +33,7 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataOperation, DataResponse, DatabaseContention, SchemaHint, SessionKey};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{Caller, ProposalId};
+use hearthdb_query::{ExpiryForecast, KnownDefinitions};
 use hearthdb_storage::Snapshot;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -62,6 +64,26 @@ pub(crate) struct ServingCopy {
     should_resume: bool,
     conflict_count: u64,
     repair_count: u64,
+}
+
+/// The state of a copy on which nothing runs, and which has no failed schema version.
+pub(crate) struct CopySummary {
+    pub identity: ActivatedCopy,
+    pub name: Arc<str>,
+    definitions: KnownDefinitions,
+    /// `None` without a TTL index.
+    expiry_forecast: Option<Box<ExpiryForecast>>,
+    /// 0 if it has not been read.
+    schema_version: u64,
+    /// 0 if it is unknown.
+    estimated_bytes: u64,
+}
+
+impl CopySummary {
+    pub fn get_heap_bytes(&self) -> usize {
+        let forecast_bytes = self.expiry_forecast.as_ref().map_or(0, |forecast| forecast.get_memory_bytes());
+        2 * size_of::<usize>() + self.name.len() + forecast_bytes
+    }
 }
 
 /// A handler's response, and when it is sent.
@@ -100,7 +122,7 @@ fn reject_old_number(number: u64, latest_number: u64) -> HandlerResult {
 }
 
 impl ServingCopy {
-    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: String) -> Self {
+    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: Arc<str>) -> Self {
         let settings = DatabaseSettings { name, limits: shard.resources.limits.clone() };
         Self {
             identity,
@@ -123,6 +145,45 @@ impl ServingCopy {
             conflict_count: 0,
             repair_count: 0,
         }
+    }
+
+    pub fn from_summary(shard: &Shard<'_>, summary: CopySummary) -> Self {
+        let CopySummary { identity, name, definitions, expiry_forecast, schema_version, estimated_bytes } = summary;
+        let mut copy = Self::new(shard, identity, name);
+        copy.executor.known_definitions = definitions;
+        copy.schema.restore_version(schema_version);
+        copy.expiry = ttl::DocumentExpiry::from_summary(expiry_forecast);
+        if estimated_bytes > 0 {
+            copy.size = capacity::DatabaseSize::Estimated(estimated_bytes);
+        }
+        copy
+    }
+
+    /// Returns whether `into_summary` would lose nothing.
+    pub fn can_summarize(&self, shard: &Shard<'_>) -> bool {
+        self.is_idle()
+            && self.expiry.can_summarize(shard)
+            && self.schema.is_settled()
+            && !matches!(self.size, capacity::DatabaseSize::Exact { .. })
+            && self.executor.requested_maintenance.is_none()
+            && !self.has_maintenance_task
+            && self.unapplied_step.is_none()
+            && self.conflict_count + self.repair_count == 0
+    }
+
+    pub fn into_summary(self) -> CopySummary {
+        CopySummary {
+            identity: self.identity,
+            schema_version: self.schema.get_version(),
+            estimated_bytes: if let capacity::DatabaseSize::Estimated(bytes) = self.size { bytes } else { 0 },
+            name: self.executor.settings.name,
+            definitions: self.executor.known_definitions,
+            expiry_forecast: self.expiry.into_summary(),
+        }
+    }
+
+    pub fn get_identity(&self) -> ActivatedCopy {
+        self.identity
     }
 
     pub fn get_name(&self) -> &str {
@@ -180,6 +241,7 @@ impl ServingCopy {
             let action = AppliedAction::Respond(caller, response, validity, Some(timer));
             shard.state.applied_actions.push_back((shard.state.last_proposal, action));
         } else {
+            shard.resources.statement_stage.record_duration(|| shard.context.get_time() - timer.received_at);
             shard.send_response(caller, timer.attach_trace(response, shard.now), validity);
         }
         Ok(())
@@ -278,11 +340,23 @@ impl ServingCopy {
     }
 
     fn get_applied_view(&self, shard: &mut Shard<'_>) -> View {
-        View { snapshot: shard.context.get_snapshot(self.identity.keyspace), pending_writes: None, large_writes: None }
+        let version = self.executor.definitions_version;
+        View {
+            snapshot: shard.context.get_snapshot(self.identity.keyspace),
+            pending_writes: None,
+            large_writes: None,
+            definitions_version: (version <= shard.state.applied_proposal).then_some(version),
+        }
     }
 
     fn get_newest_view(&mut self, shard: &mut Shard<'_>) -> View {
         let large_writes = self.versions.get_pending_large_writes().cloned();
-        View { pending_writes: self.versions.get_pending_writes(), large_writes, ..self.get_applied_view(shard) }
+        let definitions_version = Some(self.executor.definitions_version);
+        View {
+            pending_writes: self.versions.get_pending_writes(),
+            large_writes,
+            definitions_version,
+            ..self.get_applied_view(shard)
+        }
     }
 }

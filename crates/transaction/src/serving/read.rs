@@ -10,7 +10,7 @@ use crate::versions::Pin;
 use crate::view::View;
 use bytes::Bytes;
 use hearthdb_base::Instant;
-use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_document::{CommandError, ErrorCode, copy_or_share};
 use hearthdb_protocol::data::{CursorPosition, DataResponse, Statement, TransactionState};
 use hearthdb_query::Cursor;
 
@@ -77,7 +77,7 @@ impl ServingCopy {
                 pin: pin.unwrap_or_else(|| self.versions.pin_applied_state()),
                 position,
                 previous_position: None,
-                last_reply: reply.clone(),
+                last_reply: copy_or_share(&reply),
                 opened_at: shard.now,
                 last_used_at: shard.now,
                 memory: shard.resources.transaction_bytes.add_charge(cursor.get_memory_bytes() + reply.len()),
@@ -122,7 +122,7 @@ impl ServingCopy {
             return Ok(HandlerResult::Respond(build_response(output.reply.into(), None), Validity::Permanent));
         };
         open.memory.set_amount(cursor.get_memory_bytes() + output.reply.len());
-        (open.cursor, open.last_reply) = (cursor, output.reply.into());
+        (open.cursor, open.last_reply) = (cursor, copy_or_share(&output.reply.into()));
         (open.previous_position, open.position) = (Some(position), CursorPosition(shard.context.generate_random()));
         Ok(HandlerResult::Respond(open.repeat_last_batch(), Validity::Permanent))
     }

@@ -89,6 +89,20 @@ impl Failure {
 }
 
 impl SchemaAdoption {
+    /// Returns whether `get_version` describes the whole state.
+    pub fn is_settled(&self) -> bool {
+        matches!(self.stage, Stage::Idle) && self.state.as_ref().is_none_or(|state| state.failure.is_none())
+    }
+
+    /// Returns 0 if the state has not been read.
+    pub fn get_version(&self) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.version)
+    }
+
+    pub fn restore_version(&mut self, version: u64) {
+        self.state = (version > 0).then_some(SchemaState { version, failure: None });
+    }
+
     pub fn take_task(&mut self) -> Option<Task> {
         let Stage::Requested { version, collections } = &self.stage else { return None };
         let task = Task::new(TaskKind::AdoptSchema { version: *version, collections: collections.clone() });

@@ -6,16 +6,23 @@ use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Reservation};
 use crate::view::View;
 use crate::work_meter::WorkMeter;
+use crate::write_set::WriteSet;
 use bytes::Bytes;
-use hearthdb_query::{Interrupt, KeyValueAccess, Maintenance, QueryCache, StatementOutput};
+use hearthdb_document::copy_or_share;
+use hearthdb_protocol::service::ProposalId;
+use hearthdb_query::{Interrupt, KeyValueAccess, KnownDefinitions, Maintenance, QueryCache, StatementOutput};
 use std::sync::Arc;
 
 /// Parsing is charged before it starts, so a large command is not even started on the worker's thread.
 const PARSING_NS_PER_BYTE: u64 = 4;
 
 pub(super) struct Executor {
-    pub settings: Arc<DatabaseSettings>,
+    pub settings: DatabaseSettings,
     pub requested_maintenance: Option<Maintenance>,
+    /// The last proposal that has changed the definitions since the copy became active, or else the default.
+    pub definitions_version: ProposalId,
+    /// Describes the newest state.
+    pub known_definitions: KnownDefinitions,
 }
 
 /// A statement that a job has run.
@@ -31,7 +38,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
     let now_ms = shard.context.get_unix_time_ms();
     Program {
         kind,
-        command: command.clone(),
+        command: copy_or_share(command),
         cursor_id,
         now_ms,
         random_seed: shard.context.generate_random(),
@@ -51,7 +58,22 @@ pub(super) fn take_finished_statement(progress: &mut Progress) -> Result<Option<
 
 impl Executor {
     pub fn new(settings: DatabaseSettings) -> Self {
-        Self { settings: Arc::new(settings), requested_maintenance: None }
+        Self {
+            settings,
+            requested_maintenance: None,
+            definitions_version: ProposalId::default(),
+            known_definitions: KnownDefinitions::default(),
+        }
+    }
+
+    pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
+        if writes.changes_definitions() {
+            (self.definitions_version, self.known_definitions) = (proposal, KnownDefinitions::default());
+        }
+    }
+
+    fn has_newest_definitions(&self, view: &View) -> bool {
+        view.definitions_version == Some(self.definitions_version)
     }
 
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
@@ -69,10 +91,21 @@ impl Executor {
         view: &View,
         read: impl FnOnce(&mut dyn KeyValueAccess, &mut QueryCache) -> Result<T, Interrupt>,
     ) -> Option<T> {
+        self.poll_inline(shard, view, read).ok()?
+    }
+
+    /// Like `read_inline`, but fails if the task should run again when the disk has finished a read.
+    pub fn poll_inline<T>(
+        &self,
+        shard: &Shard<'_>,
+        view: &View,
+        read: impl FnOnce(&mut dyn KeyValueAccess, &mut QueryCache) -> Result<T, Interrupt>,
+    ) -> Result<Option<T>, Blocked> {
         let meter = WorkMeter::for_worker_thread(shard.clock, shard.context.get_time(), MAX_INLINE_DURATION);
         let mut read_write_set = ReadWriteSet::default();
         let mut access = Access::new(&self.settings, view, &mut read_write_set, &meter);
-        read(&mut access, &mut shard.resources.query_cache.borrow_mut()).ok()
+        let value = read(&mut access, &mut shard.resources.query_cache.borrow_mut()).ok();
+        if access.is_disk_read_pending() && shard.should_poll_disk { Err(Blocked::DiskRead) } else { Ok(value) }
     }
 
     /// If a job must run the statement, it takes `read/write set` along.
@@ -86,8 +119,12 @@ impl Executor {
     ) -> Result<StatementOutput, Blocked> {
         let meter = shard.create_meter();
         let mut result = match meter.charge_work_ns(program.command.len() as u64 * PARSING_NS_PER_BYTE) {
-            Ok(()) => Access::new(&self.settings, view, read_write_set, &meter)
-                .run_program(program, &mut shard.resources.query_cache.borrow_mut()),
+            Ok(()) => {
+                let known_definitions = self.has_newest_definitions(view).then_some(&mut self.known_definitions);
+                let mut access = Access::new(&self.settings, view, read_write_set, &meter);
+                access.known_definitions = known_definitions;
+                access.run_program(program, &mut shard.resources.query_cache.borrow_mut())
+            }
             Err(_) => Err(Interruption::NeedsQueryThread),
         };
         shard.record_work(&meter);
@@ -96,6 +133,9 @@ impl Executor {
             (*read_write_set, result) = (ReadWriteSet::default(), Err(Interruption::NeedsQueryThread));
         }
         result.inspect(|output| self.request_maintenance(output)).map_err(|interruption| {
+            if interruption == (Interruption::WouldBlock { is_pending: true }) && shard.should_poll_disk {
+                return Blocked::DiskRead;
+            }
             let execution = self.create_execution(view, program.clone(), std::mem::take(read_write_set), interruption);
             Blocked::Execute(execution, reserve())
         })
@@ -109,10 +149,12 @@ impl Executor {
         read_write_set: ReadWriteSet,
         interruption: Interruption,
     ) -> Box<Execution> {
+        let known_definitions = self.has_newest_definitions(view).then(|| self.known_definitions.clone());
         let (settings, view, control) = (self.settings.clone(), view.clone(), Arc::default());
         Box::new(Execution {
             settings,
             view,
+            known_definitions: known_definitions.unwrap_or_default(),
             program,
             read_write_set,
             result: Err(interruption),

@@ -15,12 +15,15 @@ use crate::versions::Pin;
 use crate::view::View;
 use bytes::Bytes;
 use hearthdb_base::Instant;
+use hearthdb_base::cpu_cache::prefetch_memory;
+use hearthdb_document::copy_or_share;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{
     CursorPosition, DataOperation, DataResponse, SessionKey, Statement, TransactionHandle, TransactionId,
     TransactionState,
 };
 use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::PrefetchStep;
 use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
 
@@ -40,6 +43,7 @@ pub(crate) struct Transaction {
     pub statement_log: Option<Vec<ExecutedStatement>>,
     statement_log_bytes: usize,
     read_count: usize,
+    /// Unused while `statement_log` has it.
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
     cursor_bytes: usize,
@@ -59,10 +63,38 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
-    fn record_statement(&mut self, program: Program, output: StatementOutput) {
+    /// `is_ending` tells a commit or a release from a statement.
+    pub(super) fn prefetch_state(&self, step: PrefetchStep, is_ending: bool) {
+        match step {
+            PrefetchStep::First | PrefetchStep::Second => prefetch_memory(self),
+            PrefetchStep::Third => {
+                prefetch_memory(&*self.view.snapshot);
+                self.read_write_set.writes.prefetch_entries();
+                if is_ending {
+                    prefetch_memory(self.statement_log.as_deref().unwrap_or_default());
+                    self.outcome.prefetch_records();
+                } else {
+                    self.read_write_set.reads.prefetch_ends();
+                }
+            }
+            PrefetchStep::Fourth => self.read_write_set.writes.prefetch_rows(is_ending),
+        }
+    }
+
+    pub(super) fn take_statement_log(&mut self) -> Option<Vec<ExecutedStatement>> {
+        self.last_reply = self.get_last_reply().clone();
+        self.statement_log.take()
+    }
+
+    fn get_last_reply(&self) -> &Bytes {
+        self.statement_log.iter().flatten().next_back().map_or(&self.last_reply, |statement| &statement.reply)
+    }
+
+    /// Returns the statement's reply.
+    fn record_statement(&mut self, program: Program, output: StatementOutput) -> Bytes {
         self.statement_count += 1;
-        self.last_reply = output.reply.into();
-        self.statement_log_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
+        let reply = Bytes::from(output.reply);
+        self.statement_log_bytes += program.command.len() + reply.len() + size_of::<ExecutedStatement>();
         let undo_log = std::mem::take(&mut self.read_write_set.undo_log);
         self.statement_log_bytes += undo_log.get_memory_bytes();
         let uses_cursor = output.cursor.is_some() || matches!(program.kind, ProgramKind::GetMore(_));
@@ -78,22 +110,23 @@ impl Transaction {
         match &mut self.statement_log {
             Some(statement_log) => statement_log.push(ExecutedStatement {
                 program,
-                reply: self.last_reply.clone(),
+                reply: copy_or_share(&reply),
                 reads_clock: output.reads_clock,
                 first_read_index,
                 undo_log,
             }),
-            None => self.statement_log_bytes = self.last_reply.len(),
+            None => (self.last_reply, self.statement_log_bytes) = (copy_or_share(&reply), reply.len()),
         }
         let footprint_bytes =
             self.read_write_set.reads.get_size_bytes() + self.read_write_set.writes.get_memory_bytes();
         self.memory.set_amount(size_of::<Self>() + self.statement_log_bytes + self.cursor_bytes + footprint_bytes);
+        reply
     }
 
     /// Responds to the latest statement. Only the first one needs a probe, which confirms the snapshot of all.
-    fn build_result(&self, cursor_id: i64) -> HandlerResult {
+    fn build_result(&self, reply: Bytes, cursor_id: i64) -> HandlerResult {
         let response = DataResponse::Executed {
-            reply: self.last_reply.clone(),
+            reply,
             cursor: self.cursors.contains_key(&cursor_id).then_some(CursorPosition(self.statement_count.into())),
             transaction: TransactionState::Open {
                 handle: self.handle,
@@ -170,7 +203,7 @@ impl ServingCopy {
             is_committing: false,
             is_repaired: false,
             user: statement.user,
-            origin: statement.origin.clone(),
+            origin: copy_or_share(&statement.origin),
             started_at: shard.now,
             timeout_started_at: shard.now,
             memory: shard.resources.transaction_bytes.add_charge(0),
@@ -207,7 +240,7 @@ impl ServingCopy {
                 (finished.program, finished.output)
             }
             None if statement_index.checked_add(1) == Some(open.statement_count) && open.running_task.is_none() => {
-                return Ok(open.build_result(statement.cursor_id));
+                return Ok(open.build_result(open.get_last_reply().clone(), statement.cursor_id));
             }
             None if open.running_task == Some(progress.id) => {
                 self.close_transaction(id, handle);
@@ -243,19 +276,15 @@ impl ServingCopy {
             }
         };
         let has_failed = output.failed;
-        open.record_statement(program, output);
+        let reply = open.record_statement(program, output);
         let response = if has_failed {
-            DataResponse::Executed {
-                reply: open.last_reply.clone(),
-                cursor: None,
-                transaction: TransactionState::Closed,
-            }
+            DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
         } else if let memory_bytes @ MAX_STATEMENT_LOG_BYTES.. = open.memory.get_amount()
             && shard.resources.is_memory_exhausted(|| memory_bytes, memory_bytes, shard.now)
         {
             build_lost_transaction_response(&shard.resources.limits)
         } else {
-            return Ok(open.build_result(statement.cursor_id));
+            return Ok(open.build_result(reply, statement.cursor_id));
         };
         let validity = open.get_reply_validity();
         self.close_transaction(id, handle);

@@ -12,11 +12,15 @@ use std::time::Duration;
 
 /// A backlog that takes longer to delete stays visible meanwhile, so that the database stays available.
 const MAX_EXPIRY_WAIT: Duration = Duration::from_secs(1);
+/// The visits of the sweep are several seconds late, so a database whose next document expires sooner stays active.
+const MIN_SUMMARIZED_DELAY_MS: i64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct DocumentExpiry {
     /// Describes the newest state. `None` after a commit that may have changed it.
     forecast: Option<ExpiryForecast>,
+    /// The shard's `Sweep` has been told the time of `forecast`.
+    is_visit_scheduled: bool,
     /// The time of a maintenance step that left no expired document and is not applied yet.
     unapplied_time_ms: Option<i64>,
     /// The time of the latest such step that is applied.
@@ -26,8 +30,25 @@ pub(super) struct DocumentExpiry {
 }
 
 impl DocumentExpiry {
-    pub fn get_next_time_ms(&self) -> Option<i64> {
-        self.forecast.as_ref()?.time_ms
+    /// `forecast` is a result of `into_summary`.
+    pub fn from_summary(forecast: Option<Box<ExpiryForecast>>) -> Self {
+        let forecast = Some(forecast.map_or(ExpiryForecast::NEVER, |forecast| *forecast));
+        Self { forecast, is_visit_scheduled: true, ..Self::default() }
+    }
+
+    /// Returns false while the database needs its own timer to delete documents on time.
+    pub fn can_summarize(&self, shard: &Shard<'_>) -> bool {
+        let is_distant = |time_ms| shard.context.get_unix_time_ms() + MIN_SUMMARIZED_DELAY_MS < time_ms;
+        self.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none_or(is_distant))
+    }
+
+    /// Returns `None` without a TTL index.
+    pub fn into_summary(self) -> Option<Box<ExpiryForecast>> {
+        self.forecast.filter(ExpiryForecast::has_ttl_index).map(Box::new)
+    }
+
+    pub fn get_unscheduled_time_ms(&self) -> Option<i64> {
+        self.forecast.as_ref()?.time_ms.filter(|_| !self.is_visit_scheduled)
     }
 
     pub fn record_commit(&mut self, writes: &WriteSet) {
@@ -37,7 +58,7 @@ impl DocumentExpiry {
     /// Follows the proposal of a maintenance step that ran at `time_ms`.
     pub fn record_step(&mut self, forecast: ExpiryForecast, time_ms: i64) {
         self.unapplied_time_ms = (!forecast.is_due(time_ms)).then_some(time_ms);
-        self.forecast = Some(forecast);
+        (self.forecast, self.is_visit_scheduled) = (Some(forecast), false);
     }
 
     pub fn handle_step_applied(&mut self) {
@@ -51,7 +72,7 @@ impl ServingCopy {
     /// Waits until the applied state lacks the documents that had expired when the request arrived. Later ones do not
     /// count, or else a database in which documents expire continuously would make every request wait for the limit.
     pub(super) fn wait_for_expiry(&mut self, shard: &mut Shard<'_>, progress: &mut Progress) -> Result<(), Blocked> {
-        self.refresh_forecast(shard);
+        self.refresh_forecast(shard)?;
         let expiry = &mut self.expiry;
         let is_applied = expiry.unapplied_time_ms.is_none();
         if is_applied && expiry.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none()) {
@@ -74,17 +95,21 @@ impl ServingCopy {
 
     /// Starts the deletion of the documents that have expired while no request arrived.
     pub fn request_due_expiry(&mut self, shard: &mut Shard<'_>) {
-        self.refresh_forecast(shard);
-        if self.expiry.forecast.as_ref().is_none_or(|forecast| forecast.is_due(shard.context.get_unix_time_ms())) {
+        let is_due = |forecast: &ExpiryForecast, shard: &Shard<'_>| forecast.is_due(shard.context.get_unix_time_ms());
+        if self.refresh_forecast(shard).is_err()
+            || self.expiry.forecast.as_ref().is_none_or(|forecast| is_due(forecast, shard))
+        {
             self.executor.add_maintenance(Maintenance::Continue);
         }
     }
 
-    /// If the forecast needs the disk or much time, it stays unknown until a maintenance step reports it.
-    fn refresh_forecast(&mut self, shard: &mut Shard<'_>) {
+    /// If the forecast needs much time or many disk reads, it stays unknown until a maintenance step reports it.
+    fn refresh_forecast(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
         if self.expiry.forecast.is_none() {
             let view = self.get_newest_view(shard);
-            self.expiry.forecast = self.executor.read_inline(shard, &view, hearthdb_query::forecast_expiry);
+            self.expiry.forecast = self.executor.poll_inline(shard, &view, hearthdb_query::forecast_expiry)?;
+            self.expiry.is_visit_scheduled = false;
         }
+        Ok(())
     }
 }

@@ -18,17 +18,14 @@ use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
 use hearthdb_protocol::service::{ProposalId, WritePressure};
 use hearthdb_storage::KeyspaceId;
-use std::time::Duration;
 
 /// The unapplied parts of all databases of a shard, each up to 128 KiB. Every later commit is replicated behind them.
 const MAX_UNAPPLIED_PART_COUNT: usize = 8;
-const PACED_PART_INTERVAL: Duration = Duration::from_millis(5);
 
 struct Holder {
     task: TaskId,
     staged_part_count: usize,
     last_part_proposal: ProposalId,
-    next_paced_part_at: Instant,
     /// The time that `PartPacer` has given to the next part.
     reserved_part_at: Option<Instant>,
 }
@@ -91,18 +88,13 @@ impl WritePriority {
                 return Err(Blocked::StagedParts);
             }
             // At `Overloaded` the commits of all databases would wait, so a large commit slows down before that.
-            if shard.context.get_write_pressure() == WritePressure::Elevated && shard.now < holder.next_paced_part_at {
-                return Err(Blocked::Poll);
-            }
-            if shard.resources.last_small_commit.requires_pacing(shard.database, shard.now) {
-                let pacer = &shard.resources.store_memory.part_pacer;
-                let part_at = *holder.reserved_part_at.get_or_insert_with(|| pacer.reserve_time(shard.now));
+            if shard.is_log_shared() || shard.is_congested() {
+                let part_at = *holder.reserved_part_at.get_or_insert_with(|| shard.reserve_part_time(part.len()));
                 if shard.now < part_at {
                     return Err(Blocked::PacedUntil(part_at));
                 }
             }
             holder.reserved_part_at = None;
-            holder.next_paced_part_at = shard.now + PACED_PART_INTERVAL;
             let part_index = holder.staged_part_count;
             holder.last_part_proposal = shard.propose(|batch| batch.stage_part(keyspace, term, part_index, part));
             holder.staged_part_count += 1;
@@ -116,7 +108,6 @@ impl WritePriority {
             task,
             staged_part_count: 0,
             last_part_proposal: ProposalId(0),
-            next_paced_part_at: Instant::default(),
             reserved_part_at: None,
         });
         assert_eq!(holder.task, task, "two tasks have the write priority");

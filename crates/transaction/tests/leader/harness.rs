@@ -1,30 +1,37 @@
 //! A data shard whose replication, jobs, calls and clock the test controls.
 
 use bytes::Bytes;
-use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, MemoryFileSystem, NodeId, RegionId, ShardId, WorkClock};
+use hearthdb_base::{
+    Address, DatabaseId, Instant, Job, JobClass, JobId, MemoryFileSystem, NodeId, RegionId, ShardId, WorkClock,
+};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, OperationReport};
+use hearthdb_protocol::bandwidth::BandwidthBudget;
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::replication::QuorumOverride;
-use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, ShardService, WritePressure};
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, SegmentResult, ShardService, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Environment;
 use hearthdb_storage::{
-    Engine, EngineOptions, ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, StorageSettings,
-    WriteBatch,
+    Engine, EngineOptions, ExportChunk, KeyspaceId, MoveSizes, ReadError, ReadMode, ScanRange, Snapshot,
+    StorageSettings, WriteBatch, encode_segment,
 };
 use hearthdb_transaction::{DataService, StoreMemory, WorkerResources};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
-use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 thread_local! {
     /// The rows that scans have returned, on the worker's thread and in jobs.
     pub static SCANNED_ROW_COUNTS: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+    /// How many more non-blocking scans find that the disk has not finished their read.
+    pub static PENDING_SCAN_COUNT: Cell<usize> = const { Cell::new(0) };
+    /// The keys of point reads, in any keyspace.
+    pub static READ_KEYS: RefCell<BTreeSet<Vec<u8>>> = const { RefCell::new(BTreeSet::new()) };
 }
 
 /// Counts scanned rows, and fails non-blocking reads of large values.
@@ -35,6 +42,7 @@ struct ObservedSnapshot {
 
 impl Snapshot for ObservedSnapshot {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        READ_KEYS.with_borrow_mut(|keys| keys.insert(key.to_vec()));
         match self.snapshot.get(key, mode)? {
             Some(value) if mode == ReadMode::NonBlocking && value.len() > self.max_value_bytes => {
                 Err(ReadError::WouldBlock)
@@ -44,6 +52,9 @@ impl Snapshot for ObservedSnapshot {
     }
 
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+        if mode == ReadMode::NonBlocking && PENDING_SCAN_COUNT.replace(PENDING_SCAN_COUNT.get().saturating_sub(1)) > 0 {
+            return Err(ReadError::Pending);
+        }
         let previous_length = rows.len();
         self.snapshot.scan(range, mode, rows)?;
         let row_count = rows.len() - previous_length;
@@ -79,7 +90,13 @@ pub struct TestContext {
     pub long_running_notices: Vec<Caller>,
     pub overrides: Vec<QuorumOverride>,
     pub clock: Option<WorkClock>,
+    pub queue_delay: Duration,
     pub term: u64,
+    pub bandwidth: BandwidthBudget,
+    /// If set, no replica can store a segment.
+    pub should_fail_segments: bool,
+    /// By log index. Each replaces an empty batch of `unapplied`.
+    segment_entries: BTreeMap<u64, Bytes>,
     engine: Box<dyn Engine>,
     applied_index: u64,
     last_id: u64,
@@ -136,8 +153,37 @@ impl LeaderContext for TestContext {
         (ProposalId(self.applied_index + self.unapplied.len() as u64), self.unapplied.last_mut().unwrap())
     }
 
+    fn get_move_sizes(&self) -> MoveSizes {
+        self.engine.get_move_sizes()
+    }
+
+    fn get_bandwidth_budget(&self) -> &BandwidthBudget {
+        &self.bandwidth
+    }
+
+    fn replicate_segment(&mut self, keyspace: KeyspaceId, chunks: Vec<Bytes>) -> JobId {
+        let segment = encode_segment(self.term, self.allocate_id(), keyspace, &chunks).unwrap();
+        self.engine.write_segment(self.shard, segment.id, segment.pieces);
+        while let Some(job) = self.engine.poll_job(self.now) {
+            self.engine.handle_job(job.run());
+        }
+        assert!(self.engine.poll_segment_write().unwrap().is_stored);
+        let result: SegmentResult = (!self.should_fail_segments).then_some(segment.entry);
+        self.spawn_job(Job::new(JobClass::Background, move || result))
+    }
+
+    fn propose_segment(&mut self, entry: Bytes) -> ProposalId {
+        let (proposal, _) = self.extend_proposal();
+        self.segment_entries.insert(proposal.0, entry);
+        proposal
+    }
+
     fn list_quorum_overrides(&self) -> &[QuorumOverride] {
         &self.overrides
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.queue_delay
     }
 
     fn get_work_clock(&self) -> Option<WorkClock> {
@@ -187,7 +233,7 @@ pub struct TestShard {
     pub database: DatabaseId,
     /// The epoch that data requests name.
     pub route_epoch: u64,
-    resources: WorkerResources,
+    pub resources: WorkerResources,
 }
 
 impl TestShard {
@@ -214,8 +260,12 @@ impl TestShard {
             long_running_notices: Vec::new(),
             overrides: Vec::new(),
             clock: None,
+            queue_delay: Duration::ZERO,
             engine,
             term: 1,
+            bandwidth: BandwidthBudget::default(),
+            should_fail_segments: false,
+            segment_entries: BTreeMap::new(),
             applied_index: 1,
             last_id: 0,
             timer: Some(Instant::default()),
@@ -327,8 +377,8 @@ impl TestShard {
     pub fn apply_proposals(&mut self) {
         let context = &mut self.context;
         for batch in std::mem::take(&mut context.unapplied) {
-            let batch: Bytes = batch.into_bytes();
             context.applied_index += 1;
+            let batch = context.segment_entries.remove(&context.applied_index).unwrap_or_else(|| batch.into_bytes());
             context.applied_bytes += batch.len();
             context.engine.apply(context.shard, context.applied_index, &batch).unwrap();
         }
@@ -386,6 +436,7 @@ impl TestShard {
         self.context.term += 1;
         self.context.engine.discard_staged_parts(self.context.shard, self.context.term);
         self.context.unapplied.clear();
+        self.context.segment_entries.clear();
         self.context.jobs.clear();
         self.context.timer = Some(self.context.now);
     }

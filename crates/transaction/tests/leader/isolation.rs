@@ -111,6 +111,9 @@ fn repair_from_the_first_overwritten_read() {
 #[test]
 fn finish_an_expensive_write_despite_concurrent_commits() {
     let shard = &mut create_habits(Limits::default(), 3000);
+    // Storage indexes the new rows in a job at their first scan, which must not be the job under test.
+    assert!(decode_documents(&shard.run_operation(build_read(&build_find(doc! {"count": 1})))).is_empty());
+    shard.advance_time(std::time::Duration::from_millis(10));
     let update_all = doc! {"update": "habits", "updates": [{"q": {}, "u": {"$inc": {"count": 1}}, "multi": true}]};
     let expensive = shard.send_operation(Session::new(1).build_write(&update_all, Default::default()));
     let mut cheap_callers = Vec::new();

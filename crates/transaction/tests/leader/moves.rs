@@ -10,6 +10,7 @@ use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::ShardService;
+use hearthdb_protocol::transfer::TransferResponse;
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::SmallRng};
 use std::time::Duration;
 
@@ -136,20 +137,41 @@ fn never_recreate_a_dropped_database() {
     assert!(matches!(read_any(shard), DataResponse::NotHere));
 }
 
-#[test]
-fn keep_little_bulk_data_unapplied_at_the_target() {
-    let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
-    let text: String = SmallRng::seed_from_u64(1).sample_iter(Alphanumeric).take(100_000).map(char::from).collect();
-    Session::new(1).run_write(source, &build_insert((1..30).map(|id| doc! {"_id": id, "text": &text})));
-    start_move(source, target, 1);
-    let callers: Vec<_> = source.context.calls.drain(..).map(|(_, request)| target.send_request(request)).collect();
-    while !target.context.unapplied.is_empty() {
-        let unapplied_bytes: usize = target.context.unapplied.iter().map(|batch| batch.get_size_bytes()).sum();
-        assert!(unapplied_bytes < 2 << 20, "unapplied_bytes={unapplied_bytes}");
-        target.apply_proposals();
+/// Returns a shard whose database has `size_kb` that do not compress.
+fn create_random_database(size_kb: usize) -> TestShard {
+    let (mut shard, mut random) = (create_habits(Limits::default(), 1), SmallRng::seed_from_u64(1));
+    for id in 1..=size_kb as u64 / 100 {
+        let text: String = (&mut random).sample_iter(Alphanumeric).take(100_000).map(char::from).collect();
+        Session::new(id).run_write(&mut shard, &build_insert([doc! {"text": text}]));
     }
-    assert!(target.context.applied_bytes > 2_500_000);
-    assert!(callers.iter().all(|caller| target.context.responses.contains_key(caller)));
+    shard
+}
+
+#[test]
+fn log_only_the_names_of_large_chunks() {
+    let (source, target) = (&mut create_random_database(9000), &mut TestShard::new(2, Limits::default()));
+    start_move(source, target, 1);
+    let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    deliver_response(source, prepared);
+    assert!(target.context.applied_bytes < 140_000, "applied_bytes={}", target.context.applied_bytes);
+    target.route_epoch = 2;
+    assert_eq!(read_count(target, 0), 0);
+}
+
+#[test]
+fn never_freeze_writes_after_a_segment_has_failed() {
+    let (source, target) = (&mut create_random_database(500), &mut TestShard::new(2, Limits::default()));
+    target.context.should_fail_segments = true;
+    start_move(source, target, 1);
+    let mut last_response = None;
+    while let Some((call, request)) = source.context.calls.pop_front() {
+        assert!(matches!(&request, Request::Transfer(transfer) if transfer.part.seal.is_none()), "{request:?}");
+        let caller = target.send_request(request);
+        target.run_until_idle();
+        last_response = Some(target.context.responses[&caller].0.clone());
+        deliver_response(source, (call, target.context.responses[&caller].0.clone()));
+    }
+    assert!(matches!(last_response, Some(Response::Transfer(TransferResponse::Rejected))), "{last_response:?}");
 }
 
 #[test]
@@ -173,4 +195,35 @@ fn list_a_retired_copy_until_it_is_released() {
             );
         }
     }
+}
+
+#[test]
+fn pace_a_move_by_the_budget_of_its_source_and_of_its_target() {
+    let measure_move_ms = |rates: [Option<f64>; 2]| {
+        let mut shards = [create_random_database(9000), TestShard::new(2, Limits::default())];
+        shards.iter().zip(rates).for_each(|(shard, rate)| shard.context.bandwidth.set_rate(rate));
+        let [source, target] = &mut shards;
+        start_move(source, target, 1);
+        let (mut calls, mut elapsed_ms) = (Vec::new(), 0);
+        let mut is_sealed = false;
+        while !is_sealed {
+            let transfers =
+                source.context.calls.drain(..).filter(|(_, request)| matches!(request, Request::Transfer(_)));
+            for (call, request) in transfers {
+                is_sealed |= matches!(&request, Request::Transfer(transfer) if transfer.part.seal.is_some());
+                calls.push((call, target.send_request(request)));
+                target.run_until_idle();
+            }
+            [&mut *source, &mut *target].into_iter().for_each(|shard| shard.advance_time(Duration::from_millis(1)));
+            for (call, caller) in calls.extract_if(.., |(_, caller)| target.context.responses.contains_key(caller)) {
+                deliver_response(source, (call, target.context.responses[&caller].0.clone()));
+            }
+            elapsed_ms += 1;
+            assert!(elapsed_ms < 1000, "the move does not finish");
+        }
+        elapsed_ms
+    };
+    // 9 MB take 225 ms at 40 MB/s.
+    let durations_ms = [[None, None], [Some(40e6), None], [None, Some(40e6)]].map(measure_move_ms);
+    assert!(durations_ms[0] < 20 && durations_ms[1..].iter().all(|ms| (190..260).contains(ms)), "{durations_ms:?}");
 }

@@ -5,6 +5,7 @@ use crate::arguments::Arguments;
 use crate::authorization::{CATALOG_READER_ROLES, is_reserved_database, require_role, validate_database_name};
 use bson::raw::{RawBsonRef, RawDocumentBuf, cstr};
 use bson::rawdoc;
+use hearthdb_base::RegionId;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
     Command, DatabaseDescription, Query, Reply, Role, STAGED_NAME_PREFIX, User, get_original_name,
@@ -25,6 +26,19 @@ pub fn create_databases(worker: &mut FrontWorker, context: &mut dyn Context, req
 }
 
 pub fn move_databases(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    if let Some(shard) = Arguments(&request.command.body).get_optional::<&str>("toShard")? {
+        request.require_root()?;
+        Arguments::from_command(&request.command.body, &["toShard"])?;
+        let numbers = shard.split_once('-').and_then(|(region, index)| region.parse().ok().zip(index.parse().ok()));
+        let (region, shard_index) = numbers.ok_or_else(|| {
+            CommandError::new(
+                ErrorCode::BadValue,
+                "toShard must be the id of a shard in describeRegion, such as \"1-2\"",
+            )
+        })?;
+        let build_command = |name| Command::MoveToShard { name, region: RegionId(region), shard_index };
+        return run_owner_command(worker, context, request, build_command);
+    }
     let arguments = Arguments::from_command(&request.command.body, &["toRegion", "wait"])?;
     let region = validate_name("region", arguments.get_required("toRegion")?)?;
     let should_wait = arguments.get_optional("wait")?.unwrap_or(true);

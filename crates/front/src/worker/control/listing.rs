@@ -280,6 +280,7 @@ impl Listing {
                 // Typed drivers require `sizeOnDisk` and `empty`, which the catalog does not track.
                 let mut description = rawdoc! { "name": item.name.as_str(), "sizeOnDisk": 0_i64, "empty": false };
                 description.append(cstr!("region"), item.region);
+                description.append(cstr!("shard"), item.route.home.shard.to_string());
                 description.append(cstr!("epoch"), item.route.home.epoch as i64);
                 description
                     .append(cstr!("schema"), item.route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));

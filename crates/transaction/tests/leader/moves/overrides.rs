@@ -136,6 +136,29 @@ fn serve_the_old_copy_of_a_database_that_left_and_came_back() {
 }
 
 #[test]
+fn keep_the_old_copy_of_a_returning_database_unless_the_source_has_a_newer_one() {
+    for has_source_copy in [true, false] {
+        let (shard, source) = &mut create_shards();
+        increment_count(shard);
+        override_quorum(shard);
+        shard.route_epoch = 3;
+        let read = send_read(shard);
+        let activating_source = Some(Home { shard: source.context.shard, epoch: 2 });
+        answer_catalog_call(shard, Some(DatabaseLocation { activating_source, ..build_location(shard, 3, 1) }));
+        let (call, request) = shard.context.calls.pop_front().expect("the shard calls the source");
+        let caller = source.send_request(request);
+        source.run_until_idle();
+        let response = match has_source_copy {
+            true => Response::Lifecycle(LifecycleResponse::Done),
+            false => source.context.responses[&caller].0.clone(),
+        };
+        deliver_response(shard, (call, response));
+        let response = shard.get_response(read).unwrap();
+        assert_eq!(matches!(response, DataResponse::Executed { .. }), !has_source_copy, "{response:?}");
+    }
+}
+
+#[test]
 fn complete_a_move_whose_decision_may_be_lost() {
     for is_target_serving in [false, true] {
         let (source, target) = &mut create_shards();

@@ -1,0 +1,71 @@
+//! Faults that strike while a group recovers from another: during a suspension, a catch-up or a snapshot transfer.
+
+use super::{Group, Injector};
+use crate::network::{MILLISECOND, SECOND};
+
+/// After this long a leader suspends a silent voter.
+const SILENCE_TIMEOUT: u64 = 6 * SECOND;
+/// Each of these counters advances at one kind of step of a recovery.
+const STEP_COUNTERS: [&str; 4] = [
+    "hearthdb_catch_up_sent_bytes_total",
+    "hearthdb_store_snapshot_sent_bytes_total",
+    "hearthdb_store_snapshots_installed_total",
+    "hearthdb_voter_status_changes_total",
+];
+
+impl Injector {
+    /// A minority dies. Around the time of its suspension another node restarts, on its own disk or a stale one.
+    pub(super) async fn restart_beside_dead_nodes(&self, group: &Group) {
+        let simulation = &self.simulation;
+        let (live_nodes, dead_nodes) = group.nodes.split_at(group.nodes.len() - group.bad_disk_count);
+        let stale_disk = self.draw_stale_disk(live_nodes[0]);
+        dead_nodes.iter().for_each(|node| simulation.get_world().kill_process(*node, false));
+        simulation.sleep_for(SECOND + simulation.draw_number(0..2 * SECOND)).await;
+        if simulation.draw_bool(0.3) {
+            self.replace_disk(live_nodes[0], stale_disk);
+        } else {
+            self.crash_nodes(&[simulation.choose_value(live_nodes)]).await;
+        }
+        self.crash_nodes(dead_nodes).await;
+    }
+
+    /// One node loses contact with a minority, and just before it would suspend that, with the rest too. The others
+    /// commit without it. Then it meets those of them that may have bad disks, on copies from before the split.
+    pub(super) async fn split_during_suspension(&self, group: &Group) {
+        let simulation = &self.simulation;
+        let (bad_disk_nodes, others) = group.nodes.split_at(group.bad_disk_count);
+        let (leader, silent_nodes) = others.split_at(1);
+        let mut links = self.block_links(leader, silent_nodes, true);
+        simulation.sleep_for(SILENCE_TIMEOUT - simulation.draw_number(100 * MILLISECOND..500 * MILLISECOND)).await;
+        let old_disks = Vec::from_iter(bad_disk_nodes.iter().map(|node| (*node, self.get_disk(*node).copy_disk())));
+        let split_links = self.block_links(leader, bad_disk_nodes, true);
+        simulation.sleep_for(2 * SECOND).await;
+        links.extend(self.block_links(bad_disk_nodes, silent_nodes, true));
+        old_disks.into_iter().for_each(|(node, disk)| self.replace_disk(node, disk));
+        self.unblock_links(&split_links);
+        self.wait_for_fault_duration().await;
+        self.unblock_links(&links);
+    }
+
+    /// A node returns from an outage, perhaps on an empty disk. At a random step of a recovery, some node crashes.
+    pub(super) async fn crash_during_recovery(&self, group: &Group) {
+        let (simulation, node) = (&self.simulation, group.nodes[0]);
+        simulation.get_world().kill_process(node, false);
+        simulation.sleep_up_to(3 * SECOND).await;
+        let counter = simulation.choose_value(&STEP_COUNTERS);
+        if counter.contains("snapshot") {
+            self.replace_disk(node, self.create_empty_disk());
+        }
+        simulation.get_world().start_process(node);
+        let deadline = simulation.get_time() + SECOND;
+        for _ in 0..=simulation.draw_number(0..4) {
+            let value = simulation.get_world().counters.get_value(counter);
+            while simulation.get_world().counters.get_value(counter) == value && simulation.get_time() < deadline {
+                simulation.sleep_for(MILLISECOND / 2).await;
+            }
+        }
+        // The step's messages and writes are then in flight, done in part, or complete.
+        simulation.sleep_up_to(simulation.choose_value(&[1, MILLISECOND, 5 * MILLISECOND])).await;
+        self.crash_nodes(&[simulation.choose_value(&group.nodes)]).await;
+    }
+}
