@@ -1,16 +1,20 @@
 """A habit tracker with one HearthDB database per user and per family, on unmodified PyMongo."""
 
 import argparse
+import contextlib
 import datetime
 import uuid
+from collections.abc import Iterator
 from typing import Any
 
 from pymongo import MongoClient
 from pymongo.client_session import ClientSession
 from pymongo.database import Database
+from pymongo.errors import OperationFailure
 
 Document = dict[str, Any]
 
+NAMESPACE_NOT_FOUND = 26
 SCHEMAS: dict[str, Document] = {
     "pulsewell_user": {
         "checkins": {
@@ -25,6 +29,15 @@ SCHEMAS: dict[str, Document] = {
     },
     "pulsewell_family": {"entries": {"indexes": [{"key": {"created_at": -1}, "name": "by_time"}]}},
 }
+
+
+@contextlib.contextmanager
+def ignore_missing_database() -> Iterator[None]:
+    try:
+        yield
+    except OperationFailure as error:
+        if error.code != NAMESPACE_NOT_FOUND:
+            raise
 
 
 class Pulsewell:
@@ -106,9 +119,11 @@ class Pulsewell:
     def delete_account(self, user_id: str) -> None:
         """Deletes the user's database last, so an interrupted deletion can be repeated."""
         database = self.get_user_database(user_id)
-        for family_id in database.profile.distinct("families"):
-            self._remove_member(user_id, family_id)
-        self.client.drop_database(database)
+        with ignore_missing_database():
+            for family_id in database.profile.distinct("families"):
+                with ignore_missing_database():
+                    self._remove_member(user_id, family_id)
+            self.client.drop_database(database)
 
     def _remove_member(self, user_id: str, family_id: str) -> None:
         database = self.get_family_database(family_id)

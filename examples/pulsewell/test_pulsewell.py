@@ -64,6 +64,19 @@ def test_append_concurrently_and_delete_account(application: Pulsewell) -> None:
         application.append_entry("cy", "lee", "text")
 
 
+def test_repeat_account_deletion_with_a_dropped_family(application: Pulsewell) -> None:
+    application.create_account("eve", "Eve", "us-east")
+    for family_id in ("dropped", "kept"):
+        application.create_family(family_id, "us-east")
+        application.join_family("eve", family_id)
+        application.append_entry("eve", family_id, "text")
+    application.client.drop_database(application.get_family_database("dropped"))
+    for _ in range(2):
+        application.delete_account("eve")
+    assert application.list_entries("kept") == []
+    assert "user_eve" not in application.client.list_database_names()
+
+
 def test_run_script(cluster: Cluster) -> None:
     script_path = Path(__file__).with_name("pulsewell.py")
     output = subprocess.check_output([sys.executable, script_path, cluster.get_uri()], text=True)
