@@ -10,6 +10,7 @@
 //! `Release` and `Discard` only free space. They stay safe however late they arrive, so the next operation on the
 //! database need not wait for them.
 
+use crate::catalog::Refusal;
 use crate::data::Home;
 use crate::transfer::AttemptId;
 use hearthdb_base::{DatabaseId, ShardId};
@@ -75,6 +76,10 @@ pub enum LifecycleOperation {
     /// Lists the unused copies in one page of the shard's records, which starts at the request's database id.
     /// Answered with `UnusedCopies`.
     ListUnusedCopies,
+    /// Answered with `Done` if the shard still has the copy that served `epoch` before a move, or else with `NotHere`.
+    FindRetiredCopy {
+        epoch: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +89,8 @@ pub enum LifecycleResponse {
     Moving {
         reason: String,
     },
+    /// Like `Moving`, but the attempts have failed for so long that a client should not wait for more of them.
+    MoveBlocked(Refusal),
     Moved(Home),
     NotHere,
     Described(DatabaseStatus),
@@ -94,7 +101,7 @@ pub enum LifecycleResponse {
     },
 }
 
-/// A copy that does not serve, and that its shard keeps until the catalog ends the move.
+/// A copy whose move the catalog may not have ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnusedCopy {
     pub database: DatabaseId,
@@ -108,6 +115,8 @@ pub enum UnusedCopyKind {
     Retired { epoch: u64, home: Home },
     /// The shard is the target of this move, and awaits `CompleteMove` or `Discard`.
     Incoming(MoveId),
+    /// It arrived by a move and serves this epoch. If the catalog and the source have both lost that move, no route uses it.
+    Arrived { epoch: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

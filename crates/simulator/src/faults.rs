@@ -108,9 +108,10 @@ pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
     let extra_fault = simulation.choose_value(Fault::VARIANTS);
     let is_drawn = |fault: &Fault| *fault == extra_fault || simulation.draw_bool(draw_probability(*fault));
     let mut faults = Vec::from_iter(Fault::VARIANTS.iter().copied().filter(is_drawn));
-    // If the catalog and a region lose the same move, no record of it remains. `docs/recovery.md` states that limit.
-    let losing_faults = Vec::from_iter(faults.extract_if(.., |fault| fault.loses_commits()));
-    faults.extend((!losing_faults.is_empty()).then(|| simulation.choose_value(&losing_faults)));
+    // Both destroy the same nodes' data.
+    if faults.contains(&Fault::OverrideCatalog) {
+        faults.retain(|fault| *fault != Fault::ReplaceCatalogDisks);
+    }
     faults
 }
 

@@ -36,7 +36,13 @@ fn list_unused_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocke
         let retired = retired.map(|(copy, home)| UnusedCopyKind::Retired { epoch: copy.epoch, home });
         let incoming =
             record.incoming.and(record.last_attempt).map(|attempt| UnusedCopyKind::Incoming(attempt.move_id));
-        retired.into_iter().chain(incoming).map(move |kind| UnusedCopy { database, name: record.name.clone(), kind })
+        let arrived = record.get_serving_copy().filter(|copy| copy.epoch > 1);
+        let arrived = arrived.map(|copy| UnusedCopyKind::Arrived { epoch: copy.epoch });
+        [retired, incoming, arrived].into_iter().flatten().map(move |kind| UnusedCopy {
+            database,
+            name: record.name.clone(),
+            kind,
+        })
     });
     Ok(LifecycleResponse::UnusedCopies { copies: copies.collect(), next_database: page.next_database })
 }
@@ -110,6 +116,11 @@ impl Database {
             LifecycleOperation::Release { source_epoch } => self.update_record(shard, |record| {
                 record.retired.take_if(|copy| copy.epoch <= source_epoch);
             })?,
+            LifecycleOperation::FindRetiredCopy { epoch } => {
+                if self.record.retired.is_none_or(|copy| copy.epoch != epoch) {
+                    response = LifecycleResponse::NotHere;
+                }
+            }
             LifecycleOperation::ListUnusedCopies => response = list_unused_copies(shard)?,
             LifecycleOperation::Discard { move_id } => self.cancel_move(shard, move_id)?,
             LifecycleOperation::CancelMove { move_id, source_epoch } => match self.check_source(shard, source_epoch)? {

@@ -3,7 +3,7 @@
 use crate::memory::StoreMemory;
 use crate::rejected_writes::RejectedWrites;
 use crate::scheduler::{LastSmallCommit, ThreadSharing};
-use hearthdb_base::Instant;
+use hearthdb_base::{Instant, RegionId};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::QueryCache;
 use metrics::{Counter, Gauge, counter, gauge};
@@ -43,8 +43,7 @@ impl WorkerResources {
             last_small_commit: LastSmallCommit::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
             version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
-            transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
-            move_attempts: Account::new(gauge!("hearthdb_move_attempts")),
+            move_accounts: RefCell::new(vec![MoveAccounts::new()]),
             open_transactions: Account::new(gauge!("hearthdb_open_transactions")),
             open_cursors: Account::new(gauge!("hearthdb_open_cursors")),
             active_databases: Account::new(gauge!("hearthdb_active_databases")),
@@ -75,8 +74,8 @@ pub(crate) struct Resources {
     pub last_small_commit: LastSmallCommit,
     pub transaction_bytes: Rc<Account>,
     pub version_bytes: Rc<Account>,
-    pub transfer_bytes: Rc<Account>,
-    pub move_attempts: Rc<Account>,
+    /// Indexed by the id of the target region.
+    move_accounts: RefCell<Vec<MoveAccounts>>,
     pub open_transactions: Rc<Account>,
     pub open_cursors: Rc<Account>,
     pub active_databases: Rc<Account>,
@@ -143,21 +142,45 @@ impl Resources {
         Some((INITIAL_EVICTION_AGE / (1 << step_count)).max(MIN_EVICTION_AGE))
     }
 
+    pub fn get_move_accounts(&self, target_region: RegionId) -> MoveAccounts {
+        let (mut accounts, index) = (self.move_accounts.borrow_mut(), usize::from(target_region.0));
+        if accounts.len() <= index {
+            accounts.resize_with(index + 1, MoveAccounts::new);
+        }
+        accounts[index].clone()
+    }
+
     pub fn publish_gauges(&self) {
         self.statement_bytes_gauge.set(self.store_memory.statements.get_used_bytes() as f64);
         self.unsent_reply_bytes_gauge.set(self.store_memory.replies.get_unsent_bytes() as f64);
-        for account in [
+        let move_accounts = self.move_accounts.borrow();
+        let accounts = [
             &self.transaction_bytes,
             &self.version_bytes,
-            &self.transfer_bytes,
-            &self.move_attempts,
             &self.open_transactions,
             &self.open_cursors,
             &self.active_databases,
-        ] {
+        ];
+        for account in move_accounts.iter().flat_map(|moves| [&moves.transfer_bytes, &moves.attempts]).chain(accounts) {
             // The workers of a node share each gauge, so each adds its own change.
             let total = account.get_total();
             account.gauge.increment(total as f64 - account.published_total.replace(total) as f64);
+        }
+    }
+}
+
+/// What the moves to one region use. Each region has its own limits, so one that accepts nothing delays no other.
+#[derive(Clone)]
+pub(crate) struct MoveAccounts {
+    pub transfer_bytes: Rc<Account>,
+    pub attempts: Rc<Account>,
+}
+
+impl MoveAccounts {
+    fn new() -> Self {
+        Self {
+            transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
+            attempts: Account::new(gauge!("hearthdb_move_attempts")),
         }
     }
 }

@@ -67,7 +67,7 @@ impl Catalog {
         if self.read_route(context, name)?.is_some() {
             let database = self.read_existing_database(context, name)?;
             self.confirm_home(context, &database)?;
-            return self.repeat_create(context, name, database.route, region, schema);
+            return self.repeat_create(name, database.route, region, schema);
         }
         let route = self.allocate_route(context, region, schema)?;
         self.state.metadata.database_count += 1;
@@ -107,18 +107,11 @@ impl Catalog {
     pub(super) fn start_creation(&mut self, name: &str, route: Route) -> Outcome {
         let sequence = self.state.publish_entry(EntryKey::Route(name.to_owned()), Some(Entry::Route(route.clone())));
         let task = self.tasks.start_task(&mut self.state, name, route.database, route.home, Step::Create);
-        let conditions = [Condition::TaskFinished(task), Condition::InDirectory(route.home.shard.region, sequence)];
+        let conditions = [Condition::TaskFinished(task), Condition::InMajority(sequence)];
         Outcome::new(self.build_database_reply(name, route), conditions)
     }
 
-    fn repeat_create(
-        &self,
-        context: &dyn LeaderContext,
-        name: &str,
-        route: Route,
-        region: RegionId,
-        schema: Option<&str>,
-    ) -> CommandResult {
+    fn repeat_create(&self, name: &str, route: Route, region: RegionId, schema: Option<&str>) -> CommandResult {
         let description = describe_database(&self.state.metadata.topology, name, route, None);
         let message = format!("database {name:?} already exists in region {:?}", description.region);
         if description.route.home.shard.region != region {
@@ -129,9 +122,8 @@ impl Catalog {
             let suffix = current_schema.map_or("without a schema".to_owned(), |name| format!("with schema {name:?}"));
             return refuse_command(ErrorCode::NamespaceExists, format!("{message} {suffix}"));
         }
-        let condition = Condition::InDirectory(region, self.state.get_last_sequence(Feed::Names));
-        let is_reachable = self.regions.is_reachable(region, context.get_time());
-        Ok(Outcome::new(Reply::Database(Box::new(description)), is_reachable.then_some(condition)))
+        let condition = Condition::InMajority(self.state.get_last_sequence(Feed::Names));
+        Ok(Outcome::new(Reply::Database(Box::new(description)), [condition]))
     }
 
     pub(super) fn drop_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
@@ -157,7 +149,7 @@ impl Catalog {
         call: CallId,
         response: &LifecycleResponse,
     ) -> Result<(), Blocked> {
-        use LifecycleResponse::{Done, Moved, Moving, NotHere};
+        use LifecycleResponse::{Done, MoveBlocked, Moved, Moving, NotHere};
         let Some(task) = self.tasks.find_caller(call).cloned() else { return Ok(()) };
         match (task.step.clone(), response) {
             (Step::Create, Done) if task.is_dropping() => {
@@ -167,23 +159,13 @@ impl Catalog {
                 self.finish_task(context, task.id, &[]);
             }
             (Step::Drop, Done | NotHere) => self.finish_drop(context, task)?,
-            (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop, Moved(home)) if home.epoch > task.home.epoch => {
-                // Any other answer is the result of a move that the catalog has lost. The task's own work then follows.
-                let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
-                let cause = if let Step::CancelMove { cause, .. } = &task.step { Some(cause.clone()) } else { None };
-                let mut database = self.read_task_database(context, &task)?;
-                self.record_new_home(&mut database, task, *home);
-                if is_own_move || cause.is_some() {
-                    self.end_running_move(context, &mut database, cause.filter(|_| !is_own_move).as_ref());
-                }
+            (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop | Step::Activate { .. }, Moved(home))
+                if home.epoch > task.home.epoch =>
+            {
+                self.handle_later_home(context, task, *home)?;
             }
             // The shard has lost the move that brought the database back to it.
             (Step::Drop, Moved(_)) => self.finish_drop(context, task)?,
-            (Step::Activate { .. }, Moved(home)) if home.epoch > task.home.epoch => {
-                let mut database = self.read_task_database(context, &task)?;
-                self.record_new_home(&mut database, task.clone(), *home);
-                self.fail_move_waiters(context, &task);
-            }
             (Step::Move { move_id, target }, NotHere) => {
                 let message = format!(
                     "shard {} does not hold database {:?}, or has cancelled its move",
@@ -203,11 +185,36 @@ impl Catalog {
                 self.finish_move_task(context, task, Step::Release { source });
                 self.schedule_next_move(context, &mut database);
             }
+            (_, MoveBlocked(cause)) => {
+                let mut database = self.read_task_database(context, &task)?;
+                self.tasks.repeat_step(call, format!("retrying, because {}", cause.message));
+                self.cancel_waiting_moves(context, &mut database, cause);
+            }
             (_, Moving { reason }) => self.tasks.repeat_step(call, reason.clone()),
             (step, response) => {
                 tracing::warn!(database = ?task.name, ?step, ?response, "unexpected response from a data shard");
                 self.tasks.repeat_step(call, format!("a shard answered {step:?} with {response:?}"));
             }
+        }
+        Ok(())
+    }
+
+    /// Continues `task`, whose database has moved on to `home`.
+    pub(super) fn handle_later_home(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        task: Task,
+        home: Home,
+    ) -> Result<(), Blocked> {
+        // Any other home is the result of a move that the catalog has lost. The task's own work then follows.
+        let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
+        let mut database = self.read_task_database(context, &task)?;
+        self.record_new_home(&mut database, task.clone(), home);
+        match &task.step {
+            _ if is_own_move => self.end_running_move(context, &mut database, None),
+            Step::CancelMove { cause, .. } => self.end_running_move(context, &mut database, Some(cause)),
+            Step::Activate { .. } => self.fail_move_waiters(context, &task),
+            _ => {}
         }
         Ok(())
     }

@@ -105,7 +105,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         ("0004 05 01".to_owned(), "Ok Resubmit CommandOrder 5 true".to_owned()),
         ("01 34 0162".to_owned(), r#"Err Refusal 26 "b""#.to_owned()),
     ] {
-        let conditions = "TaskFinished TaskId 5 InDirectory RegionId 6 7 InAnyDirectory 8 ControlAcknowledged 9";
+        let conditions = "TaskFinished TaskId 5 InDirectory RegionId 6 7 InMajority 8 ControlAcknowledged 9";
         let hex = format!("01 {result} 04 0005 010607 0208 0309");
         add_row(decode_row::<Outcome>, &hex, &format!("Outcome {values} {conditions}"));
     }

@@ -4,6 +4,9 @@
 //! until `Release`, and the target until `Discard`. So after a loss the catalog lists the unused copies of every data
 //! shard. It finishes the moves that their sources have decided, and cancels the others.
 //!
+//! A source can lose its decision too, in a quorum override. So the shards also list the copies that have arrived, and
+//! no shard is told that it is a home before the first pass has read all of them.
+//!
 //! Until the scan has ended, a command whose reply rests on a database's home first confirms that home with its shard.
 
 use super::commands::{Failure, defer_command};
@@ -44,6 +47,7 @@ pub struct LostMoveScan {
     calls: FxHashMap<CallId, (ShardId, DatabaseId)>,
     /// Counts the `Work::ResumeMove` that are blocked.
     unresumed_count: usize,
+    has_finished_pass: bool,
     home_checks: FxHashMap<DatabaseId, HomeCheck>,
     /// The name and the route of the database whose home each call confirms.
     home_calls: FxHashMap<CallId, (String, Route)>,
@@ -77,6 +81,13 @@ impl Catalog {
         for (shard, database) in std::mem::take(&mut scan.unread_shards) {
             scan.request_page(context, shard, database);
         }
+        // A copy that waits for its database's task does not count, because that task may wait for the end of the pass.
+        let count_deferred_copies =
+            || self.deferred_work.iter().filter(|work| matches!(work, Work::ResumeMove(..))).count();
+        scan.has_finished_pass = scan.has_finished_pass
+            || (scan.pass_times.len() < PASS_DELAYS.len()
+                && scan.calls.is_empty()
+                && scan.unresumed_count == count_deferred_copies());
         if scan.pass_times.is_empty() && scan.unresumed_count == 0 {
             let is_being_read = |region: &RegionId| scan.calls.values().any(|(shard, _)| shard.region == *region);
             self.state.metadata.unscanned_regions.retain(is_being_read);
@@ -84,6 +95,14 @@ impl Catalog {
         if self.state.metadata.unscanned_regions.is_empty() {
             scan.home_checks = FxHashMap::default();
         }
+    }
+
+    /// Returns whether a database may serve at a home of which the catalog does not know.
+    pub(super) fn may_have_unknown_homes(&self) -> bool {
+        let metadata = &self.state.metadata;
+        metadata.topology.regions.len() > 1
+            && !metadata.unscanned_regions.is_empty()
+            && !self.lost_move_scan.has_finished_pass
     }
 
     /// Succeeds once no lost move can have taken the database from the home of its route, or can still do so.
@@ -169,7 +188,14 @@ impl Catalog {
         let UnusedCopy { database: id, ref name, kind } = *copy;
         let first_own_id = self.state.metadata.history.build_id(0);
         // A move that the current leader started is not lost.
-        if !matches!(kind, UnusedCopyKind::Incoming(move_id) if move_id.0 > first_own_id) {
+        let is_own_move = matches!(kind, UnusedCopyKind::Incoming(move_id) if move_id.0 > first_own_id);
+        if let UnusedCopyKind::Arrived { epoch } = kind
+            && let Some(task) = self.tasks.find_task(id)
+        {
+            if task.home.epoch < epoch {
+                self.handle_later_home(context, task.clone(), Home { shard, epoch })?;
+            }
+        } else if !is_own_move {
             if self.tasks.find_task(id).is_some() {
                 return Err(Blocked::Temporarily(format!("database {name:?} has an operation in progress")));
             }
@@ -201,6 +227,11 @@ impl Catalog {
                 let step = Step::Activate { source: Home { shard, epoch } };
                 self.tasks.start_task(&mut self.state, &copy.name, copy.database, home, step);
             }
+            UnusedCopyKind::Arrived { epoch } if route.home.epoch >= epoch => {}
+            UnusedCopyKind::Arrived { epoch } => {
+                let kind = UnusedCopyKind::Retired { epoch: route.home.epoch, home: Home { shard, epoch } };
+                self.end_lost_move(route.home.shard, &UnusedCopy { kind, ..copy.clone() }, database);
+            }
             // The move is decided, and the source's retired copy leads to its activation.
             UnusedCopyKind::Incoming(_) if route.home.shard == shard => {}
             // The source may still decide for this copy, so it is discarded only after the source has cancelled.
@@ -213,6 +244,7 @@ impl Catalog {
         let (home, step) = match copy.kind {
             UnusedCopyKind::Retired { epoch, home } => (home, Step::Release { source: Home { shard, epoch } }),
             UnusedCopyKind::Incoming(move_id) => (Home { shard, epoch: 0 }, Step::Discard { move_id, target: shard }),
+            UnusedCopyKind::Arrived { .. } => return,
         };
         self.tasks.start_task(&mut self.state, &copy.name, copy.database, home, step);
     }

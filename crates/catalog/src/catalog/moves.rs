@@ -171,6 +171,20 @@ impl Catalog {
         Ok(self.reply_with_last_move(&database))
     }
 
+    /// Cancels the moves for which a client waits, because the running one cannot finish.
+    pub(super) fn cancel_waiting_moves(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        database: &mut Database,
+        cause: &Refusal,
+    ) {
+        let message = format!("{}: the move of database {:?} was rolled back", cause.message, database.name);
+        let cause = Refusal { code: cause.code, message };
+        for waiting_move in database.moves.clone().into_iter().filter(|other| other.should_wait) {
+            self.cancel_moves(context, database, Some(waiting_move.id), &cause);
+        }
+    }
+
     /// Cancels `only_move`, or all moves. A running move stays in the list until its source has decided.
     pub(super) fn cancel_moves(
         &mut self,

@@ -1,11 +1,12 @@
 //! Creates, changes and drops users, on behalf of an actor whose roles are read in the same atomic step.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, refuse_command};
+use super::commands::{CommandResult, Failure, build_refusal, refuse_command};
 use super::waiters::{Condition, Outcome};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
-    Actor, Entry, EntryKey, History, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserFieldVersions, UserId,
+    Actor, Entry, EntryKey, Feed, History, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserFieldVersions,
+    UserId,
 };
 use hearthdb_protocol::service::LeaderContext;
 use std::sync::Arc;
@@ -120,12 +121,16 @@ impl Catalog {
     ) -> CommandResult {
         match (self.read_user(context, name)?, change) {
             (Some(_), UserChange::Create { .. }) => {
-                refuse_command(ErrorCode::from_number(USER_EXISTS_CODE), format!("user {name:?} already exists"))
+                // A client that repeats `createUser` takes this refusal as its acknowledgement.
+                let refusal =
+                    build_refusal(ErrorCode::from_number(USER_EXISTS_CODE), format!("user {name:?} already exists"));
+                let condition = Condition::InMajority(self.state.get_last_sequence(Feed::Names));
+                Ok(Outcome { result: Err(refusal), conditions: [condition].into_iter().collect() })
             }
             (None, UserChange::Create { verifier, roles, auto_create_region }) => {
                 auto_create_region.as_ref().map(|region| self.find_region(region)).transpose()?;
                 let sequence = self.insert_user(name, (**verifier).clone(), roles.clone(), auto_create_region.clone());
-                Ok(Outcome::new(Reply::Done, [Condition::InAnyDirectory(sequence)]))
+                Ok(Outcome::new(Reply::Done, [Condition::InMajority(sequence)]))
             }
             (None, _) => {
                 // "Not found" acknowledges a repeated `dropUser`. A loss of commits can keep the first one's change in

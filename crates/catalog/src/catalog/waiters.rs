@@ -14,10 +14,11 @@ use std::ops::RangeInclusive;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     TaskFinished(TaskId),
-    /// The names feed up to this sequence number is in the region's directory, or in a majority of the directories.
-    /// Either way the region can obtain it without the catalog; the majority avoids waiting for a snapshot load.
+    /// Occurs only in outcomes that an earlier release stored, and is treated as `InMajority`.
     InDirectory(RegionId, u64),
-    InAnyDirectory(u64),
+    /// The names feed up to this sequence number is in a majority of the directories. So every region can obtain it
+    /// without the catalog, and a catalog that loses it recovers it.
+    InMajority(u64),
     /// The control feed is acknowledged up to this sequence number.
     ControlAcknowledged(u64),
     /// Never stored, because commits are numbered per term.
@@ -39,7 +40,7 @@ pub struct Outcome {
 define_enum_layout!(Condition {
     0 => TaskFinished(task),
     1 => InDirectory(region, sequence),
-    2 => InAnyDirectory(sequence),
+    2 => InMajority(sequence),
     3 => ControlAcknowledged(sequence),
     else Self::CommitApplied(_) | Self::MoveEnded { .. }
 });

@@ -47,6 +47,8 @@ impl DataShards {
                 let home = Home { shard: model.shards[epoch as usize], epoch: epoch + 1 };
                 copies.push(build_copy(UnusedCopyKind::Retired { epoch, home }));
             }
+            let arrived_home = model.get_home().filter(|home| home.shard == shard && home.epoch > 1);
+            copies.extend(arrived_home.map(|home| build_copy(UnusedCopyKind::Arrived { epoch: home.epoch })));
             let partial_copies = model.partial_copies.iter().filter(|(_, target)| **target == shard);
             copies.extend(partial_copies.map(|(move_id, _)| build_copy(UnusedCopyKind::Incoming(*move_id))));
         }

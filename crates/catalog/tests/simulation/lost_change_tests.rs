@@ -26,7 +26,7 @@ fn withhold_feed(cluster: &mut Cluster, feed: Feed, regions: &'static [u16]) {
 }
 
 /// The catalog executes each command, whether or not it can acknowledge it.
-fn execute_commands(cluster: &mut Cluster, region: u16, commands: impl IntoIterator<Item = Command>) {
+pub fn execute_commands(cluster: &mut Cluster, region: u16, commands: impl IntoIterator<Item = Command>) {
     for command in commands {
         cluster.start_command(region, command);
         cluster.run_for_ms(1500);
@@ -159,6 +159,32 @@ fn a_drop_that_only_the_control_feed_lost_does_not_remove_the_next_user_of_its_n
     cluster.isolated_regions.clear();
     cluster.run_for_ms(5000);
     assert_eq!(cluster.resolve_user(1, "app").unwrap().unwrap().verifier, *build_verifier(2));
+}
+
+#[test]
+fn a_name_is_acknowledged_only_once_a_majority_of_the_regions_holds_it() {
+    for command in [build_create("journal", 3), build_create_user("app", 1)] {
+        let mut cluster = Cluster::new(3, 5);
+        cluster.isolated_regions.extend([0, 3]);
+        execute_commands(&mut cluster, 3, [command.clone(), command]);
+        assert_eq!(cluster.get_front(3).commands.len(), 2);
+        cluster.isolated_regions.clear();
+        cluster.run_for_ms(3000);
+        assert!(cluster.get_front(3).commands.is_empty());
+    }
+}
+
+#[test]
+fn a_move_that_only_its_target_knows_is_found() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.copy_completion_probability = 1.0;
+    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+    withhold_feed(&mut cluster, Feed::Names, &[1, 2, 3]);
+    execute_commands(&mut cluster, 1, [build_move("journal", 3, false)]);
+    assert!(!cluster.data_shards.databases.values().any(|database| database.has_unused_copy()));
+    wipe_catalog(&mut cluster, 1);
+    cluster.run_for_ms(15_000);
+    assert_eq!(cluster.check_converged()[0].region, "3");
 }
 
 #[test]

@@ -73,8 +73,9 @@ fn changes_that_only_an_unreachable_directory_holds_are_merged_when_it_returns()
     for command in
         [build_create("kept", 3), build_create("taken", 3), build_drop("obsolete"), build_create_user("new", 1)]
     {
-        cluster.run_command(3, command).unwrap();
+        cluster.start_command(3, command);
     }
+    cluster.run_for_ms(1500);
     let lost_route = cluster.resolve_route(3, "taken").unwrap().unwrap();
     cluster.resolve_user(3, "new").unwrap().unwrap();
     for command in [

@@ -40,16 +40,15 @@ fn a_late_reply_does_not_cache_a_version_that_skipped_changes_have_replaced() {
         matches!(request, Request::Catalog(CatalogRequest::Command { command: Command::ApplySchema { collections, .. }, .. })
             if collections == "first")
     };
-    cluster.filter_request = Box::new(move |_, request| {
-        let is_poll = matches!(request, Request::Directory(DirectoryRequest::GetProof { .. }));
-        !(is_repetition(request) || is_poll)
-    });
+    let is_poll = |request: &Request| matches!(request, Request::Directory(DirectoryRequest::GetProof { .. }));
+    cluster.filter_request = Box::new(move |_, request| !(is_repetition(request) || is_poll(request)));
     cluster.isolated_regions.clear();
     cluster.run_command(1, build_schema("second")).unwrap();
     cluster.run_for_ms(500);
     // A new leader has no recent changes in memory, so the front skips them.
     cluster.elect_leader(ShardId::for_directory(RegionId(2)));
-    cluster.filter_request = Box::new(move |_, request| !is_repetition(request));
+    cluster.filter_request =
+        Box::new(move |shard, request| !is_repetition(request) && (!is_poll(request) || shard.region == RegionId(2)));
     cluster.run_for_ms(2500);
     assert_eq!(cluster.get_front(2).client.get_cached_schema("journal"), None);
 

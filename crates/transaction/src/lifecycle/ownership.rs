@@ -35,6 +35,8 @@ pub(crate) enum OwnershipCheck {
     Idle,
     Locating(CallId),
     Resolving(CallId, Box<Resolution>),
+    /// The call asks the source of an arriving move whether it still has its copy.
+    FindingSourceCopy(CallId, Box<Alternatives>),
     Failed {
         reason: String,
         retry_at: Instant,
@@ -48,9 +50,17 @@ pub(crate) struct Resolution {
     targets: Vec<(ShardId, Range<AttemptId>)>,
 }
 
+/// The records of a shard that has an outdated copy, and has lost the one that a move brought back.
+pub(crate) struct Alternatives {
+    /// Gives the outdated copy up, so that the database returns to the source.
+    with_source_copy: DatabaseRecord,
+    /// Serves the outdated copy, which is the last one.
+    without_source_copy: DatabaseRecord,
+}
+
 impl OwnershipCheck {
     pub fn owns_call(&self, call: CallId) -> bool {
-        matches!(*self, Self::Locating(own) | Self::Resolving(own, _) if own == call)
+        matches!(*self, Self::Locating(own) | Self::Resolving(own, _) | Self::FindingSourceCopy(own, _) if own == call)
     }
 }
 
@@ -98,7 +108,7 @@ impl Database {
             return Ok(true);
         }
         match &self.ownership_check {
-            OwnershipCheck::Locating(_) | OwnershipCheck::Resolving(..) => {}
+            OwnershipCheck::Locating(_) | OwnershipCheck::Resolving(..) | OwnershipCheck::FindingSourceCopy(..) => {}
             OwnershipCheck::Failed { reason, retry_at } if shard.now < *retry_at => {
                 // Nobody repeats these tasks, and the copy starts no other while one of them is unfinished.
                 if matches!(task, TaskKind::Maintain(_) | TaskKind::AdoptSchema { .. }) {
@@ -135,6 +145,14 @@ impl Database {
                 }
                 return self.ask_next_target(shard, resolution);
             }
+            (OwnershipCheck::FindingSourceCopy(_, records), Ok(Response::Lifecycle(response))) => {
+                let has_copy = !matches!(response, LifecycleResponse::NotHere);
+                let record = if has_copy { records.with_source_copy } else { records.without_source_copy };
+                return self.finish_ownership_check(shard, record);
+            }
+            (OwnershipCheck::FindingSourceCopy(..), _) => {
+                "the source of the database's move does not answer".to_owned()
+            }
             (OwnershipCheck::Resolving(..), _) => "the target of the database's move does not answer".to_owned(),
             (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => refusal.message,
             _ => "the catalog does not answer".to_owned(),
@@ -146,9 +164,22 @@ impl Database {
     fn handle_location(&mut self, shard: &mut Shard<'_>, location: Option<&DatabaseLocation>) {
         let (own_shard, applied_index) = (shard.context.get_shard(), shard.context.get_applied_index());
         let mut record = reconcile_record(self.record.clone(), location, own_shard, applied_index);
-        let Some(&DatabaseLocation { home, running_move, .. }) = location else {
+        let Some(location @ &DatabaseLocation { home, running_move, activating_source, .. }) = location else {
             return self.finish_ownership_check(shard, record);
         };
+        // An override can also have taken the source's copy.
+        if let Some(source) = activating_source.filter(|_| record.residence == Residence::Absent) {
+            let location = DatabaseLocation { activating_source: None, ..*location };
+            let without_source_copy = reconcile_record(self.record.clone(), Some(&location), own_shard, applied_index);
+            if without_source_copy.get_serving_copy().is_some() {
+                let operation = LifecycleOperation::FindRetiredCopy { epoch: source.epoch };
+                let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
+                let records = Box::new(Alternatives { with_source_copy: record, without_source_copy });
+                self.ownership_check =
+                    OwnershipCheck::FindingSourceCopy(start_call(shard, source.shard, request), records);
+                return;
+            }
+        }
         let mut targets = Vec::new();
         if let (Residence::Moved(decided_home), Some(copy)) = (record.residence, record.retired)
             && copy.epoch >= home.epoch

@@ -1,7 +1,7 @@
 //! One attempt of the source to bring the target's copy to the prepared state.
 
 use super::extend_checksum;
-use crate::resources::Charge;
+use crate::resources::{Charge, MoveAccounts};
 use crate::serving::ServingCopy;
 use crate::shard::{JobContinuation, Shard};
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::transfer::{AttemptId, TransferPart, TransferRequest, TransferResponse, TransferSeal};
 use hearthdb_storage::{ExportChunk, ReadError, Snapshot};
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,15 +25,40 @@ const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
 const PART_BYTES: usize = 256 << 10;
 const MAX_PARTS_IN_FLIGHT: usize = 16;
-/// Limits the rate of all moves from one worker to this much per round trip.
+/// Limits the rate of all moves from one worker to one region to this much per round trip.
 const MAX_WORKER_BYTES_IN_FLIGHT: usize = 6 << 20;
 /// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_BYTES: usize = 16 << 20;
+/// An attempt fails if its unsent changes have not shrunk by `MIN_PROGRESS_BYTES` for this long.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_PROGRESS_BYTES: usize = 1 << 20;
 /// An attempt fails if its unsent changes grow beyond this.
 const MAX_CHANGE_BYTES: usize = 256 << 20;
 
 pub(super) type ExportResult = Result<ExportChunk, ReadError>;
+
+pub(super) enum AttemptFailure {
+    Export(ReadError),
+    TargetBusy,
+    Rejected,
+    TargetUnreachable,
+    NoConvergence,
+    FreezeTimeout,
+}
+
+impl fmt::Display for AttemptFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Export(error) => error.fmt(formatter),
+            Self::TargetBusy => formatter.write_str("the target is overloaded or its disk is full"),
+            Self::Rejected => formatter.write_str("the target rejected the copy, for example after a leader change"),
+            Self::TargetUnreachable => formatter.write_str("the target is unreachable"),
+            Self::NoConvergence => formatter.write_str("the database is written faster than it can be copied"),
+            Self::FreezeTimeout => write!(formatter, "the target did not prepare its copy within {FREEZE_TIMEOUT:?}"),
+        }
+    }
+}
 
 enum Phase {
     /// `reservation` is present while a job exports the chunk at `position`.
@@ -43,6 +69,8 @@ enum Phase {
     },
     Changes {
         started_at: Instant,
+        /// The size of the unsent changes when they last shrank by `MIN_PROGRESS_BYTES`, and when that was.
+        last_progress: (usize, Instant),
     },
     Frozen {
         deadline: Instant,
@@ -79,7 +107,8 @@ pub(super) struct Attempt {
     unconfirmed_parts: Vec<UnconfirmedPart>,
     next_part_index: u32,
     checksum: u32,
-    failure: Option<String>,
+    failure: Option<AttemptFailure>,
+    accounts: MoveAccounts,
     _count: Charge,
 }
 
@@ -95,6 +124,7 @@ impl Attempt {
         let request =
             LifecycleRequest { database: shard.database, operation: LifecycleOperation::Describe { epoch: 0 } };
         shard.context.start_call(target, Request::Lifecycle(request), PART_TIMEOUT);
+        let accounts = shard.resources.get_move_accounts(target.region);
         Self {
             id,
             home: Home { shard: target, epoch: compute_next_epoch(shard, copy.get_epoch()) },
@@ -104,7 +134,8 @@ impl Attempt {
             next_part_index: 0,
             checksum: 0,
             failure: None,
-            _count: shard.resources.move_attempts.add_charge(1),
+            _count: accounts.attempts.add_charge(1),
+            accounts,
         }
     }
 
@@ -115,13 +146,13 @@ impl Attempt {
     pub fn handle_export(&mut self, shard: &mut Shard<'_>, result: ExportResult) {
         let chunk = match result {
             Ok(chunk) => chunk,
-            Err(error) => return self.failure = Some(error.to_string()),
+            Err(error) => return self.failure = Some(AttemptFailure::Export(error)),
         };
         match (&mut self.phase, chunk.next_position) {
             (Phase::Snapshot { position, reservation, .. }, next_position @ Some(_)) => {
                 (*position, *reservation) = (next_position, None);
             }
-            _ => self.phase = Phase::Changes { started_at: shard.now },
+            _ => self.phase = Phase::Changes { started_at: shard.now, last_progress: (usize::MAX, shard.now) },
         }
         let (size_bytes, name) = (chunk.data.len(), self.name.take());
         self.add_part(shard, size_bytes, TransferPart { name, chunk: Some(chunk.data), ..TransferPart::default() });
@@ -136,28 +167,28 @@ impl Attempt {
                 self.unconfirmed_parts[index].delivery = Delivery::RetryAt(now + BUSY_RETRY_DELAY);
             }
             Ok(Response::Transfer(TransferResponse::Busy)) => {
-                self.failure = Some("the target is overloaded or its disk is full".into());
+                self.failure = Some(AttemptFailure::TargetBusy);
             }
-            Ok(_) => self.failure = Some("the target rejected the copy, for example after a leader change".into()),
-            Err(_) => self.failure = Some("the target is unreachable".into()),
+            Ok(_) => self.failure = Some(AttemptFailure::Rejected),
+            Err(_) => self.failure = Some(AttemptFailure::TargetUnreachable),
         }
     }
 
     /// Sends what is due. An error ends the attempt.
-    pub fn advance(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) -> Result<AttemptStatus, String> {
+    pub fn advance(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) -> Result<AttemptStatus, AttemptFailure> {
         if let Some(failure) = self.failure.take() {
             return Err(failure);
         }
         if copy.get_captured_changes().get_size_bytes() > MAX_CHANGE_BYTES {
-            return Err("the database is written faster than it can be copied".into());
+            return Err(AttemptFailure::NoConvergence);
         }
         let mut deadline = None;
         match &mut self.phase {
             Phase::Snapshot { snapshot, position, reservation: reservation @ None }
                 if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
             {
-                if shard.resources.transfer_bytes.get_total() < MAX_WORKER_BYTES_IN_FLIGHT {
-                    *reservation = Some(shard.resources.transfer_bytes.add_charge(PART_BYTES));
+                if self.accounts.transfer_bytes.get_total() < MAX_WORKER_BYTES_IN_FLIGHT {
+                    *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES));
                     let (snapshot, position) = (snapshot.clone(), position.take());
                     let export = move || -> ExportResult { snapshot.export_chunk(position, PART_BYTES) };
                     shard.spawn_job(Job::new(JobClass::Background, export), JobContinuation::Export(self.id));
@@ -166,10 +197,19 @@ impl Attempt {
                 }
             }
             Phase::Snapshot { .. } => {}
-            &mut Phase::Changes { started_at } => self.send_changes(shard, copy, started_at),
+            Phase::Changes { .. } if !self.unconfirmed_parts.is_empty() => {}
+            &mut Phase::Changes { started_at, ref mut last_progress } => {
+                let change_bytes = copy.get_captured_changes().get_size_bytes();
+                if change_bytes + MIN_PROGRESS_BYTES <= last_progress.0 {
+                    *last_progress = (change_bytes, shard.now);
+                } else if change_bytes > MAX_SEAL_BYTES && shard.now - last_progress.1 >= CONVERGENCE_TIMEOUT {
+                    return Err(AttemptFailure::NoConvergence);
+                }
+                self.send_changes(shard, copy, started_at);
+            }
             Phase::Frozen { .. } if self.unconfirmed_parts.is_empty() => return Ok(AttemptStatus::Prepared),
             Phase::Frozen { deadline } if shard.now >= *deadline => {
-                return Err(format!("the target did not prepare its copy within {FREEZE_TIMEOUT:?}"));
+                return Err(AttemptFailure::FreezeTimeout);
             }
             Phase::Frozen { .. } => {}
         }
@@ -182,9 +222,6 @@ impl Attempt {
     /// Sends the captured changes in rounds. Writes freeze only after the target has confirmed every earlier part, so
     /// an unreachable target never pauses them.
     fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy, started_at: Instant) {
-        if !self.unconfirmed_parts.is_empty() {
-            return;
-        }
         let max_seal_bytes = if shard.now - started_at < CATCH_UP_TIMEOUT { PART_BYTES } else { MAX_SEAL_BYTES };
         let changes = copy.get_captured_changes();
         let change_bytes = changes.get_size_bytes();
@@ -214,7 +251,7 @@ impl Attempt {
             },
             delivery: Delivery::RetryAt(shard.now),
             expires_at: shard.now + PART_TIMEOUT,
-            _bandwidth: shard.resources.transfer_bytes.add_charge(size_bytes),
+            _bandwidth: self.accounts.transfer_bytes.add_charge(size_bytes),
         });
         self.next_part_index += 1;
     }

@@ -1,10 +1,12 @@
 //! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
 
-use super::attempt::{Attempt, AttemptStatus, ExportResult};
+use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
 use crate::database::Database;
 use crate::record::DatabaseRecord;
 use crate::shard::{Shard, Validity};
 use hearthdb_base::{Instant, JobOutput, ShardId};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::Refusal;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller};
@@ -19,6 +21,11 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Writes run at least this long between two attempts. The delay doubles up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// From this age on, a move whose target accepts nothing is reported as blocked.
+const TARGET_TIMEOUT: Duration = Duration::from_secs(3);
+/// So is a move of which this many attempts could not catch up with the database's writes.
+const MAX_OUTPACED_ATTEMPT_COUNT: u32 = 3;
+/// For each target region.
 const MAX_WORKER_ATTEMPT_COUNT: usize = 256;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -33,7 +40,11 @@ pub(crate) struct OutgoingMove {
     /// When the attempt must advance, or the next one may start.
     deadline: Instant,
     backoff: Duration,
+    started_at: Instant,
+    outpaced_attempt_count: u32,
     last_failure: Option<String>,
+    /// The error for a client that waits for the move, until it has been reported.
+    blocking_error: Option<Refusal>,
 }
 
 impl OutgoingMove {
@@ -51,7 +62,28 @@ impl OutgoingMove {
         }
     }
 
+    fn record_failure(&mut self, failure: &AttemptFailure, now: Instant) {
+        let code = match failure {
+            AttemptFailure::Rejected => None,
+            AttemptFailure::NoConvergence | AttemptFailure::FreezeTimeout => {
+                self.outpaced_attempt_count += 1;
+                (self.outpaced_attempt_count >= MAX_OUTPACED_ATTEMPT_COUNT)
+                    .then_some(ErrorCode::ConflictingOperationInProgress)
+            }
+            _ if now - self.started_at < TARGET_TIMEOUT => None,
+            AttemptFailure::TargetBusy | AttemptFailure::TargetUnreachable => {
+                Some(ErrorCode::FailedToSatisfyReadPreference)
+            }
+            AttemptFailure::Export(_) => Some(ErrorCode::OperationFailed),
+        };
+        self.blocking_error = code.map(|code| Refusal { code: code.get_number(), message: failure.to_string() });
+        self.last_failure = Some(failure.to_string());
+    }
+
     fn report_progress(&mut self, shard: &mut Shard<'_>) {
+        if let Some(error) = self.blocking_error.take_if(|_| self.caller.is_some()) {
+            return self.send_response(shard, LifecycleResponse::MoveBlocked(error));
+        }
         let reason = match (&self.last_failure, &self.attempt) {
             (Some(failure), _) => format!("retrying, because {failure}"),
             (None, Some(_)) => "copying".into(),
@@ -89,7 +121,10 @@ impl Database {
                 attempt: None,
                 deadline: shard.now,
                 backoff: MIN_BACKOFF,
+                started_at: shard.now,
+                outpaced_attempt_count: 0,
                 last_failure: None,
+                blocking_error: None,
             })
         });
         if outgoing.caller != Some(caller) {
@@ -153,7 +188,8 @@ impl Database {
             Some(attempt) => attempt,
             None if shard.now < outgoing.deadline => return,
             None if shard.state.is_draining
-                || shard.resources.move_attempts.get_total() >= MAX_WORKER_ATTEMPT_COUNT =>
+                || shard.resources.get_move_accounts(outgoing.target.region).attempts.get_total()
+                    >= MAX_WORKER_ATTEMPT_COUNT =>
             {
                 outgoing.deadline = shard.now + QUEUE_POLL_INTERVAL;
                 return;
@@ -173,9 +209,9 @@ impl Database {
                 self.propose_record(shard, record);
             }
             Err(failure) => {
-                tracing::debug!(database = shard.database.0, failure, "move attempt failed");
+                tracing::debug!(database = shard.database.0, %failure, "move attempt failed");
                 shard.resources.failed_move_attempts.increment(1);
-                outgoing.last_failure = Some(failure);
+                outgoing.record_failure(&failure, shard.now);
                 outgoing.deadline = shard.now + outgoing.backoff;
                 outgoing.backoff = (outgoing.backoff * 2).min(MAX_BACKOFF);
                 self.abandon_attempt(shard);

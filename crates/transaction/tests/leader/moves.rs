@@ -1,5 +1,6 @@
 //! Moves between two shards.
 
+mod obstacles;
 mod overrides;
 
 use crate::harness::TestShard;
@@ -159,10 +160,13 @@ fn list_a_retired_copy_until_it_is_released() {
     let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
     deliver_response(source, prepared);
     let home = Home { shard: target.context.shard, epoch: 2 };
-    let retired = (UnusedCopyKind::Retired { epoch: 1, home }, LifecycleOperation::Release { source_epoch: 1 });
-    let incoming = (UnusedCopyKind::Incoming(MoveId(1)), LifecycleOperation::Activate { epoch: 2 });
-    for (shard, (kind, final_step)) in [(source, retired), (target, incoming)] {
-        for expected in [vec![UnusedCopy { database: shard.database, name: "user_42".into(), kind }], Vec::new()] {
+    let retired = (UnusedCopyKind::Retired { epoch: 1, home }, LifecycleOperation::Release { source_epoch: 1 }, None);
+    let arrived = UnusedCopyKind::Arrived { epoch: 2 };
+    let incoming = (UnusedCopyKind::Incoming(MoveId(1)), LifecycleOperation::Activate { epoch: 2 }, Some(arrived));
+    for (shard, (kind, final_step, final_kind)) in [(source, retired), (target, incoming)] {
+        for kind in [Some(kind), final_kind] {
+            let expected =
+                Vec::from_iter(kind.map(|kind| UnusedCopy { database: shard.database, name: "user_42".into(), kind }));
             let caller = shard.send_lifecycle(LifecycleOperation::ListUnusedCopies);
             shard.send_lifecycle(final_step.clone());
             shard.run_until_idle();

@@ -136,6 +136,24 @@ fn serve_the_old_copy_of_a_database_that_left_and_came_back() {
 }
 
 #[test]
+fn keep_the_old_copy_if_the_source_of_its_return_has_lost_the_database_too() {
+    let (shard, source) = &mut create_shards();
+    increment_count(shard);
+    override_quorum(shard);
+    override_quorum(source);
+    shard.route_epoch = 3;
+    send_read(shard);
+    let activating_source = Some(Home { shard: source.context.shard, epoch: 2 });
+    answer_catalog_call(shard, Some(DatabaseLocation { activating_source, ..build_location(shard, 3, 2) }));
+    while let Some((call, request)) = shard.context.calls.pop_front() {
+        let caller = source.send_request(request);
+        source.run_until_idle();
+        deliver_response(shard, (call, source.context.responses[&caller].0.clone()));
+    }
+    assert_eq!(read_count(shard, 0), 1);
+}
+
+#[test]
 fn complete_a_move_whose_decision_may_be_lost() {
     for is_target_serving in [false, true] {
         let (source, target) = &mut create_shards();
