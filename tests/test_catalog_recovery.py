@@ -45,10 +45,12 @@ def test_timed_out_drop_spares_the_next_database_of_that_name(small_cluster: Clu
     database.entries.insert_one({"_id": "new"})
     small_cluster.heal_network()
     small_cluster.resume_node(front.name)
-    wait_until(
-        lambda: len(list_audit_records(small_cluster, command="dropDatabase", database=database.name)) == 2,
-        "the other front has finished its command too",
-    )
+
+    def count_finished_drops() -> int:
+        records = list_audit_records(small_cluster, command="dropDatabase", database=database.name)
+        return sum(record["outcome"] != "ReauthenticationRequired" for record in records)
+
+    wait_until(lambda: count_finished_drops() == 2, "the other front has finished its command too")
     assert database.entries.distinct("_id") == ["new"]
 
 

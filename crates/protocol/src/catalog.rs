@@ -335,6 +335,11 @@ pub enum CatalogRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogResponse {
     Completed(Result<Reply, Refusal>),
+    /// Answers `Command`. The catalog has reached `position`, which includes the command.
+    CommandCompleted {
+        result: Result<Reply, Refusal>,
+        position: u64,
+    },
     /// Send the request again.
     Pending {
         reason: String,

@@ -3,6 +3,7 @@
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::{NodeList, RegionMap};
+use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
@@ -11,6 +12,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 const ANSWERED_QUERY_INTERVAL: Duration = Duration::from_millis(300);
 /// Rounds are counted instead of time, so that a pause of this process does not make a region look unreachable.
 const MAX_UNANSWERED_ROUND_COUNT: u32 = 16;
+/// Longer than an attempt to connect.
+const ROUNDS_PER_ADDRESS_SOURCE: u32 = 24;
 /// The nodes tried at once for a shard that the map does not list, and in a region that does not answer.
 const SAMPLE_SIZE: usize = 5;
 
@@ -22,12 +25,22 @@ pub(crate) struct Region {
     sample_offset: usize,
     unanswered_round_count: u32,
     last_query_time: Option<Instant>,
+    /// The stores that `map` lists are registered with their addresses in the topology.
+    uses_topology_addresses: bool,
 }
 
 impl Region {
     pub fn new(id: RegionId) -> Self {
         let map = RegionMap::default();
-        Self { id, map, nodes: Vec::new(), sample_offset: 0, unanswered_round_count: 0, last_query_time: None }
+        Self {
+            id,
+            map,
+            nodes: Vec::new(),
+            sample_offset: 0,
+            unanswered_round_count: 0,
+            last_query_time: None,
+            uses_topology_addresses: false,
+        }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {
@@ -63,6 +76,23 @@ impl Region {
             tracing::info!(region = self.id.0, "region is reachable again");
         }
         self.unanswered_round_count = 0;
+    }
+
+    /// Tries the stores' addresses from the topology and from the map in turn, while none answers. Either can be newer.
+    pub fn alternate_addresses(&mut self, context: &mut dyn Context, topology: &Topology) {
+        if self.unanswered_round_count / ROUNDS_PER_ADDRESS_SOURCE % 2 == 1 {
+            self.uses_topology_addresses = true;
+            let stores = topology.get_region(self.id).into_iter().flat_map(|region| &region.stores);
+            stores.for_each(|store| context.register_peer(store));
+        } else if !self.is_reachable() {
+            self.restore_map_addresses(context);
+        }
+    }
+
+    pub fn restore_map_addresses(&mut self, context: &mut dyn Context) {
+        if std::mem::take(&mut self.uses_topology_addresses) {
+            self.map.stores.values().for_each(|store| context.register_peer(&store.record.node));
+        }
     }
 
     /// Tests reachability without a call. Keeps asking the node that answers, so that it needs only one connection.

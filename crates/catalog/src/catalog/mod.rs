@@ -187,7 +187,8 @@ impl Catalog {
                 return Ok(());
             }
         };
-        self.reply_when_applied(context, Waiter { caller, arrival_time, outcome });
+        let is_command = matches!(request, CatalogRequest::Command { .. });
+        self.reply_when_applied(context, Waiter { caller, arrival_time, is_command, outcome });
         Ok(())
     }
 
@@ -227,7 +228,11 @@ impl Catalog {
             return self.waiters.add_waiter(*condition, waiter);
         }
         let is_read = matches!(waiter.outcome.result, Ok(Reply::Location(_)));
-        let response = Response::Catalog(CatalogResponse::Completed(waiter.outcome.result));
+        let (result, position) = (waiter.outcome.result, self.ordering.get_last_position());
+        let response = Response::Catalog(match waiter.is_command {
+            true => CatalogResponse::CommandCompleted { result, position },
+            false => CatalogResponse::Completed(result),
+        });
         if is_read {
             context.send_unconfirmed_response(waiter.caller, response);
         } else {

@@ -61,6 +61,7 @@ impl Outcome {
 pub struct Waiter {
     pub caller: Caller,
     pub arrival_time: Instant,
+    pub is_command: bool,
     pub outcome: Outcome,
 }
 

@@ -15,8 +15,8 @@ use commands::Commands;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_document::CommandError;
 use hearthdb_protocol::catalog::{
-    CatalogRequest, Command, CommandOrder, DirectoryResponse, EntryKey, Query, Reply, RevocationProof, Route, Schema,
-    User, UserId,
+    CatalogRequest, CatalogResponse, Command, CommandOrder, DirectoryResponse, EntryKey, Query, Reply, RevocationProof,
+    Route, Schema, User, UserId,
 };
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -155,12 +155,17 @@ impl DirectoryClient {
         }
     }
 
+    /// Returns a position that the catalog has reached.
+    pub fn get_catalog_position(&self) -> u64 {
+        self.proof.get_position()
+    }
+
     /// The command's client must still be waiting. The reply may be `Resubmit`.
     pub fn start_command(&mut self, now: Instant, command: Command) -> Ticket {
         self.resubmit_command(now, CommandOrder { position: self.proof.get_position(), is_reserved: false }, command)
     }
 
-    /// Follows a `Reply::Resubmit`, if the command's client was still waiting when that arrived.
+    /// The command's client must have been waiting after the catalog reached `order`.
     pub fn resubmit_command(&mut self, now: Instant, order: CommandOrder, command: Command) -> Ticket {
         let ticket = self.allocate_ticket();
         self.commands.start_command(now, ticket, self.proof.get_generation(now), order, command);
@@ -196,6 +201,10 @@ impl DirectoryClient {
         } else if self.lookups.owns_call(call) {
             self.lookups.handle_response(now, call, result.ok(), &mut self.caches);
         } else {
+            if let Ok(Response::Catalog(CatalogResponse::CommandCompleted { result: outcome, position })) = result {
+                self.proof.record_position(position);
+                result = Ok(Response::Catalog(CatalogResponse::Completed(outcome)));
+            }
             self.commands.handle_response(now, call, result, &mut self.caches);
         }
     }

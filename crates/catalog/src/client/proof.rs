@@ -34,6 +34,8 @@ pub struct ProofTracker {
     /// At most one for each region.
     polls: Vec<Poll>,
     clock: CatalogClock,
+    /// The highest position in a reply to a command.
+    reply_position: u64,
     generation_expiry_time: Instant,
 }
 
@@ -47,6 +49,7 @@ impl ProofTracker {
             next_poll_time: Instant::default(),
             polls: Vec::new(),
             clock: CatalogClock::default(),
+            reply_position: 0,
             generation_expiry_time: Instant::default(),
         }
     }
@@ -62,7 +65,11 @@ impl ProofTracker {
     }
 
     pub fn get_position(&self) -> u64 {
-        self.clock.position
+        self.clock.position.max(self.reply_position)
+    }
+
+    pub fn record_position(&mut self, position: u64) {
+        self.reply_position = self.reply_position.max(position);
     }
 
     pub fn owns_call(&self, call: CallId) -> bool {

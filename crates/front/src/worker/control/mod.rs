@@ -2,12 +2,14 @@
 
 mod audit;
 mod databases;
+mod late_commands;
 mod listing;
 mod regions;
 mod staging;
 mod users;
 
 pub use audit::find_control_command_name;
+pub use late_commands::{RequestOrigin, resends_after_reauthentication};
 pub use users::build_role_array;
 
 use super::FrontWorker;
@@ -107,6 +109,7 @@ impl FrontWorker {
         if command.name != "dropDatabase" {
             require_admin_database(command.database, command.name)?;
         }
+        self.start_origin_check(&request, command.name);
         start_command(self, context, ControlRequest { user, client: request, command, respond })
     }
 
@@ -130,7 +133,8 @@ impl FrontWorker {
         command: catalog::Command,
         receive: Continuation<Result<Reply>>,
     ) {
-        self.submit_in_order(context, client, command, None, receive);
+        let order = self.take_checked_order(&client);
+        self.submit_in_order(context, client, command, order, order.is_some(), receive);
     }
 
     /// Each submission has an order that was obtained while the client was waiting, so none can follow a command that
@@ -141,6 +145,7 @@ impl FrontWorker {
         client: ClientRequest,
         command: catalog::Command,
         order: Option<CommandOrder>,
+        is_origin_checked: bool,
         receive: Continuation<Result<Reply>>,
     ) {
         if self.is_command_abandoned(context, &client) {
@@ -151,7 +156,11 @@ impl FrontWorker {
             None => self.directory.start_command(self.now, command.clone()),
         };
         self.continuations.await_ticket(ticket, move |worker, context, result| match result {
-            Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), receive),
+            Ok(Reply::Resubmit(order)) if is_origin_checked && !worker.is_command_abandoned(context, &client) => {
+                let error = worker.request_repetition(&client, order);
+                receive(worker, context, Err(error));
+            }
+            Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), false, receive),
             result => receive(worker, context, result),
         });
     }

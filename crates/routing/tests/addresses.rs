@@ -1,0 +1,77 @@
+//! A router finds a region whose stores have all changed their addresses, whether its map or its topology is newer.
+
+use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta, StoreRecord, Versioned};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
+use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
+use hearthdb_routing::Router;
+use std::time::Duration;
+
+const REGION: RegionId = RegionId(1);
+
+#[derive(Default)]
+struct AddressContext {
+    now: Instant,
+    registered_address: String,
+}
+
+impl Environment for AddressContext {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        0
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        1
+    }
+}
+
+impl Context for AddressContext {
+    fn get_address(&self) -> Address {
+        Address { node: NodeId::from_name("front"), worker: 0 }
+    }
+
+    fn register_peer(&mut self, node: &NodeDescriptor) {
+        self.registered_address.clone_from(&node.peer_address);
+    }
+
+    fn send_message(&mut self, _: Address, _: &Message) {}
+
+    fn spawn_job(&mut self, _: Job) -> JobId {
+        unreachable!("a router spawns no jobs")
+    }
+
+    fn send_to_client(&mut self, _: ConnectionId, _: &[u8]) {}
+
+    fn set_client_paused(&mut self, _: ConnectionId, _: bool) {}
+
+    fn close_client(&mut self, _: ConnectionId) {}
+}
+
+fn build_store(address: &str) -> NodeDescriptor {
+    let [name, region, zone, peer_address] = ["store", "region", "zone", address].map(str::to_owned);
+    NodeDescriptor { name, role: NodeRole::Store, region, zone, peer_address }
+}
+
+#[test]
+fn try_the_addresses_of_the_map_and_of_the_topology_in_turn() {
+    let regions = vec![RegionDescriptor { id: REGION, name: "region".into(), stores: vec![build_store("topology:1")] }];
+    let (mut router, mut context) =
+        (Router::<()>::new(Topology { regions, ..Topology::default() }), AddressContext::default());
+    let record = StoreRecord { node: build_store("map:1"), is_decommissioned: false };
+    let stores = [(record.node.get_id(), Versioned { version: 1, record })].into();
+    let changes = RegionMap { version: 1, stores, ..RegionMap::default() };
+    router.update_region_map(&mut context, REGION, RegionMapDelta { base_version: 0, changes });
+
+    let mut addresses = Vec::new();
+    while context.now < Instant::default() + Duration::from_secs(30) {
+        context.now = router.flush(&mut context);
+        addresses.push(context.registered_address.clone());
+    }
+    addresses.dedup();
+    assert!(addresses.starts_with(&["map:1", "topology:1", "map:1", "topology:1"].map(str::to_owned)), "{addresses:?}");
+}

@@ -1,0 +1,89 @@
+"""A control command that the client's network delays does not take effect after a later command on the same name."""
+
+import contextlib
+import socket
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import pymongo
+import pytest
+from pymongo.errors import NetworkTimeout
+
+from audit_log import list_audit_records
+from control import PASSWORD, create_user
+from harness import Client, Cluster, generate_name, run_cluster, wait_until
+
+REGION = "us-east"
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with run_cluster([REGION]) as running_cluster:
+        yield running_cluster
+
+
+def relay_bytes(source: socket.socket, target: socket.socket, held_text: bytes, release: threading.Event) -> None:
+    """Holds a message that contains `held_text` until `release` is set. Does not relay the end of the connection."""
+    with contextlib.suppress(OSError):
+        while data := source.recv(65536):
+            if held_text and held_text in data:
+                release.wait()
+            target.sendall(data)
+
+
+@contextlib.contextmanager
+def delay_command(cluster: Cluster, database_name: str, command_name: str, value: object) -> Iterator[None]:
+    """Sends a command that times out, and delivers it to the front at the end of the block."""
+    user, release = create_user(cluster.connect_client(), "root", "admin"), threading.Event()
+    host, _, port = cluster.list_nodes("front")[0].address.rpartition(":")
+    with contextlib.ExitStack() as cleanup:
+        listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+
+        def accept_connections() -> None:
+            with contextlib.suppress(OSError):
+                while True:
+                    downstream = cleanup.enter_context(listener.accept()[0])
+                    upstream = cleanup.enter_context(socket.create_connection((host, int(port))))
+                    for arguments in [(downstream, upstream, command_name.encode()), (upstream, downstream, b"")]:
+                        threading.Thread(target=relay_bytes, args=[*arguments, release], daemon=True).start()
+
+        threading.Thread(target=accept_connections, daemon=True).start()
+        client: Client = pymongo.MongoClient(
+            *listener.getsockname(), username=user, password=PASSWORD, socketTimeoutMS=2000
+        )
+        with client, pytest.raises(NetworkTimeout):
+            client[database_name].command(command_name, value)
+        yield
+        release.set()
+        wait_until(lambda: list_audit_records(cluster, user=user), "the front has answered the delayed command")
+
+
+def test_delayed_drop_spares_the_next_database_of_that_name(cluster: Cluster) -> None:
+    database = cluster.create_database()
+    with delay_command(cluster, database.name, "dropDatabase", 1):
+        database.command("dropDatabase")
+        database.client.admin.command("createDatabase", database.name, region=REGION)
+        database.entries.insert_one({"_id": "new"})
+        # Returns once every front has polled a later position of the catalog.
+        database.client.admin.command("applySchema", generate_name(), collections={})
+    assert database.entries.distinct("_id") == ["new"]
+
+
+def test_delayed_drop_spares_a_user_that_was_updated_since(cluster: Cluster) -> None:
+    client = cluster.connect_client()
+    user = create_user(client, "read", "user_*")
+    with delay_command(cluster, "admin", "dropUser", user):
+        client.admin.command("updateUser", user, pwd="new password")
+    assert client.admin.command("usersInfo", user)["users"]
+
+
+def test_driver_repeats_commands_that_follow_those_of_other_clients(cluster: Cluster) -> None:
+    name, clients = generate_name(), [cluster.connect_client() for _ in range(8)]
+
+    def create_database(client: Client) -> list[str]:
+        return [client.admin.command("createDatabase", name, region=REGION)["region"] for _ in range(3)]
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        assert list(executor.map(create_database, clients)) == [[REGION] * 3] * len(clients)
+    assert list_audit_records(cluster, command="createDatabase", outcome="ReauthenticationRequired")
