@@ -177,6 +177,7 @@ impl<T> Router<T> {
             Message::MapReply { region, delta } => {
                 self.update_region_map(context, region, *delta);
                 let region_index = self.resolve_region(region);
+                self.regions[region_index].restore_map_addresses(context);
                 self.regions[region_index].record_answer();
             }
             Message::Store(StoreMessage::Topology(topology)) => self.update_topology(context, &topology),
@@ -219,6 +220,7 @@ impl<T> Router<T> {
             self.next_region_check_time = now + REGION_CHECK_INTERVAL;
             self.exchange_topology(context, now);
             for region in self.regions.iter_mut().filter(|region| self.topology.get_region(region.id).is_some()) {
+                region.alternate_addresses(context, &self.topology);
                 region.check_reachability(context, now);
             }
         }

@@ -9,12 +9,14 @@
 
 use super::FrontWorker;
 use super::continuation::TimerId;
+use super::control::RequestOrigin;
 use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
 use crate::driver::DriverProperties;
 use crate::fair_pool::{Charge, FairPool};
 use crate::input_buffer::InputBuffer;
 use crate::quota::Reservation;
+use crate::wire::ReplyFormat;
 use crate::wire::{HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyHeader, read_u32};
 use bson::raw::RawDocumentBuf;
 use hearthdb_base::Instant;
@@ -54,6 +56,7 @@ pub struct Connection {
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
     pub driver: DriverProperties,
+    pub origin: RequestOrigin,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
     pub input: InputBuffer,
@@ -119,6 +122,7 @@ impl FrontWorker {
             conversation: None,
             application_name: None,
             driver: DriverProperties::default(),
+            origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
             is_waiting_for_memory: false,
@@ -245,6 +249,9 @@ impl FrontWorker {
     /// Frees the connection for its next request.
     pub(super) fn finish_request(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.request.as_ref().is_some_and(|active| active.header.format != ReplyFormat::Suppressed) {
+            connection.origin.record_reply(self.directory.get_catalog_position());
+        }
         if let Some(timer) = connection.request.take().and_then(|request| request.max_time_timer) {
             self.continuations.cancel_timer(timer);
         }

@@ -31,6 +31,9 @@ const MAX_SHORT_JOB_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_LOCAL_COMMAND_BYTES: usize = 512 << 10;
 /// The same for a control command of a user who administers no other users. A schema has up to 1 MiB.
 const MAX_TENANT_CONTROL_COMMAND_BYTES: usize = 2 << 20;
+/// Drivers select fronts by the round trip of `hello`, so they avoid one that cannot serve unless they have no other. An
+/// error would make them drop their connections, and wait for a front instead of reporting the outage.
+const UNAVAILABLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(300);
 
 /// The fields of a successful reply, other than `ok`.
 pub type ReplyFields = Result<RawDocumentBuf, CommandError>;
@@ -286,7 +289,14 @@ impl FrontWorker {
         match handler {
             Handler::Public(run_command) => {
                 let fields = run_command(self, context, request, &command)?;
-                self.send_success(context, request, fields);
+                if is_hello(name) && request.serial > 1 && !self.directory.has_revocation_proof(self.now) {
+                    let request = *request;
+                    self.continuations.await_time(self.now + UNAVAILABLE_HEARTBEAT_DELAY, move |worker, context| {
+                        worker.send_success(context, &request, fields);
+                    });
+                } else {
+                    self.send_success(context, request, fields);
+                }
                 Ok(())
             }
             Handler::SaslStart => self.run_sasl_start(context, *request, &command),

@@ -22,6 +22,8 @@ mod shutdown;
 mod stale_routes;
 mod statement;
 
+pub(crate) use control::resends_after_reauthentication;
+
 use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
 use crate::cursors::CursorTable;
 use crate::fail_point::FailPoint;
