@@ -14,11 +14,16 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{CursorPosition, DataResponse, Statement, TransactionState};
 use hearthdb_query::Cursor;
 
-pub(super) struct OpenCursor {
+struct NextBatch {
     view: View,
     pin: Pin,
     cursor: Cursor,
     position: CursorPosition,
+}
+
+pub(super) struct OpenCursor {
+    /// `None` after the last batch, which a front may request again until it sends `KillCursor`.
+    next_batch: Option<NextBatch>,
     /// The position that `last_reply` is the batch for. `None` if that is the first batch.
     previous_position: Option<CursorPosition>,
     last_reply: Bytes,
@@ -29,8 +34,10 @@ pub(super) struct OpenCursor {
 }
 
 impl OpenCursor {
-    fn repeat_last_batch(&self) -> DataResponse {
-        build_response(self.last_reply.clone(), Some(self.position))
+    /// A later leader may have dropped or moved the database, so every batch needs a probe.
+    fn repeat_last_batch(&self) -> HandlerResult {
+        let position = self.next_batch.as_ref().map(|next_batch| next_batch.position);
+        HandlerResult::Respond(build_response(self.last_reply.clone(), position), Validity::CurrentTerm)
     }
 }
 
@@ -55,7 +62,7 @@ impl ServingCopy {
     ) -> Result<HandlerResult, Blocked> {
         match self.cursors.get(&statement.cursor_id) {
             Some(open) if open.previous_position.is_some() => return Ok(HandlerResult::NoResponse),
-            Some(open) => return Ok(HandlerResult::Respond(open.repeat_last_batch(), Validity::CurrentTerm)),
+            Some(open) => return Ok(open.repeat_last_batch()),
             None => {}
         }
         let (view, pin, output) = match take_finished_statement(progress)? {
@@ -72,17 +79,15 @@ impl ServingCopy {
         let reply = Bytes::from(output.reply);
         let position = output.cursor.map(|cursor| {
             let position = CursorPosition(shard.context.generate_random());
+            let pin = pin.unwrap_or_else(|| self.versions.pin_applied_state());
             let open = OpenCursor {
-                view,
-                pin: pin.unwrap_or_else(|| self.versions.pin_applied_state()),
-                position,
                 previous_position: None,
                 last_reply: reply.clone(),
                 opened_at: shard.now,
                 last_used_at: shard.now,
                 memory: shard.resources.transaction_bytes.add_charge(cursor.get_memory_bytes() + reply.len()),
                 _count: shard.resources.open_cursors.add_charge(1),
-                cursor,
+                next_batch: Some(NextBatch { view, pin, cursor, position }),
             };
             self.cursors.insert(statement.cursor_id, open);
             position
@@ -97,33 +102,35 @@ impl ServingCopy {
         position: CursorPosition,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
-        let open = match self.cursors.get_mut(&statement.cursor_id) {
-            Some(open) if open.position == position => open,
-            Some(open) if open.previous_position == Some(position) => {
-                return Ok(HandlerResult::Respond(open.repeat_last_batch(), Validity::Permanent));
-            }
-            _ => {
-                let response = build_rejection(build_cursor_not_found_error(statement.cursor_id));
-                return Ok(HandlerResult::Respond(response, Validity::CurrentTerm));
-            }
+        let reject_cursor = || {
+            let response = build_rejection(build_cursor_not_found_error(statement.cursor_id));
+            Ok(HandlerResult::Respond(response, Validity::CurrentTerm))
+        };
+        let Some(open) = self.cursors.get_mut(&statement.cursor_id) else { return reject_cursor() };
+        if open.previous_position == Some(position) {
+            return Ok(open.repeat_last_batch());
+        }
+        let Some(next_batch) = open.next_batch.as_mut().filter(|next_batch| next_batch.position == position) else {
+            return reject_cursor();
         };
         open.last_used_at = shard.now;
         let output = match take_finished_statement(progress)? {
             Some(finished) => finished.output,
             None => {
-                let kind = ProgramKind::GetMore(Box::new(open.cursor.clone()));
+                let kind = ProgramKind::GetMore(Box::new(next_batch.cursor.clone()));
                 let program = build_program(shard, kind, &statement.command, statement.cursor_id);
-                let reserve = || Reservation { pin: open.pin.clone(), has_write_priority: false };
-                self.executor.run_program(shard, &open.view, &program, &mut ReadWriteSet::default(), reserve)?
+                let reserve = || Reservation { pin: next_batch.pin.clone(), has_write_priority: false };
+                self.executor.run_program(shard, &next_batch.view, &program, &mut ReadWriteSet::default(), reserve)?
             }
         };
-        let Some(cursor) = output.cursor else {
-            self.cursors.remove(&statement.cursor_id);
-            return Ok(HandlerResult::Respond(build_response(output.reply.into(), None), Validity::Permanent));
-        };
-        open.memory.set_amount(cursor.get_memory_bytes() + output.reply.len());
-        (open.cursor, open.last_reply) = (cursor, output.reply.into());
-        (open.previous_position, open.position) = (Some(position), CursorPosition(shard.context.generate_random()));
-        Ok(HandlerResult::Respond(open.repeat_last_batch(), Validity::Permanent))
+        open.memory.set_amount(output.cursor.as_ref().map_or(0, Cursor::get_memory_bytes) + output.reply.len());
+        match output.cursor {
+            Some(cursor) => {
+                (next_batch.cursor, next_batch.position) = (cursor, CursorPosition(shard.context.generate_random()));
+            }
+            None => open.next_batch = None,
+        }
+        (open.previous_position, open.last_reply) = (Some(position), output.reply.into());
+        Ok(open.repeat_last_batch())
     }
 }

@@ -20,13 +20,13 @@ fn read_one_snapshot_despite_writes_and_resends() {
     while let Some(operation) = next_operation {
         let response = shard.run_operation(operation.clone());
         writer.run_write(shard, &build_increment(29));
-        let repeated = shard.run_operation(operation);
+        let repeated = shard.run_operation(operation.clone());
         actual.extend(decode_documents(&response));
         next_operation = build_get_more(&response);
-        match next_operation {
-            Some(_) => assert_eq!(decode_documents(&repeated), decode_documents(&response)),
-            // The last batch frees the cursor.
-            None => assert_eq!(get_error_code(&repeated), Some(43)),
+        assert_eq!(decode_documents(&repeated), decode_documents(&response));
+        if next_operation.is_none() {
+            shard.send_operation(DataOperation::KillCursor { cursor_id: CURSOR_ID });
+            assert_eq!(get_error_code(&shard.run_operation(operation)), Some(43));
         }
     }
     assert_eq!(actual, expected);
