@@ -1,5 +1,9 @@
 //! Splits a command, in one pass, into its generic fields and the body that is specific to the command.
 
+mod session_fields;
+
+pub use session_fields::find_transaction_role;
+
 use crate::arguments::build_type_error;
 use crate::wire::{DocumentSequence, convert_bson_error, decode_sections, finish_document, split_length_prefixed};
 use bson::raw::{RawDocument, RawDocumentBuf};

@@ -12,6 +12,8 @@ pub struct DriverProperties {
     pub resends_after_reauthentication: bool,
     /// The rerun of a transaction may omit writes, as `DocumentWrites` explains.
     pub is_mongoose: bool,
+    /// Concurrent writes of one session can have the same `txnNumber`.
+    pub reuses_numbers: bool,
 }
 
 impl DriverProperties {
@@ -21,6 +23,7 @@ impl DriverProperties {
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
+            reuses_numbers: name.starts_with("nodejs"),
             is_mongoose: name.split('|').any(|part| part == "Mongoose"),
         })
     }

@@ -15,6 +15,8 @@ use std::time::Duration;
 const RESERVE_DIVISOR: usize = 8;
 /// An account is small while its usage is at most the limit divided by this.
 const SMALL_ACCOUNT_DIVISOR: usize = 1024;
+/// The same for one size class of a user's requests.
+const SMALL_CLASS_DIVISOR: usize = 64;
 /// `get_pressure` reports a refusal for this long. Waiters ask again more often.
 const REFUSAL_HISTORY: Duration = Duration::from_millis(250);
 
@@ -167,7 +169,15 @@ impl Charge {
         let mut state = self.pool.state.lock();
         let total_usage = state.usage - self.amount + final_amount;
         let other_usage = state.get_account_usage(self.account) - self.amount;
-        if self.pool.is_admissible(total_usage, other_usage, final_amount) {
+        // The share covers all size classes of a user, but one that holds little does not wait for the others.
+        let shared_usage = match self.account {
+            Account::Requests { user, .. } if other_usage + final_amount > self.pool.limit / SMALL_CLASS_DIVISOR => {
+                let [first, last] = [0, u32::MAX].map(|size_class| Account::Requests { user, size_class });
+                state.accounts.range(first..=last).map(|(_, account)| account.usage).sum::<usize>() - self.amount
+            }
+            _ => other_usage,
+        };
+        if self.pool.is_admissible(total_usage, shared_usage, final_amount) {
             return true;
         }
         if self.pool.is_admissible(total_usage, 0, final_amount) {
@@ -221,6 +231,21 @@ mod tests {
         assert_eq!(pool.get_pressure(now + Duration::from_secs(1)), None);
         drop(charges);
         assert!(pool.get_usage() == 0 && pool.state.lock().accounts.is_empty());
+    }
+
+    #[test]
+    fn limit_the_sum_of_a_users_size_classes() {
+        let (pool, mut charges) = (FairPool::new(LIMIT, 1), Vec::new());
+        for size_class in 0..4 {
+            let upload_request = || {
+                let mut charge = pool.create_empty_charge(build_account(size_class));
+                (charge.can_grow_to(Instant::default(), 2000) && charge.set_amount(2000)).then_some(charge)
+            };
+            let previous_count = charges.len();
+            charges.extend(std::iter::from_fn(upload_request));
+            assert!(charges.len() > previous_count + 1);
+        }
+        assert!(pool.get_usage() < LIMIT / 2, "usage={}", pool.get_usage());
     }
 
     #[test]

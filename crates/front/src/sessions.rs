@@ -9,20 +9,19 @@
 mod document_writes;
 mod statement_queue;
 
-pub use statement_queue::{Ticket, Wait};
+pub use statement_queue::{StatementQueue, Ticket, Wait, compute_poll_interval};
 
 use crate::command::{SessionId, SessionNumber};
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
 use crate::sharded_map::ShardedMap;
 use document_writes::DocumentWrites;
-use hearthdb_base::Instant;
+use hearthdb_base::{Instant, RegionId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use sha2::{Digest, Sha256};
-use statement_queue::StatementQueue;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -327,10 +326,14 @@ impl SessionTable {
         self.update_session(user, request, |session, _| session.attempt.as_deref_mut().map(update)).ok()?
     }
 
-    /// Returns `Attempt::owner` while the transaction is open.
-    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<u64> {
+    /// Returns `Attempt::owner` and the database's home region, while the transaction is open.
+    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Option<RegionId>)> {
         let result = self.update_session(user, request, |session, _| {
-            session.attempt.as_ref()?.owner.filter(|_| session.transaction.as_ref().is_some_and(Transaction::is_open))
+            let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_open())?;
+            Some((
+                session.attempt.as_ref()?.owner?,
+                transaction.store.as_ref().map(|store| store.route.home.shard.region),
+            ))
         });
         result.ok()?
     }

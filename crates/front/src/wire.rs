@@ -12,7 +12,7 @@ pub const HEADER_BYTES: usize = 16;
 pub const MAX_MESSAGE_BYTES: usize = 48_000_000;
 /// The limit before authentication. A handshake with client metadata and a SCRAM message is about 1 KiB.
 pub const MAX_UNAUTHENTICATED_MESSAGE_BYTES: usize = 16 << 10;
-const MAX_SEQUENCE_COUNT: usize = 2;
+pub const MAX_SEQUENCE_COUNT: usize = 2;
 
 const OP_REPLY: i32 = 1;
 const OP_QUERY: i32 = 2004;

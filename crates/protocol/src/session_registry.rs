@@ -14,6 +14,8 @@ pub enum SessionFact {
     Started { owner: u64 },
     /// A front may have sent the retryable write to `database`. `attempt` is random for each request of the client.
     Sent { attempt: u64, database: DatabaseId },
+    /// The write's `attempt` has succeeded and its connection is still open, so the driver has had no cause to retry it.
+    Answered { attempt: u64 },
     /// The transaction of the previous `txnNumber` was aborted. `split_count` counts the consecutive transactions, up to
     /// that one, which two fronts had started.
     FollowsAbort { split_count: u8 },

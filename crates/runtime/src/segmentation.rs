@@ -119,6 +119,19 @@ impl SendQueue {
         {
             return self.add_replication_message(batch.clone(), output);
         }
+        if let Message::Request { request: Request::Data(request), .. } = message
+            && let DataOperation::Cancel { call } = request.operation
+        {
+            let key = CallKey::Request(call);
+            self.discard_unsent_message(key);
+            // The peer would ignore a cancellation that overtakes its request.
+            if let Some((_, queue)) = self.flows.iter_mut().find(|(_, queue)| queue[0].call == Some(key)) {
+                self.last_id += 1;
+                let envelope = Some(Box::new(message.clone()));
+                queue.insert(1, OutgoingMessage { envelope, id: self.last_id, call: None, payloads: VecDeque::new() });
+                return Ok(());
+            }
+        }
         match self.select_flow(message) {
             Some(flow) => self.push_message(flow, message.clone()),
             None => encode_frame(&Frame::Message(message), output)?,
@@ -205,6 +218,15 @@ impl SendQueue {
         if !matches!(request, Request::Data(DataRequest { operation: DataOperation::Cancel { .. }, .. })) {
             return true;
         }
+        self.discard_unsent_message(key);
+        false
+    }
+
+    /// Does nothing if the message's transmission has begun.
+    fn discard_unsent_message(&mut self, key: CallKey) {
+        if !self.calls.contains(&key) {
+            return;
+        }
         self.flows.retain_mut(|(_, queue)| {
             if let Some(index) = queue.iter().position(|queued| queued.call == Some(key) && queued.envelope.is_some()) {
                 queue.remove(index);
@@ -212,7 +234,6 @@ impl SendQueue {
             }
             !queue.is_empty()
         });
-        false
     }
 
     pub fn can_encode_segments(&self, window_bytes: usize) -> bool {

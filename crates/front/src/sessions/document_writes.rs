@@ -35,14 +35,19 @@ fn find_id(document: Document<'_>) -> Option<&[u8]> {
     element.get_value().as_document().is_none_or(|id| !id.starts_with_operator()).then_some(element.bytes)
 }
 
+fn merge_counts(counts: &mut BTreeMap<u64, u32>, other_counts: impl IntoIterator<Item = (u64, u32)>) {
+    for (hash, other_count) in other_counts {
+        counts.entry(hash).and_modify(|count| *count = other_count.max(*count)).or_insert(other_count);
+    }
+}
+
 impl DocumentWrites {
     pub fn load_requirements(&mut self, facts: &[SessionFact]) {
         let get_requirement = |fact: &SessionFact| match *fact {
             SessionFact::RequiresWrite { hash, count } => Some((hash, count)),
             _ => None,
         };
-        // The facts are sorted, so the highest count of each hash remains.
-        self.required_counts = Some(facts.iter().filter_map(get_requirement).collect());
+        merge_counts(self.required_counts.get_or_insert_default(), facts.iter().filter_map(get_requirement));
     }
 
     /// Records a statement that has succeeded.
@@ -104,10 +109,7 @@ impl DocumentWrites {
     /// Returns what the next attempt must write, or `None` if an omission could go unnoticed.
     pub fn list_requirements(&self) -> Option<Vec<SessionFact>> {
         let mut counts = self.required_counts.clone()?;
-        for (hash, count) in &self.counts {
-            let required_count = counts.entry(*hash).or_default();
-            *required_count = (*required_count).max(*count);
-        }
+        merge_counts(&mut counts, self.counts.clone());
         let is_checkable = !self.has_untracked_writes
             && counts.len() <= MAX_TRACKED_COUNT
             && (self.has_repeated_statement || self.counts.is_empty());

@@ -45,13 +45,22 @@ impl StatementQueue {
             return None;
         }
         if known_index.is_none() {
-            self.ticket_count += 1;
-            self.tickets.push_back(Ticket(self.ticket_count));
+            self.add_ticket();
         }
         Some(Wait {
             ticket: Some(self.tickets[index]),
             delay: compute_poll_interval(index, busy_duration.unwrap_or_default()),
         })
+    }
+
+    pub fn add_ticket(&mut self) -> Ticket {
+        self.ticket_count += 1;
+        self.tickets.push_back(Ticket(self.ticket_count));
+        Ticket(self.ticket_count)
+    }
+
+    pub fn get_first_ticket(&self) -> Option<Ticket> {
+        self.tickets.front().copied()
     }
 
     pub fn remove_ticket(&mut self, ticket: Ticket) {
@@ -65,6 +74,6 @@ impl StatementQueue {
     }
 }
 
-fn compute_poll_interval(index: usize, elapsed: Duration) -> Duration {
+pub fn compute_poll_interval(index: usize, elapsed: Duration) -> Duration {
     (POLL_INTERVAL_PER_POSITION * (index as u32 + 1) + elapsed / BACKOFF_DIVISOR).min(MAX_POLL_INTERVAL)
 }

@@ -75,7 +75,7 @@ pub fn list_operations(
             catch_panic(|| listing.build_reply(reports, errors, now_ms, random_seed))
                 .unwrap_or_else(|panic| Err(CommandError::new(ErrorCode::InternalError, panic.to_string())))
         };
-        worker.continuations.await_job(context, build_reply, move |worker, context, result| {
+        worker.await_request_job(context, request, build_reply, move |worker, context, result| {
             send_result(worker, context, &request, result);
         });
     };

@@ -8,7 +8,7 @@
 //!   for more work.
 
 use super::FrontWorker;
-use super::continuation::TimerId;
+use super::continuation::{RequestJob, TimerId};
 use super::control::RequestOrigin;
 use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
@@ -41,7 +41,8 @@ pub struct ActiveRequest {
     /// Added to the reply if the command succeeds.
     pub extra_fields: Option<RawDocumentBuf>,
     pub max_time_timer: Option<TimerId>,
-    pub _memory_charge: Option<Charge>,
+    pub memory_charge: Option<Charge>,
+    pub job: Option<RequestJob>,
 }
 
 pub struct Connection {
@@ -252,8 +253,9 @@ impl FrontWorker {
         if connection.request.as_ref().is_some_and(|active| active.header.format != ReplyFormat::Suppressed) {
             connection.origin.record_reply(self.directory.get_catalog_position());
         }
-        if let Some(timer) = connection.request.take().and_then(|request| request.max_time_timer) {
-            self.continuations.cancel_timer(timer);
+        if let Some(request) = connection.request.take() {
+            request.max_time_timer.into_iter().for_each(|timer| self.continuations.cancel_timer(timer));
+            request.job.into_iter().for_each(|job| self.continuations.cancel_job(job));
         }
         connection.last_progress_time = self.now;
         if connection.is_closed {

@@ -4,12 +4,15 @@
 //! A statement whose route is cached needs none.
 
 use super::FrontWorker;
+use super::reply::ClientRequest;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_catalog::{DirectoryEvent, Ticket};
-use hearthdb_document::CommandError;
+use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Reply, Route, Schema, User};
 use hearthdb_protocol::worker::Context;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use std::any::Any;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -21,6 +24,13 @@ const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub type Continuation<T> = Box<dyn FnOnce(&mut FrontWorker, &mut dyn Context, T)>;
 pub type TimerId = (Instant, u64);
+
+/// Owns the closure of a job, which does nothing if this is dropped before it starts.
+pub struct RequestJob {
+    id: JobId,
+    _closure: Arc<dyn Any>,
+    build_cancelled_output: fn() -> JobOutput,
+}
 
 #[derive(Default)]
 pub struct Continuations {
@@ -79,10 +89,18 @@ impl Continuations {
         class: JobClass,
         compute: impl FnOnce() -> T + Send + 'static,
         resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, T) + 'static,
-    ) {
+    ) -> JobId {
         let job = context.spawn_job(Job::new(class, compute));
         let downcast = |output: JobOutput| *output.downcast().expect("a job's output has the type of its closure");
         self.jobs.insert(job, Box::new(move |worker, context, output| resume(worker, context, downcast(output))));
+        job
+    }
+
+    pub fn cancel_job(&mut self, job: RequestJob) {
+        if let Some(resume) = self.jobs.remove(&job.id) {
+            let output = (job.build_cancelled_output)();
+            self.await_time(Instant::default(), |worker, context| resume(worker, context, output));
+        }
     }
 
     pub fn await_time(
@@ -110,6 +128,10 @@ impl Continuations {
     }
 }
 
+fn build_cancelled_result<T>() -> Result<T, CommandError> {
+    Err(CommandError::new(ErrorCode::MaxTimeMSExpired, "the request has ended before its job"))
+}
+
 /// Returns `count` continuations, at least one. When all have run, `finish` receives their values in that order.
 pub fn split_continuation<T: 'static>(
     count: usize,
@@ -130,6 +152,30 @@ pub fn split_continuation<T: 'static>(
 }
 
 impl FrontWorker {
+    /// Like `Continuations::await_job`, but if `request` ends first, drops `compute` and resumes with an error.
+    pub(super) fn await_request_job<T: Send + 'static>(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        compute: impl FnOnce() -> Result<T, CommandError> + Send + 'static,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Result<T, CommandError>) + 'static,
+    ) {
+        if self.find_connection(&request).is_none() {
+            return resume(self, context, build_cancelled_result());
+        }
+        let closure = Arc::new(Mutex::new(Some(compute)));
+        let weak_closure = Arc::downgrade(&closure);
+        let compute = move || {
+            let compute = weak_closure.upgrade().and_then(|closure| closure.lock().take());
+            compute.map_or_else(build_cancelled_result, |compute| compute())
+        };
+        let id = self.continuations.await_job_of_class(context, JobClass::Query, compute, resume);
+        if let Some(active) = self.find_connection(&request).and_then(|connection| connection.request.as_mut()) {
+            let build_cancelled_output = || Box::new(build_cancelled_result::<T>()) as JobOutput;
+            active.job = Some(RequestJob { id, _closure: closure, build_cancelled_output });
+        }
+    }
+
     /// Returns whether the revocation proof is missing, but for so short a time that a request should wait for it.
     pub(super) fn should_await_proof(&mut self) -> bool {
         !self.directory.has_revocation_proof(self.now)

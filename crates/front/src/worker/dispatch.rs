@@ -1,12 +1,13 @@
 //! Decodes a request, checks its credential and generic fields, and passes it to its handler.
 
 use super::activity::{self, ActivityHandler};
+use super::arrival_order::ArrivalTicket;
 use super::connection::{ActiveRequest, Login};
 use super::control::{ControlHandler, find_control_command_name, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
 use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
-use crate::command::{Command, DetachedCommand, TransactionRole, is_hello};
+use crate::command::{Command, DetachedCommand, TransactionRole, find_transaction_role, is_hello};
 use crate::concerns::{check_read_concern, check_write_concern};
 use crate::fail_point::InjectedFault;
 use crate::failure::{Failure, RequestKind};
@@ -121,10 +122,15 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
 struct ParseFailure {
     error: CommandError,
     control_command_name: Option<String>,
+    role: TransactionRole,
 }
 
 fn parse_command(message: &[u8]) -> Result<Command<'_>, ParseFailure> {
-    let build_failure = |error| ParseFailure { error, control_command_name: find_control_command_name(message) };
+    let build_failure = |error| ParseFailure {
+        error,
+        control_command_name: find_control_command_name(message),
+        role: find_transaction_role(&[message]).unwrap_or_default(),
+    };
     Command::parse(message).map_err(build_failure)
 }
 
@@ -160,8 +166,29 @@ fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) 
 impl FrontWorker {
     pub(super) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
         if let Some(request) = self.register_request(context, id, message, None) {
-            self.dispatch_parsed_command(context, request, parse_command(message));
+            self.dispatch_small_message(context, request, message);
         }
+    }
+
+    fn dispatch_small_message(&mut self, context: &mut dyn Context, request: ClientRequest, message: &[u8]) {
+        let result = parse_command(message);
+        match result.as_ref().ok().and_then(|command| self.record_arrival(&request, command.role, false)) {
+            None => self.dispatch_parsed_command(context, request, result),
+            arrival => self.dispatch_detached_command(context, request, arrival, result.map(Command::detach)),
+        }
+    }
+
+    fn dispatch_detached_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        arrival: Option<ArrivalTicket>,
+        result: Result<DetachedCommand, ParseFailure>,
+    ) {
+        self.dispatch_in_order(context, request, arrival, move |worker, context| match result {
+            Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
+            Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
+        });
     }
 
     pub(super) fn start_buffered_request(
@@ -175,8 +202,9 @@ impl FrontWorker {
         if let [message] = &blocks[..]
             && message.len() <= MAX_INLINE_MESSAGE_BYTES
         {
-            return self.dispatch_parsed_command(context, request, parse_command(message));
+            return self.dispatch_small_message(context, request, message);
         }
+        let arrival = find_transaction_role(&blocks).and_then(|role| self.record_arrival(&request, role, true));
         let length = blocks.iter().map(|block| block.len()).sum();
         let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
         let parse_message = move || {
@@ -184,15 +212,9 @@ impl FrontWorker {
             blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
             parse_command(&message).map(Command::detach)
         };
-        self.continuations.await_job_of_class(
-            context,
-            class,
-            parse_message,
-            move |worker, context, result| match result {
-                Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
-                Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
-            },
-        );
+        self.continuations.await_job_of_class(context, class, parse_message, move |worker, context, result| {
+            worker.dispatch_detached_command(context, request, arrival, result)
+        });
     }
 
     /// Makes the message that starts with `prefix` the connection's request in progress.
@@ -209,7 +231,7 @@ impl FrontWorker {
             return None;
         };
         connection.request =
-            Some(ActiveRequest { header, extra_fields: None, max_time_timer: None, _memory_charge: memory_charge });
+            Some(ActiveRequest { header, extra_fields: None, max_time_timer: None, memory_charge, job: None });
         connection.request_count += 1;
         self.metrics.requests.increment(1);
         Some(ClientRequest {
@@ -233,9 +255,9 @@ impl FrontWorker {
             Ok(command) => {
                 self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
             }
-            Err(ParseFailure { error, control_command_name }) => {
+            Err(ParseFailure { error, control_command_name, role }) => {
                 control_command_name.into_iter().for_each(|name| self.log_parse_failure(&request, name, &error));
-                self.send_failure(context, &request, error.into());
+                self.refuse_command(context, request, role, error.into());
             }
         }
     }
@@ -248,14 +270,36 @@ impl FrontWorker {
         should_check_fail_point: bool,
     ) {
         let refusal_record = self.prepare_refusal_record(&request, &command);
+        let role = command.role;
         let is_login = matches!(command.name, "saslStart" | "saslContinue");
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
             refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
             let may_follow_write = is_login
                 || (request.kind == RequestKind::RetryableWrite && failure.error.code == ErrorCode::Unauthorized);
             let failure = if may_follow_write { failure.mark_as_unwritten() } else { failure };
-            self.send_failure(context, &request, failure);
+            self.refuse_command(context, request, role, failure);
         }
+    }
+
+    /// Aborts the transaction of a statement, however early it has failed.
+    fn refuse_command(
+        &mut self,
+        context: &mut dyn Context,
+        mut request: ClientRequest,
+        role: TransactionRole,
+        failure: Failure,
+    ) {
+        if let (None, Some(number)) = (request.transaction, role.get_transaction())
+            && request.kind != RequestKind::TransactionEnd
+            && let Some(Login::Active(user)) =
+                self.connections.get(&request.connection).map(|connection| &connection.login)
+        {
+            if let TransactionRole::First(_) = role {
+                let _ = self.sessions.advance_session(self.now, user, number, Some(Arc::default()));
+            }
+            request.transaction = Some((user.id, number));
+        }
+        self.send_failure(context, &request, failure);
     }
 
     fn try_dispatch_command(

@@ -11,6 +11,7 @@
 use super::continuation::Continuation;
 use super::reply::ClientRequest;
 use super::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
+use super::session_checks::DuplicateCheck;
 use super::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
 use crate::command::{GenericFields, SessionId};
 use crate::failure::{Failure, RequestKind};
@@ -50,6 +51,9 @@ pub struct Operation {
     pub may_have_applied: bool,
     /// The catalog has confirmed the staged name since the last delivery.
     pub is_name_confirmed: bool,
+    pub duplicate_check: DuplicateCheck,
+    /// The `owner` of a first statement, until the database's home region has it too.
+    pub local_owner: Option<u64>,
     pub comment: Option<Arc<str>>,
     pub first_send_time: Option<Instant>,
     /// From the last response that had one.
@@ -87,6 +91,8 @@ impl Operation {
             was_sent: false,
             may_have_applied: false,
             is_name_confirmed: false,
+            duplicate_check: DuplicateCheck::None,
+            local_owner: None,
             comment: generic.comment.clone(),
             first_send_time: None,
             trace: None,

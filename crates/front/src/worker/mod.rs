@@ -2,6 +2,7 @@
 //! `connection` frames it, `dispatch` authenticates it and selects a handler, and `reply` answers it.
 
 mod activity;
+mod arrival_order;
 mod connection;
 mod continuation;
 mod control;
@@ -36,6 +37,7 @@ use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
 use crate::wire::MAX_MESSAGE_BYTES;
 use activity::ListingSchedule;
+use arrival_order::ArrivalQueues;
 use connection::Connection;
 use continuation::{Continuation, Continuations};
 use forwarding::{CallOutcome, Operation};
@@ -69,6 +71,7 @@ const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories of a 
 pub struct SharedState {
     settings: FrontSettings,
     sessions: Arc<SessionMap>,
+    arrival_queues: ArrivalQueues,
     cursors: CursorTable,
     connection_quota: Quota,
     created_connection_count: AtomicI32,
@@ -88,6 +91,7 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
+            arrival_queues: ArrivalQueues::default(),
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
             created_connection_count: AtomicI32::new(0),

@@ -2,6 +2,7 @@
 
 use super::FrontWorker;
 use super::forwarding::Operation;
+use super::session_checks::DuplicateCheck;
 use crate::command::SessionNumber;
 use crate::cursors::Cursor;
 use crate::empty_database::execute_on_empty_database;
@@ -48,6 +49,23 @@ impl FrontWorker {
             return self
                 .continuations
                 .await_proof(|worker, context| worker.finish_operation(context, operation, route, response));
+        }
+        if matches!(response, DataResponse::Executed { .. }) && operation.duplicate_check != DuplicateCheck::None {
+            return self.check_duplicate_write(context, operation, |worker, context, operation| {
+                worker.finish_operation(context, operation, route, response);
+            });
+        }
+        if let (Some(owner), &DataOperation::Begin { id, .. }) = (operation.local_owner.take(), &operation.action)
+            && route.home.shard.region != self.shared.settings.region
+        {
+            let region = route.home.shard.region;
+            return self.register_start(context, operation, region, id, owner, |worker, context, operation, result| {
+                let Err(failure) = result else { return worker.finish_operation(context, operation, route, response) };
+                if let DataResponse::Executed { transaction, .. } = response {
+                    worker.sessions.releases.extend(operation.find_store_transaction(&route, transaction));
+                }
+                worker.fail_operation(context, &operation, failure);
+            });
         }
         let kind = operation.request.kind;
         let result = match response {
@@ -107,7 +125,7 @@ impl FrontWorker {
         let execute = move || {
             execute_on_empty_database(StatementContext { database_name: &database_name, ..statement_context }, &command)
         };
-        self.continuations.await_job(context, execute, move |worker, context, result| {
+        self.await_request_job(context, operation.request, execute, move |worker, context, result| {
             match result.map_err(Failure::from).and_then(|output| worker.finish_on_empty_database(&operation, output)) {
                 Ok(reply) => {
                     worker.return_internal_session(&operation);

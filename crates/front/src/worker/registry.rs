@@ -1,6 +1,6 @@
 //! Registers facts about sessions, as `hearthdb_protocol::session_registry` describes.
 //!
-//! A front uses the stores of its own region. While a majority of those is silent it also asks the other regions, so
+//! A front normally uses the stores of its own region. While a majority of those is silent it also asks the other regions, so
 //! that it can still serve their databases.
 
 use super::FrontWorker;
@@ -19,6 +19,7 @@ const MAX_RESEND_DELAY: Duration = Duration::from_millis(250);
 const LOCAL_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
 
 struct Registration {
+    region: RegionId,
     /// The registered facts, and those of `responders`.
     record: SessionRecord,
     responders: NodeList,
@@ -49,8 +50,20 @@ impl FrontWorker {
         deadline: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
     ) {
+        self.register_in_region(context, self.shared.settings.region, record, deadline, resume);
+    }
+
+    pub(super) fn register_in_region(
+        &mut self,
+        context: &mut dyn Context,
+        region: RegionId,
+        record: SessionRecord,
+        deadline: Instant,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
+    ) {
         let call = CallId(context.generate_random());
         let registration = Registration {
+            region,
             record,
             responders: NodeList::new(),
             start_time: self.now,
@@ -71,7 +84,7 @@ impl FrontWorker {
         let Some(mut registration) = self.registry.registrations.remove(&call) else { return };
         registration.record.merge_record(record);
         registration.responders.push(store);
-        for region in self.list_registry_regions() {
+        for region in self.list_registry_regions(registration.region) {
             let voters = self.router.list_voters(context, ShardId::for_directory(region));
             if 2 * voters.iter().filter(|voter| registration.responders.contains(voter)).count() > voters.len() {
                 self.registry.is_local_majority_silent &= region != self.shared.settings.region;
@@ -84,18 +97,21 @@ impl FrontWorker {
     pub(super) fn resend_registrations(&mut self, context: &mut dyn Context) {
         let is_due = |_: &CallId, registration: &mut Registration| registration.resend_time <= self.now;
         for (call, registration) in self.registry.registrations.extract_if(.., is_due).collect::<Vec<_>>() {
-            self.registry.is_local_majority_silent |= self.now - registration.start_time >= LOCAL_MAJORITY_TIMEOUT;
+            self.registry.is_local_majority_silent |= registration.region == self.shared.settings.region
+                && self.now - registration.start_time >= LOCAL_MAJORITY_TIMEOUT;
             self.send_registration(context, call, registration);
         }
     }
 
     fn send_registration(&mut self, context: &mut dyn Context, call: CallId, mut registration: Registration) {
-        let mut regions = self.router.get_topology().regions.iter();
+        let is_local = registration.region == self.shared.settings.region;
+        let mut regions =
+            self.router.get_topology().regions.iter().filter(|region| is_local || region.id == registration.region);
         if self.now >= registration.deadline || !regions.any(|region| self.router.is_region_reachable(region.id)) {
             return (registration.resume)(self, context, None);
         }
         let message = Message::RegisterSession { call, record: registration.record.clone() };
-        for shard in self.list_registry_regions().into_iter().map(ShardId::for_directory) {
+        for shard in self.list_registry_regions(registration.region).into_iter().map(ShardId::for_directory) {
             let voters = self.router.list_voters(context, shard);
             for node in voters.into_iter().filter(|voter| !registration.responders.contains(voter)) {
                 context.send_message(Address { node, worker: shard.worker }, &message);
@@ -106,11 +122,10 @@ impl FrontWorker {
         self.registry.registrations.insert(call, registration);
     }
 
-    /// The front's own region is the first.
-    fn list_registry_regions(&self) -> SmallVec<[RegionId; 4]> {
-        let own_region = self.shared.settings.region;
+    /// Returns `first_region`, and the regions that may stand in for it.
+    fn list_registry_regions(&self, first_region: RegionId) -> SmallVec<[RegionId; 4]> {
+        let needs_others = self.registry.is_local_majority_silent && first_region == self.shared.settings.region;
         let regions = self.router.get_topology().regions.iter().map(|region| region.id);
-        let other_regions = regions.filter(|region| self.registry.is_local_majority_silent && *region != own_region);
-        std::iter::once(own_region).chain(other_regions).collect()
+        std::iter::once(first_region).chain(regions.filter(|region| needs_others && *region != first_region)).collect()
     }
 }

@@ -36,12 +36,17 @@ impl AsRef<[u8]> for ChargedBytes {
     }
 }
 
+/// Returns `bytes` with `charge` attached, which ends when they are dropped.
+pub fn attach_charge(bytes: Bytes, charge: Arc<Charge>) -> Bytes {
+    Bytes::from_owner(ChargedBytes { bytes, _charge: charge })
+}
+
 impl UnsentReply {
-    /// Also returns `bytes` with `charge` attached, which ends when they are dropped.
+    /// Also returns `bytes` with `charge` attached.
     pub fn new(now: Instant, bytes: Bytes, charge: Charge) -> (Self, Bytes) {
         let charge = Arc::new(charge);
         let reply = Self { charge: Arc::downgrade(&charge), send_time: now };
-        (reply, Bytes::from_owner(ChargedBytes { bytes, _charge: charge }))
+        (reply, attach_charge(bytes, charge))
     }
 
     /// Returns `None` once the reply is sent.

@@ -2,6 +2,7 @@
 
 use super::forwarding::Operation;
 use super::reply::ClientRequest;
+use super::reply_memory::attach_charge;
 use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::Arguments;
 use crate::authorization::{is_reserved_database, require_admin_database, require_role};
@@ -18,7 +19,7 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, User, UserId};
 use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
 use hearthdb_protocol::worker::Context;
-use hearthdb_query::CommandClass;
+use hearthdb_query::{CommandClass, classify_command};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +27,11 @@ enum SessionUse {
     /// Has the id from the driver for a retryable write and for the first statement of a transaction.
     New(Option<TransactionId>),
     Continued(Transaction),
+}
+
+/// The options of a command, such as `bypassDocumentValidation`, can raise its class but do not change this.
+fn adds_data(command_name: &str) -> bool {
+    classify_command(command_name, RawDocumentBuf::new().as_bytes()) == Some(CommandClass::Write)
 }
 
 /// Returns the name of the database on which `command` runs, if `user` may run it there.
@@ -50,7 +56,7 @@ fn authorize_statement<'a>(
     } else if command.role.get_transaction().is_some() {
         let message = format!("Cannot run command against the '{database_name}' database in a transaction.");
         return Err(CommandError::new(ErrorCode::OperationNotSupportedInTransaction, message));
-    } else if class == CommandClass::Write {
+    } else if adds_data(command.name) {
         let message = format!("the database '{database_name}' is reserved and cannot hold data");
         return Err(CommandError::new(ErrorCode::InvalidNamespace, message));
     }
@@ -160,7 +166,7 @@ impl FrontWorker {
             ((context.generate_random() >> 1).max(1) as i64, None)
         };
 
-        let Command { body, role, generic, .. } = command;
+        let Command { name, body, role, generic, .. } = command;
         // The store keeps the origin of a transaction's first statement.
         let origin = (store.is_none() || generic.comment.is_some()).then(|| Origin {
             user_name: &user.name,
@@ -174,6 +180,12 @@ impl FrontWorker {
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        // A send queue or a wait can hold the command after its request has timed out.
+        if let Some(charge) =
+            self.find_connection(&request).and_then(|connection| connection.request.as_mut()?.memory_charge.take())
+        {
+            statement.command = attach_charge(statement.command, charge.into());
+        }
         if let TransactionRole::RetryableWrite(number) = role {
             let version_1_session = derive_version_1_key(user.id, number.session);
             statement.retry_identity =
@@ -200,7 +212,7 @@ impl FrontWorker {
         };
         let mut operation = Operation::new(request, user, database_name, action, &generic);
         operation.continued_cursor_id = continued_cursor_id;
-        operation.adds_data = class == CommandClass::Write;
+        operation.adds_data = class != CommandClass::Read && adds_data(name);
         match route {
             Some(route) => self.send_operation(context, operation, route),
             None if is_empty => self.answer_as_empty_database(context, operation),

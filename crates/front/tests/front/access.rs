@@ -89,5 +89,7 @@ fn refuse_data_commands_but_not_logins_without_proof() {
     assert_failure(&front.poll_reply(alice).unwrap(), 133, &[]);
     let connection = front.connect_user("alice");
     assert_failure(&front.run_command(connection, build_insert()), 133, &["NoWritesPerformed"]);
-    assert_success(&front.run_command(connection, doc! { "hello": 1, "$db": "admin" }));
+    front.send_command(connection, doc! { "hello": 1, "$db": "admin" });
+    front.advance_time(300);
+    assert_success(&front.poll_reply(connection).unwrap());
 }

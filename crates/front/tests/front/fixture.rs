@@ -7,6 +7,7 @@ use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
 use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
+use hearthdb_protocol::catalog::{DirectoryResponse, Entry};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, SessionKey, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
@@ -115,6 +116,10 @@ pub struct Fixture {
     /// Each region has one store, with the region's name.
     pub unreachable_nodes: Vec<&'static str>,
     pub catalog: FakeCatalog,
+    /// Changes each entry that a lookup returns. `None` leaves the lookup without a response.
+    pub change_entry: fn(Entry) -> Option<Entry>,
+    /// Jobs wait while this is set.
+    pub are_jobs_paused: bool,
     /// The registry of each store.
     session_records: Rc<RefCell<BTreeMap<(NodeId, SessionKey), SessionRecord>>>,
     term: u64,
@@ -181,6 +186,8 @@ impl Fixture {
             store_calls: VecDeque::new(),
             unreachable_nodes: Vec::new(),
             catalog: FakeCatalog::default(),
+            change_entry: Some,
+            are_jobs_paused: false,
             session_records: Rc::default(),
             term: 1,
             connection_count: 0,
@@ -299,9 +306,9 @@ impl Fixture {
     fn run_until_idle(&mut self) {
         while self.worker.flush(&mut self.context) <= self.context.now
             || !self.context.messages.is_empty()
-            || !self.context.jobs.is_empty()
+            || !(self.context.jobs.is_empty() || self.are_jobs_paused)
         {
-            while let Some((id, job)) = self.context.jobs.pop_front() {
+            while let Some((id, job)) = self.context.jobs.pop_front_if(|_| !self.are_jobs_paused) {
                 self.worker.handle_event(&mut self.context, Event::JobCompleted { job: id, output: job.run() });
             }
             while let Some((to, message)) = self.context.messages.pop_front() {
@@ -339,7 +346,12 @@ impl Fixture {
                 None
             }
             Message::Request { call, request, .. } => {
-                let response = self.catalog.answer_request(request)?;
+                let mut response = self.catalog.answer_request(request)?;
+                if let Response::Directory(DirectoryResponse::Entries { entries, .. }) = &mut response {
+                    for entry in entries.iter_mut().flatten() {
+                        *entry = (self.change_entry)(entry.clone())?;
+                    }
+                }
                 Some(Message::Response { call, response, claim: None, queue_delay_us: 0 })
             }
             _ => None,

@@ -7,6 +7,7 @@ mod input;
 mod isolation;
 mod other_fronts;
 mod outcomes;
+mod outdated_requests;
 mod quarantine;
 mod scripted_catalog;
 mod sessions;

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use bson::doc;
-use hearthdb_protocol::data::DataOperation;
+use hearthdb_protocol::data::{DataOperation, DataResponse};
 
 const TRANSIENT: &[&str] = &["TransientTransactionError"];
 
@@ -38,4 +38,19 @@ fn end_the_retries_of_a_transaction_that_always_starts_on_two_fronts() {
         let (expected_code, expected_labels) = if number < 5 { (251, TRANSIENT) } else { (117, &[][..]) };
         assert_failure(&reply, expected_code, expected_labels);
     }
+}
+
+#[test]
+fn serve_another_region_while_the_local_stores_are_silent() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_find());
+    front.answer_call(DataResponse::Moved(REMOTE_HOME));
+    front.answer_call(build_closed());
+    front.poll_reply(connection);
+    front.unreachable_nodes.push("local");
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.advance_time(700);
+    front.answer_call(build_open(true));
+    assert_success(&front.poll_reply(connection).unwrap());
+    assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
 }

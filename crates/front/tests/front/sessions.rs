@@ -95,3 +95,25 @@ fn abort_transaction_whose_first_statement_was_shed() {
     let reply = front.run_command(connection, begin_transaction(build_insert_into("sibling"), 1));
     assert_failure(&reply, 251, &["TransientTransactionError"]);
 }
+
+#[test]
+fn keep_the_position_of_a_statement_that_a_job_parses() {
+    for build_statement in [begin_transaction, continue_transaction] {
+        let (mut front, first) = start_front();
+        let [second, third] = [(); 2].map(|()| front.connect_user("alice"));
+        front.forward_command(first, begin_transaction(build_insert(), 1), build_open(true));
+        front.are_jobs_paused = true;
+        let large_insert =
+            add_fields(build_insert_into("large"), doc! { "documents": [{ "text": "x".repeat(70_000) }] });
+        front.send_command(first, build_statement(large_insert, 1));
+        front.send_command(second, build_statement(build_insert_into("small"), 1));
+        front.send_command(third, build_commit(1));
+        front.are_jobs_paused = false;
+        front.advance_time(100);
+        for (index, name) in (1..).zip(["large", "small"]) {
+            assert_eq!(answer_only_statement(&mut front), (index, name.into()));
+        }
+        let commit = front.answer_call(DataResponse::Committed).operation;
+        assert!(matches!(commit, DataOperation::Commit { statement_count: 3, .. }), "{commit:?}");
+    }
+}

@@ -1,7 +1,8 @@
 use super::*;
 use crate::frame::decode_frame;
 use hearthdb_base::RegionId;
-use hearthdb_protocol::data::TransactionState;
+use hearthdb_protocol::catalog::UserId;
+use hearthdb_protocol::data::{Statement, TransactionState};
 use hearthdb_protocol::replication::{Append, Entry, LogPosition};
 use std::sync::Arc;
 
@@ -136,4 +137,17 @@ fn reject_segments_that_do_not_fit_their_message() {
     assert!(reassembly.start_message(1, build_response(1, Bytes::new()), vec![usize::MAX]).is_err());
     assert!(reassembly.start_message(2, build_response(1, Bytes::new()), vec![3]).unwrap().is_none());
     assert!(reassembly.add_segment(2, b"data").is_err());
+}
+
+#[test]
+fn never_deliver_a_request_after_its_cancellation() {
+    let mut link = Link::default();
+    let statement = Statement::new(build_payload(1 << 20), 1, UserId(1), Bytes::new());
+    let build_read =
+        |call| build_request(call, DataOperation::Read { statement: statement.clone(), schema: Default::default() });
+    let build_cancel = |call| build_request(call, DataOperation::Cancel { call: CallId(call) });
+    [1, 2].into_iter().for_each(|call| link.send_message(&build_read(call)));
+    assert!(link.run_round_trip().is_empty());
+    [1, 2].into_iter().for_each(|call| link.send_message(&build_cancel(call)));
+    assert_equal_messages(&link.drain_messages(), &[build_cancel(2), build_read(1), build_cancel(1)]);
 }

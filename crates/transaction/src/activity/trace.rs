@@ -8,6 +8,8 @@ use std::time::Duration;
 #[derive(Default)]
 pub(crate) struct RequestTimer {
     pub received_at: Instant,
+    /// When the request or its latest resend arrived.
+    pub last_delivered_at: Instant,
     /// Set if the response then waits for replication.
     executed_at: Option<Instant>,
     has_run: bool,
@@ -20,7 +22,7 @@ fn to_micros(duration: Duration) -> u64 {
 
 impl RequestTimer {
     pub fn new(received_at: Instant) -> Self {
-        Self { received_at, ..Self::default() }
+        Self { received_at, last_delivered_at: received_at, ..Self::default() }
     }
 
     /// Returns whether this is the task's first run.

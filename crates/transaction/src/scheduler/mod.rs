@@ -20,6 +20,7 @@ use crate::task::{Blocked, Cancellation, Task, TaskId};
 use budget::CpuBudget;
 use hearthdb_base::Instant;
 use hearthdb_protocol::activity::OperationState;
+use hearthdb_protocol::data::DataOperation;
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::Caller;
 use jobs::{JobQueues, JobStage};
@@ -52,7 +53,6 @@ struct Entry {
     task: Task,
     state: TaskState,
     state_changed_at: Instant,
-    last_delivered_at: Instant,
     /// Whether its front has been sent `Response::LongRunning`.
     is_long_running: bool,
 }
@@ -179,7 +179,7 @@ impl TaskScheduler {
     #[inline]
     pub fn renew_request(&mut self, shard: &mut Shard<'_>, caller: Caller) -> bool {
         let Some(entry) = self.find_task(caller).and_then(|id| self.tasks.get_mut(&id)) else { return false };
-        entry.last_delivered_at = shard.now;
+        entry.task.progress.timer.last_delivered_at = shard.now;
         if entry.is_long_running {
             shard.send_response(caller, Response::LongRunning, Validity::Permanent);
         }
@@ -282,12 +282,12 @@ impl TaskScheduler {
         }
     }
 
-    /// Cancels the statements in jobs whose fronts have stopped resending them.
+    /// Cancels the requests whose fronts have stopped resending them.
     pub fn cancel_abandoned_tasks(&mut self, now: Instant) {
         let is_abandoned = |entry: &Entry| {
-            entry.task.get_data_operation().is_some()
-                && matches!(entry.state, TaskState::Job(_))
-                && now - entry.last_delivered_at >= RESEND_TIMEOUT
+            entry.task.get_data_operation().is_some_and(|operation| {
+                !matches!(operation, DataOperation::Release { .. } | DataOperation::KillCursor { .. })
+            }) && now - entry.task.progress.timer.last_delivered_at >= RESEND_TIMEOUT
         };
         let ids: Vec<_> = self.tasks.iter().filter(|(_, entry)| is_abandoned(entry)).map(|(id, _)| *id).collect();
         ids.into_iter().for_each(|id| self.cancel_task(id, Cancellation::Abandoned, now));
@@ -334,7 +334,7 @@ impl TaskScheduler {
             assert!(other_id.is_none(), "two tasks have one caller: {caller:?}");
         }
         self.jobs.held_output_count += usize::from(jobs::has_large_output(&task));
-        let entry = Entry { task, state, state_changed_at: now, last_delivered_at: now, is_long_running: false };
+        let entry = Entry { task, state, state_changed_at: now, is_long_running: false };
         self.tasks.insert(id, Box::new(entry));
     }
 }

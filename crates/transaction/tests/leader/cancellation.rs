@@ -92,3 +92,20 @@ fn interrupt_and_answer_a_read_of_a_dropped_database() {
     shard.run_until_idle();
     assert!(matches!(shard.get_response(caller), Some(DataResponse::NotHere)));
 }
+
+#[test]
+fn cancel_an_abandoned_write_that_has_waited_or_started_again() {
+    for later_pressure in [WritePressure::None, WritePressure::Overloaded] {
+        let shard = &mut create_shard();
+        shard.context.pressure = WritePressure::Overloaded;
+        shard.send_operation(Session::new(1).build_write(&build_increment_all(), SchemaHint::default()));
+        for _ in 0..2 {
+            (shard.context.now, shard.context.pressure) = (shard.context.now + Duration::from_secs(6), later_pressure);
+            shard.service.handle_timer(&mut shard.context);
+        }
+        shard.context.pressure = WritePressure::None;
+        shard.advance_time(Duration::from_millis(100));
+        shard.run_until_idle();
+        assert_eq!(read_count(shard, 0), 0);
+    }
+}

@@ -41,3 +41,21 @@ fn never_continue_on_another_snapshot() {
     shard.run_operation(find);
     assert_eq!(get_error_code(&shard.run_operation(build_get_more(&response).unwrap())), Some(43));
 }
+
+#[test]
+fn claim_the_term_for_every_read_of_an_open_snapshot() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 20), Session::new(1));
+    let run_with_claim = |shard: &mut crate::harness::TestShard, operation| {
+        let caller = shard.send_operation(operation);
+        shard.run_until_idle();
+        assert!(shard.context.responses[&caller].1);
+        shard.get_response(caller).unwrap()
+    };
+    session.begin_transaction(shard, &build_find(doc! {}));
+    run_with_claim(shard, session.build_continue(&build_find(doc! {})));
+    let mut response = shard.run_operation(build_read(&doc! {"find": "habits", "batchSize": 7}));
+    while let Some(operation) = build_get_more(&response) {
+        run_with_claim(shard, operation.clone());
+        response = run_with_claim(shard, operation);
+    }
+}

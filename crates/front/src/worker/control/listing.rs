@@ -7,6 +7,7 @@ use super::users::build_user_description;
 use super::{ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error};
 use crate::arguments::{Arguments, FromField, build_unsupported_error};
 use crate::authorization::CATALOG_READER_ROLES;
+use crate::worker::reply::ClientRequest;
 use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope};
@@ -64,14 +65,14 @@ pub fn list_databases(worker: &mut FrontWorker, context: &mut dyn Context, reque
         Listing::new(arguments, list_visible_ranges(&request.user), Query::ListDatabases, cstr!("databases"))?;
     listing.is_name_only = arguments.get_optional("nameOnly")?.unwrap_or(false);
     listing.filter = arguments.get_optional("filter")?.map(RawDocument::to_owned).unwrap_or_default();
-    listing.fetch_next_page(worker, context, request.respond);
+    listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
 
 pub fn list_moves(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
     let listing = Listing::new(arguments, list_visible_ranges(&request.user), Query::ListMoves, cstr!("moves"))?;
-    listing.fetch_next_page(worker, context, request.respond);
+    listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
 
@@ -79,7 +80,7 @@ pub fn list_schemas(worker: &mut FrontWorker, context: &mut dyn Context, request
     request.require_any_role(&CATALOG_READER_ROLES)?;
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
     let listing = Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
-    listing.fetch_next_page(worker, context, request.respond);
+    listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
 
@@ -91,7 +92,7 @@ pub fn list_schema_failures(
     let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
     let ranges = list_visible_ranges(&request.user);
     let listing = Listing::new(arguments, ranges, Query::ListSchemaFailures, cstr!("failures"))?;
-    listing.fetch_next_page(worker, context, request.respond);
+    listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
 
@@ -118,7 +119,7 @@ pub fn list_users(worker: &mut FrontWorker, context: &mut dyn Context, request: 
     let mut listing = Listing::new(arguments, ranges, Query::ListUsers, cstr!("users"))?;
     listing.shows_credentials = shows_credentials;
     listing.user_admin = Some(request.user).filter(|user| !user.has_any_role(&[Role::Backup, Role::Restore]));
-    listing.fetch_next_page(worker, context, request.respond);
+    listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
 
@@ -187,11 +188,17 @@ impl Listing {
         })
     }
 
-    fn fetch_next_page(mut self, worker: &mut FrontWorker, context: &mut dyn Context, respond: Responder) {
+    fn fetch_next_page(
+        mut self,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        client: ClientRequest,
+        respond: Responder,
+    ) {
         let remaining_count = self.limit.unwrap_or(MAX_PAGE_ITEMS).saturating_sub(self.name_count);
         let Some(range) = self.ranges.front().filter(|_| remaining_count > 0 && !self.is_full()).cloned() else {
             let (now_ms, random_seed) = (context.get_unix_time_ms(), context.generate_random());
-            return worker.continuations.await_job(context, move || self.build_reply(now_ms, random_seed), respond);
+            return worker.await_request_job(context, client, move || self.build_reply(now_ms, random_seed), respond);
         };
         let limit = if range.is_exact { 1 } else { remaining_count };
         let after = self.after.clone().filter(|after| *after >= range.prefix);
@@ -201,7 +208,7 @@ impl Listing {
             match result.and_then(|reply| self.build_items(reply)) {
                 Ok(page) => {
                     self.append_page(&range, page);
-                    self.fetch_next_page(worker, context, respond);
+                    self.fetch_next_page(worker, context, client, respond);
                 }
                 Err(error) => respond(worker, context, Err(error)),
             }

@@ -1,0 +1,133 @@
+//! Requests that outlive their credential, their route or their time limit.
+
+use crate::fixture::*;
+use bson::doc;
+use hearthdb_base::DatabaseId;
+use hearthdb_protocol::catalog::{Entry, Route, User};
+use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::worker::Event;
+
+fn recreate_database(entry: Entry) -> Option<Entry> {
+    let Entry::Route(route) = entry else { return Some(entry) };
+    Some(Entry::Route(Route { database: DatabaseId(2), ..route }))
+}
+
+#[test]
+fn never_send_a_commit_again_after_a_revocation() {
+    let (mut front, connection) = start_front();
+    let reply = front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
+    let commit = add_fields(build_commit(1), doc! { "recoveryToken": reply.get("recoveryToken") });
+    assert_failure(&front.run_command(connection, add_fields(commit.clone(), doc! { "maxTimeMS": 10 })), 50, &[]);
+
+    let mut sibling = front.start_sibling();
+    sibling.change_entry = |entry| {
+        let Entry::User(user) = entry else { return Some(entry) };
+        Some(Entry::User(User { revocation_count: 1, roles: Vec::new(), ..(*user).clone() }.into()))
+    };
+    let connection = sibling.connect_user("alice");
+    sibling.send_command(connection, commit);
+    sibling.advance_time(250);
+    assert!(sibling.store_calls.is_empty(), "{:?}", sibling.store_calls);
+    assert_failure(&sibling.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
+}
+
+#[test]
+fn stop_resending_the_commit_of_a_revoked_user_and_keep_its_outcome_unknown() {
+    let (mut front, connection) = start_front();
+    front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
+    front.send_command(connection, build_commit(1));
+    let retry_connection = front.connect_user("alice");
+    front.catalog.dropped_users.push("alice");
+    front.advance_time(2000);
+    front.replace_leader();
+    assert!(front.store_calls.is_empty(), "{:?}", front.store_calls);
+    assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
+    front.send_command(retry_connection, build_commit(1));
+    front.advance_time(250);
+    assert_failure(&front.poll_reply(retry_connection).unwrap(), 6, &["RetryableWriteError"]);
+}
+
+#[test]
+fn send_a_write_to_a_recreated_database_only_if_no_delivery_is_unanswered() {
+    for (delay_ms, expected_call_count, expected_code) in [(0, 1, None), (1500, 0, Some(6))] {
+        let (mut front, connection) = start_front();
+        // A slow read makes the front learn the leader's term, without which no write is executed.
+        front.send_command(connection, build_find());
+        front.advance_time(300);
+        front.answer_call(build_closed());
+        front.poll_reply(connection);
+        front.send_command(connection, build_insert());
+        front.advance_time(delay_ms);
+        front.store_calls.truncate(1);
+        front.change_entry = recreate_database;
+        front.answer_call(DataResponse::NotHere);
+        assert_eq!(front.store_calls.len(), expected_call_count);
+        assert_eq!(front.poll_reply(connection).map(|reply| reply.get_i32("code").unwrap()), expected_code);
+    }
+}
+
+#[test]
+fn find_the_new_home_while_the_old_one_is_silent() {
+    for max_time_ms in [0, 20] {
+        let (mut front, connection) = start_front();
+        front.forward_command(connection, build_find(), build_closed());
+        front.change_entry = |entry| Some(Entry::Route(Route { home: REMOTE_HOME, ..entry.into_route()? }));
+        let find = add_fields(build_find(), doc! { "maxTimeMS": max_time_ms });
+        front.send_command(connection, find);
+        front.advance_time(500);
+        if front.poll_reply(connection).is_some() {
+            front.send_command(connection, build_find());
+        }
+        assert_eq!(front.answer_call(build_closed()).home, REMOTE_HOME);
+    }
+}
+
+#[test]
+fn never_fail_a_login_with_an_error_that_rules_out_an_earlier_write() {
+    let (mut front, connection) = start_front();
+    front.change_entry = |_| None;
+    let payload = bson::Binary { subtype: bson::spec::BinarySubtype::Generic, bytes: b"n,,n=bob,r=nonce".into() };
+    front.send_command(
+        connection,
+        doc! { "saslStart": 1, "mechanism": "SCRAM-SHA-256", "payload": payload, "$db": "admin" },
+    );
+    front.advance_time(10_000);
+    assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
+}
+
+#[test]
+fn charge_a_timed_out_command_until_the_network_has_dropped_it() {
+    let mut front = Fixture::new(hearthdb_front::FrontOptions { max_request_memory_bytes: 0, ..Default::default() });
+    let connection = front.connect_user("alice");
+    let fields = doc! { "documents": [{ "text": "x".repeat(15_000_000) }], "maxTimeMS": 10 };
+    let message = encode_command(&add_fields(build_insert(), fields));
+    let upload_message = |_: &u32| {
+        front.deliver_event(Event::ClientData { connection, data: &message[..100] });
+        let is_admitted = !front.context.paused_connections.contains(&connection);
+        if is_admitted {
+            front.deliver_event(Event::ClientData { connection, data: &message[100..] });
+            front.advance_time(100);
+        }
+        is_admitted
+    };
+    let admitted_count = (0..10).take_while(upload_message).count();
+    assert!((3..=5).contains(&admitted_count), "admitted_count={admitted_count}");
+    front.store_calls.clear();
+    front.advance_time(100);
+    assert!(front.context.paused_connections.is_empty());
+}
+
+#[test]
+fn drop_the_queued_job_of_a_timed_out_request() {
+    let mut front = Fixture::new(hearthdb_front::FrontOptions { max_request_memory_bytes: 0, ..Default::default() });
+    let connection = front.connect_user("alice");
+    let find = doc! { "find": "entries", "filter": { "text": "x".repeat(60_000) }, "maxTimeMS": 1, "$db": "local" };
+    let message = encode_command(&find);
+    front.are_jobs_paused = true;
+    // The commands of these jobs would exceed `max_request_memory_bytes`.
+    for _ in 0..2000 {
+        front.deliver_event(Event::ClientData { connection, data: &message });
+        front.advance_time(1);
+        assert_failure(&front.poll_reply(connection).unwrap(), 50, &[]);
+    }
+}

@@ -1,0 +1,170 @@
+"""A session's requests keep their identity across fronts, and across the replacement of their user or database."""
+
+import pytest
+from bson import Int64
+from pymongo.errors import OperationFailure
+
+from control import PASSWORD, create_user, expect_error, generate_session_id, send_command
+from harness import Client, Cluster, Database, Document, generate_name
+
+FIRST: Document = {"startTransaction": True}
+INCREMENT: Document = {"update": "entries", "updates": [{"q": {"_id": 1}, "u": {"$inc": {"count": 1}}, "upsert": True}]}
+
+
+def build_insert(document_id: int) -> Document:
+    return {"insert": "entries", "documents": [{"_id": document_id}]}
+
+
+def generate_write_fields() -> Document:
+    return {"lsid": generate_session_id(), "txnNumber": Int64(1)}
+
+
+def generate_transaction_fields() -> Document:
+    return {**generate_write_fields(), "autocommit": False}
+
+
+def commit_transaction(client: Client, fields: Document) -> None:
+    send_command(client.admin, {"commitTransaction": 1, **fields})
+
+
+def connect_user(cluster: Cluster, user: str, front_index: int = 0) -> Client:
+    return cluster.connect_client(front_index=front_index, username=user, password=PASSWORD)
+
+
+def create_automatic_user(cluster: Cluster) -> str:
+    user, roles = generate_name("app"), [{"role": "dbOwner", "db": "user_*"}]
+    cluster.connect_client().admin.command("createUser", user, pwd=PASSWORD, roles=roles, autoCreateRegion="us-east")
+    return user
+
+
+@pytest.mark.parametrize("second_region", ["us-east", "eu-west"])
+@pytest.mark.parametrize("uses_two_databases", [False, True])
+def test_first_statements_on_two_fronts_commit_nothing(
+    cluster: Cluster, database: Database, second_region: str, uses_two_databases: bool
+) -> None:
+    first = cluster.connect_client(front_index=0)[database.name]
+    second_name = cluster.create_database().name if uses_two_databases else database.name
+    second = cluster.connect_client(second_region, front_index=1)[second_name]
+    fields = generate_transaction_fields()
+    send_command(first, build_insert(1) | fields | FIRST)
+    with expect_error(251):
+        send_command(second, build_insert(2) | fields | FIRST)
+    for target in (first, second):
+        with expect_error(251):
+            commit_transaction(target.client, fields)
+        assert target.entries.count_documents({}) == 0
+
+
+def test_statement_that_fails_on_another_front_aborts_its_transaction(cluster: Cluster, database: Database) -> None:
+    first, second = (cluster.connect_client(front_index=index)[database.name] for index in range(2))
+    fields = generate_transaction_fields()
+    send_command(first, build_insert(1) | fields | FIRST)
+    with expect_error(251):
+        send_command(second, build_insert(2) | fields)
+    with expect_error(251):
+        commit_transaction(first.client, fields)
+
+
+def test_every_statement_may_be_marked_as_the_first(cluster: Cluster, database: Database) -> None:
+    target, fields = cluster.connect_client(front_index=0)[database.name], generate_transaction_fields()
+    for document_id in range(3):
+        send_command(target, build_insert(document_id) | fields | FIRST)
+    commit_transaction(target.client, fields)
+    assert database.entries.distinct("_id") == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+@pytest.mark.parametrize("defect", ["depth", "depth_in_large_message", "generic_field", "command_name"])
+def test_unparsable_statement_aborts_its_transaction(
+    cluster: Cluster, database: Database, defect: str, is_first: bool
+) -> None:
+    deep_document: Document = {}
+    for _ in range(210):
+        deep_document = {"child": deep_document}
+    statements: dict[str, Document] = {
+        "depth": {"insert": "entries", "documents": [deep_document]},
+        "depth_in_large_message": {"insert": "entries", "documents": [{"text": "x" * 2_000_000}, deep_document]},
+        "generic_field": {"find": "entries", "maxTimeMS": "soon"},
+        "command_name": {"insret": "entries"},
+    }
+    target, fields = cluster.connect_client(front_index=0)[database.name], generate_transaction_fields()
+    if not is_first:
+        send_command(target, build_insert(1) | fields | FIRST)
+    with pytest.raises(OperationFailure):
+        send_command(target, statements[defect] | fields | (FIRST if is_first else {}))
+    with expect_error(251):
+        commit_transaction(target.client, fields)
+
+
+def test_refuse_another_write_with_the_same_number(database: Database) -> None:
+    fields = generate_write_fields()
+    send_command(database, build_insert(1) | fields)
+    with expect_error(117, "another write"):
+        send_command(database, build_insert(2) | fields)
+    assert send_command(database, build_insert(1) | fields)["n"] == 1
+    assert database.entries.distinct("_id") == [1]
+
+
+def test_retry_finds_its_outcome_after_its_user_is_recreated(cluster: Cluster, database: Database) -> None:
+    user = create_user(database.client, "readWrite", database.name)
+    target = connect_user(cluster, user)[database.name]
+    write, fields = INCREMENT | generate_write_fields(), generate_transaction_fields()
+    send_command(target, write)
+    fields["recoveryToken"] = send_command(target, INCREMENT | fields | FIRST)["recoveryToken"]
+    commit_transaction(target.client, fields)
+    database.client.admin.command("dropUser", user)
+    database.client.admin.command("createUser", user, pwd=PASSWORD, roles=[{"role": "readWrite", "db": database.name}])
+
+    target = connect_user(cluster, user, front_index=1)[database.name]
+    send_command(target, write)
+    commit_transaction(target.client, fields)
+    assert database.entries.distinct("count") == [2]
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+@pytest.mark.parametrize("retry_front_index", [0, 1])
+def test_retry_does_not_reach_the_next_database_of_its_name(
+    cluster: Cluster, database: Database, retry_front_index: int, is_recreated: bool
+) -> None:
+    user, write = create_automatic_user(cluster), INCREMENT | generate_write_fields()
+    send_command(connect_user(cluster, user)[database.name], write)
+    database.client.drop_database(database.name)
+    if is_recreated:
+        database.client.admin.command("createDatabase", database.name, region="us-east")
+    target = connect_user(cluster, user, retry_front_index)[database.name]
+    with expect_error(6, "dropped or replaced"):
+        send_command(target, write)
+    assert (database.name in database.client.list_database_names()) == is_recreated
+    send_command(target, write | {"txnNumber": Int64(2)})
+    assert target.entries.distinct("count") == [1]
+
+
+def test_create_database_automatically_despite_bypassed_validation(cluster: Cluster) -> None:
+    entries = connect_user(cluster, create_automatic_user(cluster))[generate_name()].entries
+    entries.insert_one({"_id": 1}, bypass_document_validation=True)
+    assert entries.distinct("_id") == [1]
+
+
+@pytest.mark.parametrize("region", ["us-east", "ap-south"])
+def test_staged_name_reaches_nothing_after_the_switch(cluster: Cluster, region: str) -> None:
+    root, name = cluster.connect_client(), generate_name()
+    user = create_user(root, "restore", "admin")
+    staged_name = root.admin.command("stageDatabase", name, region="us-east")["stagedName"]
+    staged = cluster.connect_client(region, front_index=0, username=user, password=PASSWORD)[staged_name]
+    staged.entries.insert_many({"_id": index} for index in range(3))
+    session = {"lsid": generate_session_id()}
+    cursor_id = Int64(send_command(staged, {"find": "entries", "batchSize": 1, **session})["cursor"]["id"])
+    committed_fields, continued_fields = generate_transaction_fields(), generate_transaction_fields()
+    for fields in (committed_fields, continued_fields):
+        send_command(staged, build_insert(3) | fields | FIRST)
+
+    root.admin.command("commitStagedDatabase", staged_name)
+    with expect_error(26):
+        staged.entries.delete_many({})
+    with expect_error(26):
+        send_command(staged, {"getMore": cursor_id, "collection": "entries", **session})
+    with expect_error(26):
+        commit_transaction(staged.client, committed_fields)
+    with expect_error(26):
+        send_command(staged, {"find": "entries"} | continued_fields)
+    assert root[name].entries.distinct("_id") == [0, 1, 2]
