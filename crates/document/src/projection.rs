@@ -224,12 +224,16 @@ impl<'a> Projection<'a> {
         scope.environment.prepare_copy(root.as_bytes().len())?;
         let mut projector = Projector { mode: self.mode, root, scope, start_bytes: writer.get_size_bytes(), writer };
         let Some(path) = self.positional_path else { return projector.write_fields(&self.root, root) };
-        let Some(position) = filter.find_matched_position(root, scope)? else {
+        let (value, remaining_path) = follow_path(root, path);
+        let array_path = &path[..path.len() - remaining_path.map_or(0, |remaining_path| remaining_path.len() + 1)];
+        let position = match value {
+            Value::Array(array) => filter.find_matched_position(root, (array_path, array), scope)?,
+            _ => filter.find_position_in_any_array(root, scope)?,
+        };
+        let Some(position) = position else {
             fail!(51246, "positional operator '.$' couldn't find a matching element in the array");
         };
-        let (Value::Array(array), remaining_path) = follow_path(root, path) else {
-            return projector.write_fields(&self.root, root);
-        };
+        let Value::Array(array) = value else { return projector.write_fields(&self.root, root) };
         let Some(element) = array.iter_values().nth(position) else {
             fail!(
                 51247,
@@ -237,7 +241,6 @@ impl<'a> Projection<'a> {
                 to_text(path)
             );
         };
-        let array_path = &path[..path.len() - remaining_path.map_or(0, |remaining_path| remaining_path.len() + 1)];
         let reduced = set_nested_field(root, array_path, OwnedValue::from_iter([element]).as_value());
         projector.write_fields(&self.root, Document::new(&reduced))
     }

@@ -5,6 +5,7 @@
 
 mod implication;
 mod parser;
+mod position;
 
 use std::sync::Arc;
 
@@ -70,36 +71,12 @@ impl<'a> Filter<'a> {
         }
     }
 
-    #[inline]
     pub fn matches_document(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<bool> {
-        self.match_with_position(document, scope, &mut None)
-    }
-
-    /// Returns the index of the array element that satisfied the filter, for the positional operator `$`.
-    pub(crate) fn find_matched_position(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<Option<usize>> {
-        let mut position = None;
-        self.match_with_position(document, scope, &mut position)?;
-        Ok(position)
-    }
-
-    fn match_with_position(
-        &self,
-        document: Document<'_>,
-        scope: &Scope<'_>,
-        position: &mut Option<usize>,
-    ) -> Result<bool> {
         scope.environment.charge_work(3)?;
         match self {
-            Self::Field(path, predicate) => predicate.match_path(document, path, scope, position),
-            Self::And(filters) => try_all(filters, |filter| filter.match_with_position(document, scope, position)),
-            Self::Or(filters) => try_any(filters, |filter| {
-                let mut branch_position = *position;
-                let is_match = filter.match_with_position(document, scope, &mut branch_position)?;
-                if is_match {
-                    *position = branch_position;
-                }
-                Ok(is_match)
-            }),
+            Self::Field(path, predicate) => predicate.match_path(document, path, scope, &mut None),
+            Self::And(filters) => try_all(filters, |filter| filter.matches_document(document, scope)),
+            Self::Or(filters) => try_any(filters, |filter| filter.matches_document(document, scope)),
             Self::Not(filter) => Ok(!filter.matches_document(document, scope)?),
             Self::Expression(expression) => Ok(expression.evaluate(document, scope)?.as_value().is_truthy()),
             Self::Schema(schema) => Ok(schema.find_violation(document.into(), scope)?.is_none()),
@@ -193,21 +170,29 @@ impl Predicate<'_> {
 
     /// Returns the index of the first element of `array` that satisfies the predicate.
     pub(crate) fn find_element(&self, array: Document<'_>, scope: &Scope<'_>) -> Result<Option<usize>> {
+        if matches!(self, Self::Size(_)) {
+            return Ok(None);
+        }
         for (index, element) in array.iter_values().enumerate() {
             scope.environment.charge_work(10)?;
-            let is_match = match self {
-                Self::Size(_) => break,
-                Self::ElementValue(filter) => filter.matches_value(element, scope)?,
-                Self::ElementFields(filter) => {
-                    try_any(element.as_container(), |child| filter.matches_document(child, scope))?
-                }
-                _ => self.matches_value(element, scope)?,
-            };
-            if is_match {
+            if self.matches_element(element, scope)? {
                 return Ok(Some(index));
             }
         }
         Ok(None)
+    }
+
+    /// Applies the predicate to one element of the array at its path.
+    #[inline]
+    fn matches_element(&self, element: Value<'_>, scope: &Scope<'_>) -> Result<bool> {
+        match self {
+            Self::Size(_) => Ok(false),
+            Self::ElementValue(filter) => filter.matches_value(element, scope),
+            Self::ElementFields(filter) => {
+                try_any(element.as_container(), |child| filter.matches_document(child, scope))
+            }
+            _ => self.matches_value(element, scope),
+        }
     }
 
     #[inline]

@@ -242,7 +242,9 @@ impl<'a> Resolver<'a> {
             Ok(())
         };
         if component == b"$" {
-            let Some(position) = filter.map_or(Ok(None), |filter| filter.find_matched_position(document, scope))?
+            let array = (prefix, parent.as_array().unwrap_or_default());
+            let Some(position) =
+                filter.map_or(Ok(None), |filter| filter.find_matched_position(document, array, scope))?
             else {
                 fail!(BadValue, "The positional operator did not find the match needed from the query.");
             };
