@@ -121,6 +121,7 @@ pub(super) struct FieldAccess<'a> {
 pub(super) struct FieldProperties<'a> {
     pub path: &'a [u8],
     pub is_multikey: bool,
+    pub is_sparse: bool,
     pub has_collation: bool,
     pub has_query_collation: bool,
 }
@@ -164,7 +165,12 @@ pub(super) fn choose_field_access<'a>(
                 continue;
             }
         };
-        is_present |= !values.iter().any(|value| value.is_nullish());
+        let matches_missing = values.iter().any(|value| value.is_nullish());
+        is_present |= !matches_missing;
+        // A document can be in a sparse index by one element, and match null by another, which has no entry.
+        if matches_missing && field.is_sparse && field.is_multikey {
+            continue;
+        }
         if values.iter().all(is_comparable) && points.is_none_or(|(other, _)| values.len() < other.len()) {
             let is_exact = !field.is_multikey || values.iter().all(|&value| has_only_own_key(value));
             points = Some((values, constraint.is_conjunct && is_exact));

@@ -125,6 +125,7 @@ impl<'a> Planner<'a> {
         FieldProperties {
             path: index.pattern.fields[position].path,
             is_multikey: index.is_multikey_field(position),
+            is_sparse: index.pattern.is_sparse,
             has_collation: index.collation.is_some(),
             has_query_collation: self.has_query_collation(index),
         }
