@@ -38,7 +38,7 @@ fn ignore_conditions_on_other_arrays() {
         "viewers: {$in: [{$regularExpression: {pattern: '^b', options: ''}}, 'dee']}",
         "viewers: {$elemMatch: {$eq: 'bob'}}",
         "'entries.0.tags': 'b'",
-        "entries: {$size: 3}",
+        "$and: [{entries: {$size: 3}}]",
     ] {
         for own in ["'entries.day': 30", "entries: {$elemMatch: {day: 30}}"] {
             check_selected_day([10, 20, 30], &format!("{{{own}, {other}}}"), 30);
