@@ -30,6 +30,10 @@ impl KeyValueAccess for EmptyKeyspace {
         Ok(())
     }
 
+    fn set_savepoint(&mut self) {}
+
+    fn roll_back_to_savepoint(&mut self) {}
+
     fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
         self.remaining_work_ns = self.remaining_work_ns.checked_sub(duration_ns).ok_or(Interrupt)?;
         Ok(())

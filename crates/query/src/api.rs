@@ -24,6 +24,18 @@ pub trait KeyValueAccess {
         rows: &mut Vec<(Bytes, Bytes)>,
     ) -> Result<(), Interrupt>;
 
+    /// Like `scan`, for the index entries as they were when the transaction opened the cursor of this `getMore`.
+    fn scan_cursor_snapshot(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        reverse: bool,
+        limit: usize,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<(), Interrupt> {
+        self.scan(start, end, reverse, limit, rows)
+    }
+
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt>;
 
     /// Like `put`, for a row that a limit on written documents must not count.
@@ -32,6 +44,12 @@ pub trait KeyValueAccess {
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt>;
+
+    /// Replaces the statement's previous savepoint.
+    fn set_savepoint(&mut self);
+
+    /// Discards the writes since `set_savepoint`. The reads still count.
+    fn roll_back_to_savepoint(&mut self);
 
     /// Accounts for an estimated `duration_ns` of work other than reading and writing rows. A statement calls this
     /// or another method at intervals of well under a millisecond, so a caller can measure time here.

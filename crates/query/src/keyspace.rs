@@ -86,6 +86,13 @@ impl KeyRange {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RowVersion {
+    Current,
+    /// See `KeyValueAccess::scan_cursor_snapshot`.
+    CursorSnapshot,
+}
+
 /// Turns an `Interrupt` into an error that unwinds the statement, and fails every later call, so that code which
 /// handles errors cannot lose the interrupt.
 pub(crate) struct Keyspace<'a> {
@@ -143,6 +150,14 @@ impl<'a> Keyspace<'a> {
         self.call_access(|access| access.delete(key))
     }
 
+    pub fn set_savepoint(&self) {
+        self.access.borrow_mut().set_savepoint();
+    }
+
+    pub fn roll_back_to_savepoint(&self) {
+        self.access.borrow_mut().roll_back_to_savepoint();
+    }
+
     #[inline]
     pub fn report_plan(&self, summary: &dyn std::fmt::Display) {
         self.access.borrow_mut().report_plan(summary);
@@ -157,8 +172,23 @@ impl<'a> Keyspace<'a> {
         range: &mut KeyRange,
         is_reverse: bool,
         expected_count: usize,
+        visit: impl FnMut(&[u8], Bytes) -> Result<bool>,
+    ) -> Result<bool> {
+        self.visit_rows_at(RowVersion::Current, range, is_reverse, expected_count, visit)
+    }
+
+    #[inline]
+    pub fn visit_rows_at(
+        &self,
+        version: RowVersion,
+        range: &mut KeyRange,
+        is_reverse: bool,
+        expected_count: usize,
         mut visit: impl FnMut(&[u8], Bytes) -> Result<bool>,
     ) -> Result<bool> {
+        if version == RowVersion::CursorSnapshot && range.end.is_none() {
+            range.end.insert(range.start.clone()).push(0);
+        }
         let (start, Some(end)) = (&mut range.start, &mut range.end) else {
             self.get(&range.start)?.map(|value| visit(&range.start, value)).transpose()?;
             return Ok(false);
@@ -167,7 +197,13 @@ impl<'a> Keyspace<'a> {
         let mut rows = Vec::with_capacity(batch_rows.min(16));
         while truncate_key(start) < truncate_key(end) {
             self.call_access(|access| {
-                access.scan(truncate_key(start), truncate_key(end), is_reverse, batch_rows, &mut rows)
+                let (start, end) = (truncate_key(start), truncate_key(end));
+                match version {
+                    RowVersion::Current => access.scan(start, end, is_reverse, batch_rows, &mut rows),
+                    RowVersion::CursorSnapshot => {
+                        access.scan_cursor_snapshot(start, end, is_reverse, batch_rows, &mut rows)
+                    }
+                }
             })?;
             let row_count = rows.len();
             let mut batch_bytes = 0;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, Sorter};
 
-use crate::keyspace::KeyRange;
+use crate::keyspace::{KeyRange, RowVersion};
 use crate::planner::{Order, Plan};
 use crate::query::Source;
 
@@ -17,6 +17,8 @@ pub(crate) struct Scan {
     pub plan: Plan,
     /// If it is false, the scan may yield empty documents in place of the real ones.
     pub needs_documents: bool,
+    /// An earlier statement has started the scan.
+    pub is_resumed: bool,
     pub examined_key_count: usize,
     pub examined_document_count: usize,
     remaining_skip: usize,
@@ -32,6 +34,7 @@ impl Scan {
         Self {
             plan,
             needs_documents: true,
+            is_resumed: false,
             examined_key_count: 0,
             examined_document_count: 0,
             remaining_skip: selection.skip,
@@ -132,9 +135,13 @@ impl Scan {
         scope.environment.charge_work(20)?;
         let is_primary = range.start.starts_with(&collection.get_primary_index().prefix);
         let expected_count = self.remaining_skip.saturating_add(self.remaining_limit.min(expected_count));
+        // The transaction's own writes can have moved index entries across the scan's position. A document's key is fixed.
+        let may_be_outdated = self.is_resumed && statement.context.in_transaction && !is_primary;
+        let version = if may_be_outdated { RowVersion::CursorSnapshot } else { RowVersion::Current };
+        self.plan.is_exact &= !may_be_outdated;
         let mut accepts_more = true;
         let has_more_rows =
-            statement.keyspace.visit_rows(range, self.plan.is_reverse, expected_count, |key, value| {
+            statement.keyspace.visit_rows_at(version, range, self.plan.is_reverse, expected_count, |key, value| {
                 scope.environment.charge_work(10)?;
                 if self.plan.has_duplicates {
                     let document_key = Bytes::copy_from_slice(if is_primary { key } else { &value });

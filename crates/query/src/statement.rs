@@ -80,6 +80,22 @@ impl Statement<'_> {
         Ok(result?.unwrap_or_else(|error| StatementOutput::from_error(&error)))
     }
 
+    /// Runs one entry of a write command. If it fails, it leaves no row.
+    #[inline]
+    pub fn run_atomically<T>(&self, run_entry: impl FnOnce() -> Result<T>) -> Result<T> {
+        // A failed entry aborts its whole transaction.
+        if self.context.in_transaction {
+            return run_entry();
+        }
+        let (metadata, statistics_changes) = (self.get_metadata(), self.statistics_changes.borrow().clone());
+        self.keyspace.set_savepoint();
+        run_entry().inspect_err(|_| {
+            self.keyspace.roll_back_to_savepoint();
+            self.metadata.replace(metadata);
+            self.statistics_changes.replace(statistics_changes);
+        })
+    }
+
     /// Like `get_metadata`, but cheaper. The definitions cannot change while the result exists.
     #[inline]
     pub fn borrow_metadata(&self) -> Ref<'_, Arc<Metadata>> {

@@ -36,7 +36,7 @@ pub(crate) struct RowTotals {
 }
 
 /// Totals, or changes to them, by the id of a collection or an index.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Statistics(BTreeMap<u16, RowTotals>);
 
 /// Returns the bytes by which a statement changes the stored size, given the row that it put in `STATISTICS_KEYS`.

@@ -82,6 +82,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         self.write_document(Some(previous), Some(document))
     }
 
+    /// It can fail between two indexes, and the caller must then roll back its writes.
     pub fn delete_document(&self, previous: Document<'_>) -> Result<()> {
         self.write_document(Some(previous), None)
     }
@@ -115,7 +116,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             let key_memory = &mut environment.create_reservation();
             let previous_keys = self.generate_keys(index, previous, &document_key, key_memory)?;
             let Some(document) = document else {
-                // A deletion has no check that could fail later, and must need less memory than the insertion did.
+                // A deletion must need less memory than the insertion did, so it does not collect the keys.
                 previous_keys
                     .iter()
                     .try_for_each(|key| self.remove_index_entry(Bytes::copy_from_slice(key), &document_key))?;

@@ -126,6 +126,10 @@ impl KeyValueAccess for Observer<'_> {
         self.observe_report(200)
     }
 
+    fn set_savepoint(&mut self) {}
+
+    fn roll_back_to_savepoint(&mut self) {}
+
     fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
         self.observe_report(duration_ns)
     }

@@ -85,12 +85,17 @@ pub(crate) struct ReadWriteSet {
 
 impl ReadWriteSet {
     fn roll_back_statement(&mut self) {
-        match self.undo_log.list_keys() {
+        let undo_log = std::mem::take(&mut self.undo_log);
+        self.roll_back_writes(&undo_log);
+        self.undo_log = UndoLog::new(&self.writes);
+    }
+
+    fn roll_back_writes(&mut self, undo_log: &UndoLog) {
+        match undo_log.list_keys() {
             Some(keys) => keys.for_each(|key| self.empty_ranges.remove_key(key)),
             None => self.empty_ranges = EmptyRanges::default(),
         }
-        self.undo_log.roll_back_writes(&mut self.writes);
-        self.undo_log = UndoLog::new(&self.writes);
+        undo_log.roll_back_writes(&mut self.writes);
     }
 }
 

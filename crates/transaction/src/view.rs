@@ -2,7 +2,7 @@
 
 use crate::empty_ranges::{EmptyRanges, build_successor_key};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
-use crate::write_set::{WriteSet, to_bounds};
+use crate::write_set::{CursorSerial, WriteSet, to_bounds};
 use bytes::Bytes;
 use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
 use std::sync::Arc;
@@ -60,7 +60,7 @@ impl View {
         meter: &WorkMeter,
         rows: &mut Rows,
     ) -> Result<(), ScanError> {
-        let layers = [Some(writes), self.large_writes.as_deref(), self.pending_writes.as_deref()];
+        let layers = self.list_layers(writes, None);
         let scan = LayeredScan { snapshot: self.snapshot.as_ref(), mode, meter };
         let mut found_ranges = Vec::new();
         let max_row_count = rows.len().saturating_add(range.limit);
@@ -90,7 +90,28 @@ impl View {
         found_ranges.into_iter().for_each(|(start, end)| empty_ranges.add_range(start, end));
         result
     }
+
+    /// Like `scan_after`, with the index entries that `writes` had when the cursor `serial` was opened.
+    pub fn scan_cursor_snapshot(
+        &self,
+        writes: &WriteSet,
+        serial: CursorSerial,
+        range: ScanRange<'_>,
+        mode: ReadMode,
+        meter: &WorkMeter,
+        rows: &mut Rows,
+    ) -> Result<(), ScanError> {
+        let scan = LayeredScan { snapshot: self.snapshot.as_ref(), mode, meter };
+        scan.scan_layers(&self.list_layers(writes, Some(serial)), range, rows, None)
+    }
+
+    fn list_layers<'a>(&'a self, writes: &'a WriteSet, serial: Option<CursorSerial>) -> [Layer<'a>; 3] {
+        [(Some(writes), serial), (self.large_writes.as_deref(), None), (self.pending_writes.as_deref(), None)]
+    }
 }
+
+/// Writes, and the cursor as of whose opening they are read.
+type Layer<'a> = (Option<&'a WriteSet>, Option<CursorSerial>);
 
 struct LayeredScan<'a> {
     snapshot: &'a dyn Snapshot,
@@ -102,15 +123,15 @@ impl LayeredScan<'_> {
     /// `layers` has the newest writes first. Adds the long runs of deletions that it passes to `empty_ranges`.
     fn scan_layers(
         &self,
-        layers: &[Option<&WriteSet>],
+        layers: &[Layer<'_>],
         range: ScanRange<'_>,
         rows: &mut Rows,
         mut empty_ranges: Option<&mut Vec<(Vec<u8>, Vec<u8>)>>,
     ) -> Result<(), ScanError> {
-        let (writes, lower_layers) = match layers {
+        let (writes, serial, lower_layers) = match layers {
             [] => return self.snapshot.scan(range, self.mode, rows).map_err(ScanError::Read),
-            [Some(writes), lower_layers @ ..] if writes.overlaps_range(range.start, range.end) => {
-                (writes, lower_layers)
+            [(Some(writes), serial), lower_layers @ ..] if writes.overlaps_range(range.start, range.end) => {
+                (writes, *serial, lower_layers)
             }
             [_, lower_layers @ ..] => return self.scan_layers(lower_layers, range, rows, None),
         };
@@ -141,6 +162,12 @@ impl LayeredScan<'_> {
             let is_next =
                 |key: &Bytes| lower_key.is_none_or(|lower| if range.is_reverse { key >= lower } else { key <= lower });
             let row = if let Some((key, value)) = upper_rows.next_if(|(key, _)| is_next(key)) {
+                let Some(value) =
+                    serial.and_then(|serial| writes.find_replaced_write(key, serial)).unwrap_or(Some(value))
+                else {
+                    self.meter.charge_work_ns(SKIPPED_ROW_NS)?;
+                    continue;
+                };
                 lower_rows.next_if(|(lower_key, _)| lower_key == key);
                 let Some(value) = value else {
                     deletion_count += 1;

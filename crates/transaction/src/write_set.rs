@@ -2,7 +2,12 @@
 //!
 //! Both can have millions of entries. So a worker's thread never iterates over a large one, and never frees one.
 
+mod cursor_snapshots;
+
+pub(crate) use cursor_snapshots::CursorSerial;
+
 use bytes::Bytes;
+use cursor_snapshots::CursorSnapshots;
 use hearthdb_base::drop_in_background;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::is_data_key;
@@ -54,6 +59,8 @@ pub(crate) struct WriteSet {
     size_bytes: usize,
     data_bytes: usize,
     encoded: Option<Box<EncodedWrites>>,
+    /// `None` unless the transaction has an open cursor.
+    cursor_snapshots: Option<Box<CursorSnapshots>>,
     /// The commit makes every replica remove the database's deleted and overwritten rows from its files.
     pub should_purge: bool,
 }
@@ -123,7 +130,8 @@ impl WriteSet {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.size_bytes + self.entries.len() * ENTRY_OVERHEAD_BYTES
+        let snapshot_bytes = self.cursor_snapshots.as_ref().map_or(0, |snapshots| snapshots.get_memory_bytes());
+        self.size_bytes + self.entries.len() * ENTRY_OVERHEAD_BYTES + snapshot_bytes
     }
 
     pub fn overlaps_range(&self, start: &[u8], end: &[u8]) -> bool {
@@ -184,8 +192,22 @@ impl UndoLog {
     }
 
     pub fn insert_write(&mut self, writes: &mut WriteSet, key: Bytes, value: Option<Bytes>) {
-        let Some(entries) = &mut self.entries else { return drop(writes.insert(key, value)) };
+        if self.entries.is_none() {
+            return drop(writes.insert(key, value));
+        }
         let replaced = writes.insert(key.clone(), value);
+        self.add_entry(key, replaced);
+    }
+
+    /// Must precede a write to `key` that does not pass through this log.
+    pub fn record_key(&mut self, writes: &WriteSet, key: &Bytes) {
+        if self.entries.is_some() {
+            self.add_entry(key.clone(), writes.get(key).cloned());
+        }
+    }
+
+    fn add_entry(&mut self, key: Bytes, replaced: Option<Option<Bytes>>) {
+        let Some(entries) = &mut self.entries else { return };
         self.memory_bytes += size_of::<UndoEntry>() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
         entries.push((key, replaced));
     }
@@ -198,7 +220,7 @@ impl UndoLog {
     /// `writes` must be as the statement left it. Takes less time than the statement's writes did.
     pub fn roll_back_writes(&self, writes: &mut WriteSet) {
         let Some(entries) = &self.entries else {
-            *writes = WriteSet::default();
+            writes.cursor_snapshots = std::mem::take(writes).cursor_snapshots.take();
             return;
         };
         for (key, replaced) in entries.iter().rev() {

@@ -116,7 +116,7 @@ impl<'a> Modification<'a> {
         Ok((modification, projection, returns_new))
     }
 
-    /// If it fails for one of several matches, the earlier ones stay modified.
+    /// If it fails, the caller must roll back its writes.
     pub fn run(&self, source: &Source<'_, '_>, selection: &Selection<'_>) -> Result<Outcome> {
         let Source { statement, scope, .. } = source;
         let update =

@@ -43,7 +43,8 @@ pub(crate) fn get_more(statement: &Statement<'_>, cursor: &Cursor, command: Docu
         0 => usize::MAX,
         batch_size => batch_size,
     };
-    cursor.read_batch(statement, batch_size, |command, scan, batch| {
+    cursor.read_batch(statement, batch_size, |command, mut scan, batch| {
+        scan.is_resumed = true;
         ReadRequest::parse(command)?.fill_batch(statement, Some(Box::new(scan)), batch)
     })
 }

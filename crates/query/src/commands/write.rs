@@ -90,9 +90,10 @@ impl<'a> WriteBatch<'a> {
             if query.limit == 0 && statement.context.is_retryable_write {
                 fail!(InvalidOptions, "a retryable write cannot have 'multi: true' or 'limit: 0'");
             }
-            match query
-                .with_source(statement, |source| modification.run(source, &query.parse_selection(&source.scope)?))
-            {
+            let result = statement.run_atomically(|| {
+                query.with_source(statement, |source| modification.run(source, &query.parse_selection(&source.scope)?))
+            });
+            match result {
                 Ok(outcome) => record_outcome(index, &outcome).map(Ok),
                 Err(error) => Ok(Err(error)),
             }

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use bson::{Document, doc};
+use bson::{Bson, Document, doc};
 
 use crate::support::Server;
 
@@ -24,10 +24,8 @@ impl Connection {
         connection.send_command(&doc! { "dropDatabase": 1 });
         connection
     }
-}
 
-impl Server for Connection {
-    fn send_command(&mut self, command: &Document) -> Document {
+    fn exchange_message(&mut self, command: &Document) -> Document {
         let mut command = command.clone();
         command.insert("$db", &self.database_name);
         let body = command.to_vec().unwrap();
@@ -35,5 +33,25 @@ impl Server for Connection {
         self.stream.write_all(&[header.as_flattened(), &[0], &body].concat()).unwrap();
         self.stream.read_exact(&mut [0; PREAMBLE_BYTES]).unwrap();
         Document::from_reader(&self.stream).unwrap()
+    }
+}
+
+impl Server for Connection {
+    /// Reverts a failed `updateMany`, which is atomic in HearthDB, whereas MongoDB keeps its first changes.
+    fn send_command(&mut self, command: &Document) -> Document {
+        let is_multi = |entry: &Bson| entry.as_document().is_some_and(|entry| entry.get_bool("multi").unwrap_or(false));
+        let collection_name = match (command.get_str("update"), command.get_array("updates").map(Vec::as_slice)) {
+            (Ok(name), Ok([entry])) if is_multi(entry) => name,
+            _ => return self.exchange_message(command),
+        };
+        let previous = self.run_to_completion(&doc! { "find": collection_name });
+        let reply = self.exchange_message(command);
+        let documents = previous.get_array("results").unwrap();
+        if reply.contains_key("writeErrors") && !documents.is_empty() {
+            self.exchange_message(&doc! { "delete": collection_name, "deletes": [{ "q": {}, "limit": 0 }] });
+            let insert = doc! { "insert": collection_name, "documents": documents, "bypassDocumentValidation": true };
+            assert_eq!(self.exchange_message(&insert).get_i32("n").unwrap() as usize, documents.len());
+        }
+        reply
     }
 }

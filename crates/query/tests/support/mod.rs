@@ -29,6 +29,8 @@ pub struct MemoryKeyspace {
     pub read_count: usize,
     /// The latest statement's writes, each with the value that it replaced.
     pub undo_log: Vec<(Bytes, Option<Bytes>)>,
+    /// The length of `undo_log` at the latest savepoint.
+    pub savepoint: usize,
     pub work_us: u64,
     pub max_work_us: Option<u64>,
     pub refuses_blocking_calls: bool,
@@ -68,6 +70,19 @@ impl KeyValueAccess for MemoryKeyspace {
         Ok(())
     }
 
+    fn set_savepoint(&mut self) {
+        self.savepoint = self.undo_log.len();
+    }
+
+    fn roll_back_to_savepoint(&mut self) {
+        for (key, replaced) in self.undo_log.drain(self.savepoint..).rev() {
+            match replaced {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+    }
+
     fn begin_blocking_call(&mut self) -> Result<(), Interrupt> {
         if self.refuses_blocking_calls { Err(Interrupt) } else { Ok(()) }
     }
@@ -85,12 +100,8 @@ impl MemoryKeyspace {
     }
 
     pub fn roll_back_statement(&mut self) {
-        for (key, replaced) in self.undo_log.drain(..).rev() {
-            match replaced {
-                Some(value) => self.rows.insert(key, value),
-                None => self.rows.remove(&key),
-            };
-        }
+        self.savepoint = 0;
+        self.roll_back_to_savepoint();
     }
 }
 

@@ -8,7 +8,7 @@ use crate::memory::MemoryGrant;
 use crate::outcome::{LogPosition, erase_replies};
 use crate::view::{LOOKUP_NS, Rows, ScanError, View};
 use crate::work_meter::WorkMeter;
-use crate::write_set::{UndoLog, compute_write_bytes};
+use crate::write_set::{CursorSerial, UndoLog, compute_write_bytes};
 use bytes::Bytes;
 use hearthdb_base::JobClass;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -44,6 +44,10 @@ pub(crate) struct Access<'a> {
     /// The memory of the writes of earlier statements, which is charged to their transaction.
     initial_write_bytes: usize,
     reserved_bytes: usize,
+    /// What reverts the writes since the savepoint, and `index_entry_bytes` at that point.
+    savepoint: (UndoLog, usize),
+    /// That of the running program.
+    cursor_id: i64,
     stop: Option<Stop>,
 }
 
@@ -55,7 +59,18 @@ impl<'a> Access<'a> {
         meter: &'a WorkMeter,
     ) -> Self {
         let initial_write_bytes = read_write_set.writes.get_memory_bytes();
-        Self { settings, view, read_write_set, meter, job: None, initial_write_bytes, reserved_bytes: 0, stop: None }
+        Self {
+            settings,
+            view,
+            read_write_set,
+            meter,
+            job: None,
+            initial_write_bytes,
+            reserved_bytes: 0,
+            savepoint: Default::default(),
+            cursor_id: 0,
+            stop: None,
+        }
     }
 
     pub(super) fn move_to_job(&mut self, class: JobClass, control: &'a StatementControl, grant: &'a mut MemoryGrant) {
@@ -83,6 +98,7 @@ impl<'a> Access<'a> {
         };
         (self.read_write_set.undo_log, self.reserved_bytes) = (UndoLog::new(&self.read_write_set.writes), 0);
         let (command, initial_index_entry_bytes) = (&program.command, self.read_write_set.index_entry_bytes);
+        self.cursor_id = program.cursor_id;
         let result = catch_panic(|| match &program.kind {
             ProgramKind::Command => {
                 let output = hearthdb_query::execute_statement(self, cache, &context, command)?;
@@ -104,6 +120,13 @@ impl<'a> Access<'a> {
         if !result.as_ref().is_ok_and(|output| output.keeps_writes) {
             self.read_write_set.roll_back_statement();
             self.read_write_set.index_entry_bytes = initial_index_entry_bytes;
+        }
+        if let (Ok(output), true) = (&result, program.in_transaction) {
+            match (&output.cursor, &program.kind) {
+                (Some(_), _) => self.read_write_set.writes.open_cursor(program.cursor_id),
+                (None, ProgramKind::GetMore(_)) => self.read_write_set.writes.close_cursor(program.cursor_id),
+                _ => {}
+            }
         }
         result.or_else(|Interrupt| match self.stop.take().expect("every interrupt records its cause") {
             Stop::Interrupted(interruption) => Err(interruption),
@@ -175,7 +198,8 @@ impl<'a> Access<'a> {
     fn check_memory(&mut self) -> Result<(), Interrupt> {
         let ReadWriteSet { writes, undo_log, .. } = &self.read_write_set;
         let write_bytes = writes.get_memory_bytes().saturating_sub(self.initial_write_bytes);
-        let total_bytes = self.reserved_bytes + write_bytes + undo_log.get_memory_bytes();
+        let total_bytes =
+            self.reserved_bytes + write_bytes + undo_log.get_memory_bytes() + self.savepoint.0.get_memory_bytes();
         let Some(job) = &mut self.job else {
             let fits = total_bytes <= MAX_INLINE_MEMORY_BYTES;
             return if fits { Ok(()) } else { Err(self.interrupt(Interruption::NeedsQueryThread)) };
@@ -186,12 +210,42 @@ impl<'a> Access<'a> {
         Ok(())
     }
 
+    /// With a `serial`, reads the transaction's writes as they were when that cursor was opened.
+    fn scan_rows(
+        &mut self,
+        range: ScanRange<'_>,
+        serial: Option<CursorSerial>,
+        rows: &mut Rows,
+    ) -> Result<(), Interrupt> {
+        let (ScanRange { start, end, is_reverse, limit }, mode, first_index) =
+            (range, self.get_read_mode(), rows.len());
+        let ReadWriteSet { writes, empty_ranges, .. } = self.read_write_set;
+        let result = match serial {
+            Some(serial) => self.view.scan_cursor_snapshot(writes, serial, range, mode, self.meter, rows),
+            None => self.view.scan_after(writes, empty_ranges, range, mode, self.meter, rows),
+        };
+        result.map_err(|error| match error {
+            ScanError::Read(error) => self.record_read_error(&error),
+            ScanError::TimeLimitExceeded => self.interrupt(Interruption::NeedsQueryThread),
+        })?;
+        let (rows, reads) = (&rows[first_index..], &mut self.read_write_set.reads);
+        match rows.last().filter(|_| rows.len() == limit) {
+            _ if is_planted(PlantedBug::NoRangeCheck) => rows.iter().for_each(|(key, _)| reads.add_key(key)),
+            Some((last_key, _)) if is_reverse => reads.add_range(last_key, end, false),
+            Some((last_key, _)) => reads.add_range(start, last_key, true),
+            None => reads.add_range(start, end, false),
+        }
+        let row_ns: usize = rows.iter().map(|(_, value)| ROW_NS + value.len() / 4).sum();
+        self.charge_work_ns(LOOKUP_NS + row_ns as u64)
+    }
+
     fn buffer_write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), Interrupt> {
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64)?;
         let ReadWriteSet { writes, undo_log, empty_ranges, .. } = self.read_write_set;
         if value.is_some() {
             empty_ranges.remove_key(&key);
         }
+        self.savepoint.0.record_key(writes, &key);
         undo_log.insert_write(writes, key, value);
         self.check_write_limits()?;
         self.check_memory()
@@ -232,22 +286,19 @@ impl KeyValueAccess for Access<'_> {
         limit: usize,
         rows: &mut Rows,
     ) -> Result<(), Interrupt> {
-        let (range, mode, first_index) =
-            (ScanRange { start, end, is_reverse, limit }, self.get_read_mode(), rows.len());
-        let ReadWriteSet { writes, empty_ranges, .. } = self.read_write_set;
-        self.view.scan_after(writes, empty_ranges, range, mode, self.meter, rows).map_err(|error| match error {
-            ScanError::Read(error) => self.record_read_error(&error),
-            ScanError::TimeLimitExceeded => self.interrupt(Interruption::NeedsQueryThread),
-        })?;
-        let (rows, reads) = (&rows[first_index..], &mut self.read_write_set.reads);
-        match rows.last().filter(|_| rows.len() == limit) {
-            _ if is_planted(PlantedBug::NoRangeCheck) => rows.iter().for_each(|(key, _)| reads.add_key(key)),
-            Some((last_key, _)) if is_reverse => reads.add_range(last_key, end, false),
-            Some((last_key, _)) => reads.add_range(start, last_key, true),
-            None => reads.add_range(start, end, false),
-        }
-        let row_ns: usize = rows.iter().map(|(_, value)| ROW_NS + value.len() / 4).sum();
-        self.charge_work_ns(LOOKUP_NS + row_ns as u64)
+        self.scan_rows(ScanRange { start, end, is_reverse, limit }, None, rows)
+    }
+
+    fn scan_cursor_snapshot(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        is_reverse: bool,
+        limit: usize,
+        rows: &mut Rows,
+    ) -> Result<(), Interrupt> {
+        let serial = self.read_write_set.writes.find_cursor_serial(self.cursor_id);
+        self.scan_rows(ScanRange { start, end, is_reverse, limit }, serial, rows)
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
@@ -256,11 +307,23 @@ impl KeyValueAccess for Access<'_> {
 
     fn put_index_entry(&mut self, key: Bytes, document_key: Bytes) -> Result<(), Interrupt> {
         self.read_write_set.index_entry_bytes += compute_write_bytes(&key, Some(&document_key));
+        self.read_write_set.writes.preserve_for_cursors(&key);
         self.buffer_write(key, Some(document_key))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt> {
+        self.read_write_set.writes.preserve_for_cursors(&key);
         self.buffer_write(key, None)
+    }
+
+    fn set_savepoint(&mut self) {
+        self.savepoint = (UndoLog::new(&self.read_write_set.writes), self.read_write_set.index_entry_bytes);
+    }
+
+    fn roll_back_to_savepoint(&mut self) {
+        let (undo_log, index_entry_bytes) = std::mem::take(&mut self.savepoint);
+        self.read_write_set.roll_back_writes(&undo_log);
+        self.read_write_set.index_entry_bytes = index_entry_bytes;
     }
 
     #[inline]
