@@ -109,11 +109,10 @@ impl Connection {
         ignore_error(self.run_idempotent_command(doc! {"describeDatabase": name}).await, ErrorCode::NamespaceNotFound)
     }
 
-    /// Returns the schema's `collections` document.
-    pub async fn find_schema(&self, name: &str) -> anyhow::Result<Option<RawDocumentBuf>> {
+    /// Returns the schema's item of `listSchemas`.
+    pub async fn find_schema(&self, name: &str) -> anyhow::Result<Option<Document>> {
         let reply = self.run_idempotent_command(doc! {"listSchemas": 1, "prefix": name, "limit": 1}).await?;
-        let schema = list_documents(&reply, "schemas").find(|schema| schema.get_str("name").ok() == Some(name));
-        schema.map(|schema| Ok(RawDocumentBuf::try_from(schema.get_document("collections")?)?)).transpose()
+        Ok(list_documents(&reply, "schemas").find(|schema| schema.get_str("name").ok() == Some(name)).cloned())
     }
 }
 

@@ -1,19 +1,18 @@
 //! `backup`: selects the databases, and writes them with their schemas, and for `--all` the users, to an archive.
 
-use super::archive::{ArchiveWriter, EntryKind, EntryWriter};
+use super::archive::ArchiveWriter;
+use super::schemas::SchemaReader;
 use super::snapshot::{Dump, MAX_LARGE_DATABASE_COUNT, read_database};
 use super::users::dump_users;
-use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
+use super::{DEFAULT_CONCURRENCY, DatabaseHeader};
 use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_reply};
 use crate::remote::{Connection, MAX_PAGE_SIZE, has_cause, remove_null_fields};
 use anyhow::Context;
-use bson::{Document, RawDocumentBuf, doc};
+use bson::{Document, doc};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use hearthdb_document::ErrorCode;
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -55,16 +54,17 @@ pub async fn write_backup(connection: &Connection, args: BackupArgs) -> anyhow::
     let describe_error = || format!("cannot write {}", args.output.display());
     let mut archive = ArchiveWriter::create(&args.output).with_context(describe_error)?;
     let mut cluster_counts = Document::new();
+    let schemas = SchemaReader::new(connection);
     if args.all {
         cluster_counts
-            .insert("schemas", dump_schemas(connection, &mut archive).await.context("cannot back up the schemas")?);
+            .insert("schemas", schemas.dump_all_schemas(&mut archive).await.context("cannot back up the schemas")?);
         cluster_counts.insert("users", dump_users(connection, &mut archive).await.context("cannot back up the users")?);
     }
     let (databases, database_count) = select_databases(connection, &args).await?;
     let progress = create_progress_bar(database_count);
     let dumper = Dumper {
         connection,
-        schemas: RefCell::default(),
+        schemas: &schemas,
         large_permits: Semaphore::new(MAX_LARGE_DATABASE_COUNT),
         skips_dropped_databases: args.uses_listing(),
     };
@@ -76,6 +76,7 @@ pub async fn write_backup(connection: &Connection, args: BackupArgs) -> anyhow::
         document_count += dump.document_count;
         progress.inc(1);
     }
+    schemas.dump_changed_schemas(&mut archive).await.with_context(describe_error)?;
     let size_bytes = archive.finish_archive().with_context(describe_error)? as i64;
     progress.finish_and_clear();
     if progress.position() == 0 && !args.all {
@@ -106,25 +107,9 @@ async fn select_databases<'a>(
     Ok((descriptions.buffered(args.concurrency.get()).boxed_local(), Some(name_count)))
 }
 
-/// Returns the number of schemas.
-async fn dump_schemas(connection: &Connection, archive: &mut ArchiveWriter) -> anyhow::Result<i64> {
-    let mut schemas = pin!(connection.stream_items(doc! {"listSchemas": 1, "limit": MAX_PAGE_SIZE}, "schemas"));
-    let mut schema_count = 0;
-    while let Some(schema) = schemas.try_next().await? {
-        let name = schema.get_str("name")?.to_owned();
-        let mut entry = EntryWriter::new(EntryKind::Schema, &name);
-        let definition =
-            SchemaDefinition { name, collections: RawDocumentBuf::try_from(schema.get_document("collections")?)? };
-        entry.write_record(&bson::serialize_to_raw_document_buf(&definition)?)?;
-        archive.append_entry(entry)?;
-        schema_count += 1;
-    }
-    Ok(schema_count)
-}
-
 struct Dumper<'a> {
     connection: &'a Connection,
-    schemas: RefCell<BTreeMap<String, SchemaDefinition>>,
+    schemas: &'a SchemaReader<'a>,
     large_permits: Semaphore,
     skips_dropped_databases: bool,
 }
@@ -152,27 +137,16 @@ impl Dumper<'_> {
     }
 
     async fn dump_database(&self, name: &str, description: &Document) -> anyhow::Result<Dump> {
-        let schema = match description.get_str("schema") {
-            Ok(schema_name) => Some(self.get_schema(schema_name).await?),
-            Err(_) => None,
-        };
+        let schema = description.get_str("schema").ok().map(|schema_name| (self.schemas, schema_name));
         let region = description.get_str("region")?.to_owned();
         let header = DatabaseHeader {
             name: name.to_owned(),
             region,
-            schema,
+            schema: None,
             collections: Vec::new(),
             own_collections: Vec::new(),
+            latest_timestamp: None,
         };
-        read_database(&self.connection.client, header, &self.large_permits).await
-    }
-
-    async fn get_schema(&self, name: &str) -> anyhow::Result<SchemaDefinition> {
-        if !self.schemas.borrow().contains_key(name) {
-            let collections =
-                self.connection.find_schema(name).await?.with_context(|| format!("no schema {name:?}"))?;
-            self.schemas.borrow_mut().insert(name.to_owned(), SchemaDefinition { name: name.to_owned(), collections });
-        }
-        Ok(self.schemas.borrow()[name].clone())
+        read_database(&self.connection.client, header, schema, &self.large_permits).await
     }
 }

@@ -2,11 +2,11 @@
 
 use super::CollectionDefinition;
 use super::archive::EntryReader;
-use crate::remote::{ignore_error, is_retryable_error};
-use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, raw::cstr, rawdoc};
+use super::definitions::RestoredCollection;
+use crate::remote::is_retryable_error;
+use bson::{RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
 use futures_util::{TryStreamExt, stream};
 use hearthdb_client::{Client, Error, Session, retry_request};
-use hearthdb_document::ErrorCode;
 use std::cell::RefCell;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -27,46 +27,51 @@ async fn run_definition_command(
     result.map(drop)
 }
 
-/// Skips the collections that `create_indexes` creates in the same form.
+async fn restore_collection(
+    client: &Client,
+    database: &str,
+    collection: &RestoredCollection<'_>,
+    indexes: &[RawDocumentBuf],
+) -> hearthdb_client::Result<()> {
+    let (options, indexes) = (collection.options.to_owned(), RawArrayBuf::from_iter(indexes.iter().cloned()));
+    let command = rawdoc! {"restoreCollection": collection.name, "options": options, "indexes": indexes};
+    run_definition_command(client, database, command).await
+}
+
 pub async fn create_collections(
     client: &Client,
     database: &str,
-    collections: &[CollectionDefinition],
+    collections: &[RestoredCollection<'_>],
+    includes_indexes: bool,
 ) -> anyhow::Result<()> {
-    for CollectionDefinition { name, options, indexes } in collections {
-        if !options.is_empty() || indexes.is_empty() {
-            let mut command = rawdoc! {"create": name.as_str()};
-            options.iter().try_for_each(|option| option.map(|(field, value)| command.append(field, value)))?;
-            // Only an attempt whose reply was lost can have created the collection.
-            ignore_error(run_definition_command(client, database, command).await, ErrorCode::NamespaceExists)?;
-        }
+    for collection in collections {
+        let indexes = if includes_indexes { &collection.indexes[..] } else { &[] };
+        restore_collection(client, database, collection, indexes).await?;
     }
     Ok(())
 }
 
-pub async fn create_indexes(
+/// Builds one index at a time.
+pub async fn build_indexes(
     client: &Client,
     database: &str,
-    collections: &[CollectionDefinition],
-    max_indexes_per_command: usize,
+    collections: &[RestoredCollection<'_>],
 ) -> anyhow::Result<()> {
-    for CollectionDefinition { name, options, indexes } in collections {
-        for indexes in indexes.chunks(max_indexes_per_command) {
-            let indexes = RawArrayBuf::from_iter(indexes.iter().map(|index| add_missing_collation(index, options)));
-            run_definition_command(client, database, rawdoc! {"createIndexes": name.as_str(), "indexes": indexes})
-                .await?;
+    for collection in collections {
+        for indexes in collection.indexes.chunks(1) {
+            restore_collection(client, database, collection, indexes).await?;
         }
     }
     Ok(())
 }
 
-/// `listIndexes` omits the simple collation, whereas `createIndexes` would give an index without one the collection's.
-fn add_missing_collation(index: &RawDocument, collection_options: &RawDocument) -> RawDocumentBuf {
-    let mut index = index.to_owned();
-    if collection_options.get_document("collation").is_ok() && index.get_document("collation").is_err() {
-        index.append(cstr!("collation"), rawdoc! {"locale": "simple"});
-    }
-    index
+/// Returns once the database has adopted its schema, or has failed to. Any first request waits for that.
+pub async fn wait_for_adoption(client: &Client, database: &str) -> hearthdb_client::Result<()> {
+    run_definition_command(client, database, rawdoc! {"getLatestTimestamp": 1}).await
+}
+
+pub async fn restore_timestamp(client: &Client, database: &str, timestamp: Timestamp) -> hearthdb_client::Result<()> {
+    run_definition_command(client, database, rawdoc! {"restoreTimestamp": timestamp}).await
 }
 
 struct Batch<'a> {
@@ -137,7 +142,12 @@ pub async fn insert_documents(
     let idle_sessions = RefCell::new(Vec::<Session>::new());
     let insert_batch = async |batch: Batch| {
         let mut session = idle_sessions.borrow_mut().pop().unwrap_or_else(|| client.start_session());
-        let write = async || session.run_retryable_write(database, &batch.command).await;
+        // An attempt that ends with an overload may have been applied, if it lost a reply first.
+        let mut was_sent = false;
+        let write = async || match std::mem::replace(&mut was_sent, true) {
+            false => session.run_retryable_write(database, &batch.command).await,
+            true => session.repeat_retryable_write(database, &batch.command).await,
+        };
         retry_request(Error::is_overload, write).await?;
         session.release_connection();
         idle_sessions.borrow_mut().push(session);

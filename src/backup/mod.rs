@@ -1,11 +1,13 @@
 //! `backup` and `restore`: logical copies of databases, schemas and users, made through the client protocol.
 
 mod archive;
+mod definitions;
 mod dump;
 mod fill;
 #[cfg(test)]
 mod fuzz_tests;
 mod restore;
+mod schemas;
 mod snapshot;
 mod staging;
 mod users;
@@ -13,7 +15,7 @@ mod users;
 pub use dump::{BackupArgs, write_backup};
 pub use restore::{RestoreArgs, restore_backup};
 
-use bson::RawDocumentBuf;
+use bson::{Document, RawDocumentBuf, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroUsize;
 
@@ -26,18 +28,35 @@ const DEFAULT_CONCURRENCY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 struct DatabaseHeader {
     name: String,
     region: String,
-    /// A copy in each entry, so that a database can be restored whatever else of the file is lost.
+    /// A copy in each entry, so that a database can be restored whatever else of the file is lost. From format
+    /// version 3 it is read after the snapshot was taken, so it is at least as new as the version that the database had.
     schema: Option<SchemaDefinition>,
     collections: Vec<CollectionDefinition>,
     /// With a schema: `collections` without what the schema contributes, so that its later versions replace that part.
     own_collections: Vec<CollectionDefinition>,
+    /// The latest timestamp that the database has generated. Absent before format version 3.
+    latest_timestamp: Option<Timestamp>,
 }
 
-/// Also the only record of a schema's entry.
+/// Also the only record of a schema's entry. A schema that has changed during the backup has an entry at the end of
+/// the file, with the newest version that any database's entry has.
 #[derive(Clone, Serialize, Deserialize)]
 struct SchemaDefinition {
     name: String,
     collections: RawDocumentBuf,
+    /// Absent before format version 3.
+    version: Option<i64>,
+}
+
+impl SchemaDefinition {
+    /// Converts an item of `listSchemas`.
+    fn from_listing(schema: &Document) -> anyhow::Result<Self> {
+        Ok(Self {
+            name: schema.get_str("name")?.to_owned(),
+            collections: RawDocumentBuf::try_from(schema.get_document("collections")?)?,
+            version: Some(schema.get_i64("version")?),
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,10 +3,15 @@
 //! # Invariants
 //! - A database appears, or replaces the live one, in one step and complete. A failure leaves the live one unchanged.
 //! - An existing database is replaced only with `--drop`. An existing schema or user is never changed.
+//! - No database loses a document, an index or a validator to a schema version that may be older than its snapshot.
 //! - A failed entry is reported and does not stop the others, unless the connection or the login has failed.
 
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
-use super::fill::{MAX_BYTES_IN_FLIGHT, create_collections, create_indexes, insert_documents};
+use super::definitions::{SchemaMismatch, find_schema_mismatch, list_restored_collections};
+use super::fill::{
+    MAX_BYTES_IN_FLIGHT, build_indexes, create_collections, insert_documents, restore_timestamp, wait_for_adoption,
+};
+use super::schemas::read_newest_schemas;
 use super::staging::{StagedDatabase, StagingOptions};
 use super::users::restore_users;
 use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
@@ -14,15 +19,16 @@ use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_failure, print_reply};
 use crate::remote::{Connection, has_cause, ignore_error};
 use anyhow::{Context, ensure};
-use bson::{Document, doc};
+use bson::{Document, RawDocumentBuf, doc};
 use futures_util::{StreamExt, stream};
 use hearthdb_client::Error;
 use hearthdb_document::ErrorCode;
 use indicatif::ProgressBar;
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::rc::Rc;
 use tokio::sync::{Mutex, Semaphore};
 
 /// A switch fails if the live database was created, dropped or moved during the copy, and the copy starts again.
@@ -46,10 +52,38 @@ const DOCUMENT_SIZE_ERRORS: [ErrorCode; 2] = [ErrorCode::ExceededMemoryLimit, Er
 enum FillOrder {
     /// The database's own definitions, then the schema, then the documents.
     SchemaFirst,
-    /// All definitions of the backup as the database's own, then the documents. The schema follows after the switch.
+    /// All indexes of the backup, then the documents. The schema follows after the switch.
     IndexesFirst,
     /// As `IndexesFirst`, but each index is built separately after the documents, which is slower.
     IndexesLast,
+}
+
+/// Why a copy is abandoned, and filled again in another way.
+#[derive(Debug, thiserror::Error)]
+enum FillError {
+    #[error("{0}")]
+    AdoptionFailed(String),
+    #[error("the schema's definition may be older than the database's")]
+    OutdatedSchema,
+}
+
+/// A schema of the cluster.
+struct TargetSchema {
+    collections: RawDocumentBuf,
+    /// Only such a definition can have come from a backup.
+    is_first_version: bool,
+    /// Its version in the backup, if this restore has created it.
+    backup_version: Option<i64>,
+}
+
+impl TargetSchema {
+    /// Returns whether this definition may be older than the one that a database had, given the copy in its entry.
+    fn may_be_outdated(&self, copy: &SchemaDefinition) -> bool {
+        match copy.version {
+            None => self.is_first_version && self.collections == copy.collections,
+            Some(version) => self.backup_version.is_some_and(|created_version| created_version < version),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -94,7 +128,8 @@ struct Restorer<'a> {
     args: &'a RestoreArgs,
     region_names: Vec<String>,
     /// The schemas that are known to exist.
-    schema_names: Mutex<BTreeSet<String>>,
+    schemas: Mutex<BTreeMap<String, Rc<TargetSchema>>>,
+    newest_backup_schemas: tokio::sync::OnceCell<BTreeMap<String, SchemaDefinition>>,
     byte_permits: Semaphore,
     progress: ProgressBar,
     summary: RefCell<Summary>,
@@ -117,7 +152,8 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
         connection,
         args: &args,
         region_names,
-        schema_names: Mutex::default(),
+        schemas: Mutex::default(),
+        newest_backup_schemas: tokio::sync::OnceCell::new(),
         byte_permits: Semaphore::new(MAX_BYTES_IN_FLIGHT),
         progress: create_progress_bar(selected_names.as_ref().map(|names| names.len() as u64).or(archive.entry_count)),
         summary: RefCell::default(),
@@ -227,7 +263,7 @@ impl Restorer<'_> {
         match entry.label.kind {
             EntryKind::Database => self.restore_database(entry).await,
             EntryKind::Schema if !self.args.without_schemas => {
-                self.create_missing_schema(&open_entry(entry).await?.read_value()?).await
+                self.create_missing_schema(&open_entry(entry).await?.read_value()?).await.map(drop)
             }
             EntryKind::Users if !self.args.without_users => {
                 let map_region = |region: &str| {
@@ -247,10 +283,11 @@ impl Restorer<'_> {
 
     async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
         let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
+        let mut is_schema_outdated = false;
         let document_count = loop {
             let mut reader = open_entry(entry).await?;
             let mut header: DatabaseHeader = reader.read_value()?;
-            header.schema.take_if(|_| self.args.without_schemas);
+            header.schema.take_if(|_| self.args.without_schemas || is_schema_outdated);
             if header.schema.is_none() && order == FillOrder::SchemaFirst {
                 order = FillOrder::IndexesFirst;
             }
@@ -259,6 +296,11 @@ impl Restorer<'_> {
                 Err(error) => error,
             };
             order = match order {
+                _ if matches!(error.downcast_ref(), Some(FillError::OutdatedSchema)) => {
+                    is_schema_outdated = true;
+                    continue;
+                }
+                _ if matches!(error.downcast_ref(), Some(FillError::AdoptionFailed(_))) => FillOrder::IndexesFirst,
                 _ if conflict_count < MAX_CONFLICT_COUNT && has_cause(&error, &[ErrorCode::WriteConflict]) => {
                     conflict_count += 1;
                     continue;
@@ -273,7 +315,14 @@ impl Restorer<'_> {
         };
         if let Some(error) = schema_error {
             self.print_warning(format_args!(
-                "{} has the indexes of the backup as its own, because those of its schema failed: {error:?}",
+                "{} has the indexes of the backup until it can adopt its schema, whose indexes failed: {error:?}",
+                entry.label
+            ));
+        }
+        if is_schema_outdated {
+            self.print_warning(format_args!(
+                "{} has no schema, and the validators and indexes of the backup as its own, because the backup's copy \
+                 of the schema does not match them; to keep the schema, apply its newest version and restore again",
                 entry.label
             ));
         }
@@ -290,9 +339,14 @@ impl Restorer<'_> {
         reader: EntryReader,
         order: FillOrder,
     ) -> anyhow::Result<i64> {
-        if let Some(schema) = &header.schema {
-            self.create_missing_schema(schema).await?;
+        let mut mismatch = None;
+        if let Some(copy) = &header.schema {
+            let schema = self.create_missing_schema(copy).await?;
+            if schema.may_be_outdated(copy) {
+                mismatch = find_schema_mismatch(header, &schema.collections);
+            }
         }
+        ensure!(mismatch != Some(SchemaMismatch::Documents), FillError::OutdatedSchema);
         let options = StagingOptions {
             name: self.args.new_name.as_ref().unwrap_or(&header.name),
             region: self.args.region.as_deref(),
@@ -301,23 +355,39 @@ impl Restorer<'_> {
             should_replace: self.args.drop,
         };
         let (client, staged) = (&self.connection.client, StagedDatabase::create(self.connection, &options).await?);
-        let (collections, database) = match order {
-            FillOrder::SchemaFirst => (&header.own_collections, &staged.name),
-            FillOrder::IndexesFirst | FillOrder::IndexesLast => (&header.collections, &staged.name_without_schema),
-        };
+        let adopts_schema = order == FillOrder::SchemaFirst;
+        let collections = list_restored_collections(header, !adopts_schema);
+        let database = if adopts_schema { &staged.name } else { &staged.name_without_schema };
         let fill = async {
             // A collection's collation is fixed at its creation, so the schema must not create the collection first.
-            create_collections(client, &staged.name_without_schema, collections).await?;
-            if order != FillOrder::IndexesLast {
-                create_indexes(client, &staged.name_without_schema, collections, usize::MAX).await?;
+            create_collections(client, &staged.name_without_schema, &collections, order != FillOrder::IndexesLast)
+                .await?;
+            if adopts_schema {
+                self.adopt_schema(database).await?;
             }
-            let document_count = insert_documents(client, database, collections, reader, &self.byte_permits).await?;
+            if let Some(timestamp) = header.latest_timestamp {
+                restore_timestamp(client, database, timestamp).await?;
+            }
+            let document_count =
+                insert_documents(client, database, &header.collections, reader, &self.byte_permits).await?;
+            // The database could have adopted this definition, so no failed adoption explains the mismatch.
+            ensure!(!adopts_schema || mismatch.is_none(), FillError::OutdatedSchema);
             if order == FillOrder::IndexesLast {
-                create_indexes(client, database, collections, 1).await?;
+                build_indexes(client, database, &collections).await?;
             }
             Ok(document_count)
         };
         staged.fill_and_switch(fill).await
+    }
+
+    /// A copy that cannot adopt its schema would accept every document, and have none of the schema's indexes.
+    async fn adopt_schema(&self, staged_name: &str) -> anyhow::Result<()> {
+        wait_for_adoption(&self.connection.client, staged_name).await?;
+        let description = self.connection.run_idempotent_command(doc! {"describeDatabase": staged_name}).await?;
+        let error = description.get_str("schemaError").unwrap_or("the copy did not report its schema version");
+        let has_adopted = description.get_i64("schemaVersion").is_ok_and(|version| version > 0);
+        ensure!(has_adopted, FillError::AdoptionFailed(error.to_owned()));
+        Ok(())
     }
 
     /// Returns the home for a name that does not exist. A copy beside a live database stays in that one's region.
@@ -338,31 +408,34 @@ impl Restorer<'_> {
         Ok(header.region.clone())
     }
 
-    async fn create_missing_schema(
-        &self,
-        SchemaDefinition { name, collections }: &SchemaDefinition,
-    ) -> anyhow::Result<()> {
-        let mut schema_names = self.schema_names.lock().await;
-        if schema_names.contains(name) {
-            return Ok(());
+    async fn create_missing_schema(&self, definition: &SchemaDefinition) -> anyhow::Result<Rc<TargetSchema>> {
+        let (name, mut schemas) = (&definition.name, self.schemas.lock().await);
+        if let Some(schema) = schemas.get(name) {
+            return Ok(schema.clone());
         }
-        let is_equal = match self.connection.find_schema(name).await? {
-            Some(current_collections) => current_collections == *collections,
-            None => {
-                let collections = Document::try_from(collections.clone())?;
-                let command = doc! {"applySchema": name, "collections": collections, "expectedVersion": 0};
-                let result = self.connection.run_idempotent_command(command).await;
-                let is_created = ignore_error(result, ErrorCode::WriteConflict)?.is_some();
-                self.summary.borrow_mut().schemas += i64::from(is_created);
-                is_created
+        let schema = loop {
+            if let Some(listing) = self.connection.find_schema(name).await? {
+                let SchemaDefinition { collections, version, .. } = SchemaDefinition::from_listing(&listing)?;
+                if collections != definition.collections {
+                    self.print_warning(format_args!(
+                        "schema {name:?} differs from the backup, and keeps its current definition"
+                    ));
+                }
+                break TargetSchema { collections, is_first_version: version == Some(1), backup_version: None };
+            }
+            let read_schemas = || read_newest_schemas(self.args.input.clone());
+            let newest = self.newest_backup_schemas.get_or_try_init(read_schemas).await?.get(name);
+            let newest = newest.filter(|newest| newest.version > definition.version).unwrap_or(definition);
+            let collections = Document::try_from(newest.collections.clone())?;
+            let command =
+                doc! {"applySchema": name, "collections": collections, "expectedVersion": 0, "isRestored": true};
+            let result = self.connection.run_idempotent_command(command).await;
+            if ignore_error(result, ErrorCode::WriteConflict)?.is_some() {
+                self.summary.borrow_mut().schemas += 1;
+                let SchemaDefinition { collections, version, .. } = newest.clone();
+                break TargetSchema { collections, is_first_version: true, backup_version: version };
             }
         };
-        if !is_equal {
-            self.print_warning(format_args!(
-                "schema {name:?} differs from the backup, and keeps its current definition"
-            ));
-        }
-        schema_names.insert(name.clone());
-        Ok(())
+        Ok(schemas.entry(name.clone()).or_insert(Rc::new(schema)).clone())
     }
 }

@@ -1,6 +1,7 @@
 //! Reads one database in one read-only transaction, and therefore from one snapshot, while it serves.
 
 use super::archive::{EntryKind, EntryWriter};
+use super::schemas::SchemaReader;
 use super::{CollectionDefinition, DatabaseHeader};
 use crate::remote::has_error_code;
 use anyhow::Context;
@@ -21,13 +22,14 @@ pub struct Dump {
     pub document_count: i64,
 }
 
-/// Fills in the collections of `header`. A large database needs one of `large_permits`.
+/// Fills in the definitions of `header`, given the name of the database's schema. A large database needs one of `large_permits`.
 pub async fn read_database(
     client: &Client,
     mut header: DatabaseHeader,
+    schema: Option<(&SchemaReader<'_>, &str)>,
     large_permits: &Semaphore,
 ) -> anyhow::Result<Dump> {
-    let mut reader = SnapshotReader { session: client.start_session(), large_permits, large_permit: None };
+    let mut reader = SnapshotReader { session: client.start_session(), schema, large_permits, large_permit: None };
     // A move or a failover aborts the transaction, and the next attempt starts a new entry.
     let is_retryable = |error: &anyhow::Error| {
         error.downcast_ref::<Error>().is_some_and(|error| {
@@ -47,6 +49,7 @@ pub async fn read_database(
 
 struct SnapshotReader<'a> {
     session: Session,
+    schema: Option<(&'a SchemaReader<'a>, &'a str)>,
     large_permits: &'a Semaphore,
     large_permit: Option<SemaphorePermit<'a>>,
 }
@@ -65,7 +68,10 @@ impl SnapshotReader<'_> {
 
     async fn read_snapshot(&mut self, header: &mut DatabaseHeader) -> anyhow::Result<Option<Dump>> {
         header.collections = read_collection_definitions(&mut self.session, &header.name, false).await?;
-        if header.schema.is_some() {
+        let reply = self.session.run_statement(&header.name, &rawdoc! {"getLatestTimestamp": 1}).await?;
+        header.latest_timestamp = Some(reply.get_timestamp("timestamp")?).filter(|timestamp| timestamp.time > 0);
+        if let Some((schemas, schema_name)) = self.schema {
+            header.schema = Some(schemas.read_current_schema(schema_name).await?);
             header.own_collections = read_collection_definitions(&mut self.session, &header.name, true).await?;
         }
         let mut dump = Dump { entry: EntryWriter::new(EntryKind::Database, &header.name), document_count: 0 };

@@ -1,7 +1,7 @@
 //! Database names, and the roles that commands need on them.
 
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Role, User, get_original_name};
+use hearthdb_protocol::catalog::{Role, STAGED_NAME_PREFIX, User, get_original_name};
 
 pub const ADMIN_DATABASE: &str = "admin";
 const MAX_DATABASE_NAME_BYTES: usize = 63;
@@ -53,6 +53,10 @@ pub fn validate_database_name(name: &str) -> Result<(), CommandError> {
 pub fn require_role(user: &User, role: Role, database_name: &str, command_name: &str) -> Result<(), CommandError> {
     debug_assert!(role >= Role::Read, "{role:?} is not a role on data");
     validate_database_name(database_name).or_else(|_| validate_database_name(get_original_name(database_name)))?;
+    if command_name.starts_with("restore") && !database_name.starts_with(STAGED_NAME_PREFIX) {
+        let message = format!("{command_name} may only be run against a staged database, not {database_name}");
+        return Err(CommandError::new(ErrorCode::Unauthorized, message));
+    }
     if user.get_role(database_name) >= Some(role) {
         return Ok(());
     }

@@ -33,6 +33,8 @@ pub struct CommandProperties {
     pub is_idempotent: bool,
     /// Its output can have `is_unfinished`. The next step must wait until the previous one is applied.
     pub runs_in_steps: bool,
+    /// It may store a document, to which a validator applies.
+    pub stores_documents: bool,
 }
 
 /// Reads only the command's name.
@@ -41,8 +43,9 @@ pub fn get_command_properties(command: &[u8]) -> CommandProperties {
     let name = get_command_name(Document::new(command));
     CommandProperties {
         continues_cursor: name == b"getMore",
-        is_idempotent: matches!(name, b"create" | b"createIndexes"),
-        runs_in_steps: matches!(name, b"createIndexes" | b"compact"),
+        is_idempotent: matches!(name, b"create" | b"createIndexes" | b"restoreCollection"),
+        stores_documents: matches!(name, b"insert" | b"update" | b"findAndModify" | b"findandmodify"),
+        runs_in_steps: matches!(name, b"createIndexes" | b"compact" | b"restoreCollection"),
     }
 }
 

@@ -39,7 +39,7 @@ impl Statement<'_> {
     }
 
     fn advance_builds(&self, records: &mut [CollectionRecord]) -> Result<BuildStatus> {
-        let mut ids = Vec::new();
+        let (mut ids, initial_metadata) = (Vec::new(), self.get_metadata());
         for record in records.iter_mut() {
             let has_new_index = record.indexes.iter().any(|index| index.id == UNASSIGNED_ID);
             if has_new_index && record.id != UNASSIGNED_ID && self.keyspace.has_rows(record.id)? {
@@ -54,6 +54,12 @@ impl Statement<'_> {
         }
         match self.run_build_step(&ids) {
             Ok(BuildStatus::Finished) => {}
+            // Discarding this step restores the definitions, so no concurrent transaction conflicts with it.
+            Err(error)
+                if initial_metadata.get_progress().index_builds.iter().all(|build| !ids.contains(&build.index.id)) =>
+            {
+                return Err(error);
+            }
             Err(error) => {
                 return self
                     .drop_index_builds(|build| ids.contains(&build.index.id))

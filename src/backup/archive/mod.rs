@@ -10,7 +10,8 @@
 //! manifest: an entry whose documents are the label of each other entry
 //! ```
 //! After a corrupt header, the reader searches for the next marker, and the manifest names the entries that it skipped.
-//! The marker is 16 random bytes per file, so no stored document can pass as an entry. `version_1` reads older files.
+//! The marker is 16 random bytes per file, so no stored document can pass as an entry. Version 2 differs only in
+//! its records, as `DatabaseHeader` states, and `version_1` reads older files.
 //!
 //! # Invariants
 //! - No record is returned before the checksum of its whole payload has been verified.
@@ -29,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 const MAGIC: [u8; 8] = *b"HEARTHBK";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const BOUNDARY_BYTES: usize = 40;
 const MAX_NAME_BYTES: usize = 1024;
 const MAX_HEADER_BYTES: usize = 43 + MAX_NAME_BYTES;
@@ -80,15 +81,17 @@ struct Boundary {
 
 impl Boundary {
     fn encode_bytes(&self) -> Vec<u8> {
-        append_checksum(
-            [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &self.marker, &self.entry_count.to_le_bytes()].concat(),
-        )
+        self.encode_with_version(FORMAT_VERSION)
+    }
+
+    fn encode_with_version(&self, version: u32) -> Vec<u8> {
+        append_checksum([&MAGIC[..], &version.to_le_bytes(), &self.marker, &self.entry_count.to_le_bytes()].concat())
     }
 
     fn decode_bytes(bytes: &[u8]) -> Option<Self> {
         let fields = &mut bytes.get(MAGIC.len() + size_of::<u32>()..)?;
         let boundary = Self { marker: take_array(fields)?, entry_count: u64::from_le_bytes(take_array(fields)?) };
-        (boundary.encode_bytes() == bytes).then_some(boundary)
+        (2..=FORMAT_VERSION).any(|version| boundary.encode_with_version(version) == bytes).then_some(boundary)
     }
 }
 

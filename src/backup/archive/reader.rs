@@ -127,7 +127,7 @@ impl ArchiveReader {
             ([_, Some(boundary)], _) => boundary.marker,
             _ => match version {
                 None => bail!("the file is not a HearthDB backup"),
-                Some(FORMAT_VERSION) => bail!("the backup is corrupt or truncated before its first entry"),
+                Some(2..=FORMAT_VERSION) => bail!("the backup is corrupt or truncated before its first entry"),
                 Some(version) => bail!("the backup has format version {version}, expected 1 to {FORMAT_VERSION}"),
             },
         };

@@ -19,6 +19,13 @@ fn are_equal_options(left: &[u8], right: &[u8]) -> bool {
     compare_values(Document::new(left).into(), Document::new(right).into(), None).is_eq()
 }
 
+/// Returns whether the collection has nothing but what the schema declares.
+fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord) -> Result<bool> {
+    Ok(record.schema_options.is_some()
+        && Document::new(&record.options).is_empty()
+        && !statement.keyspace.has_rows(record.id)?)
+}
+
 pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let name = parse_collection_name(command)?;
     let options = merge_options(Document::EMPTY, command)?;
@@ -38,6 +45,10 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
         None => statement.define_collection(CollectionRecord { options, ..CollectionRecord::new(name) })?,
         Some(existing) if are_equal_options(&options, &existing.record.options) => {}
         Some(existing) if are_equal_options(&options, &existing.build_options()?) => {}
+        // The schema has created the collection, or kept it after `drop`, so for the client it does not exist yet.
+        Some(existing) if is_only_declared(statement, existing.record)? => {
+            statement.define_collection(CollectionRecord { options, ..existing.record.clone() })?
+        }
         Some(existing) => {
             let (namespace, options) = (statement.format_namespace(name), existing.build_options()?);
             fail!(
@@ -58,10 +69,16 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
     let mut record = collection.record.clone();
     let current_options = collection.build_options()?;
     let options = merge_options(Document::new(&current_options), command)?;
-    if !record.has_schema_validator() {
-        record.options = options;
-    } else if !are_equal_options(&options, &current_options) {
+    let declared_options = record.schema_options.as_deref().map(Document::new).unwrap_or_default();
+    let changes_declaration = match record.has_schema_validator() {
+        true => !are_equal_options(&options, &current_options),
+        false => declared_options.iter().any(|(name, value)| Document::new(&options).get(name) != value),
+    };
+    if changes_declaration {
         fail!(IllegalOperation, "the validator of {:?} comes from the database's schema; use applySchema", record.name);
+    }
+    if !record.has_schema_validator() {
+        record.options = merge_options(Document::new(&record.options), command)?;
     }
     let mut reply = Writer::default();
     if !get_option(command, "index").is_missing() {

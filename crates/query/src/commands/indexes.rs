@@ -9,7 +9,7 @@ use crate::definition::check_index_count;
 use crate::metadata::{Collection, Index, IndexRecord, check_index_options, normalize_index_specification};
 use crate::statement::Statement;
 
-/// Writes nothing if all the indexes exist.
+/// Writes nothing if it has created all the indexes before.
 pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     check_option_names(command, &["indexes", "ignoreUnknownIndexOptions", "commitQuorum", "v"])?;
     let (name, metadata) = (parse_collection_name(command)?, statement.get_metadata());
@@ -27,13 +27,15 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         check_index_options(specification)?;
         let specification =
             normalize_index_specification(specification, Document::new(&record.options), ignores_unknown_options)?;
-        let index = specification.map(|specification| IndexRecord::new(specification, false));
-        if let Some(index) =
-            index.filter(|index| !record.indexes.iter().any(|other| other.has_same_specification(index)))
-        {
-            check_conflicts(&index, &record.indexes)?;
-            record.indexes.push(index);
-            check_index_count(&record)?;
+        let Some(index) = specification.map(|specification| IndexRecord::new(specification, false)) else { continue };
+        match record.indexes.iter_mut().find(|other| other.has_same_specification(&index)) {
+            // A TTL index stays the schema's alone, so that a version without it ends the deletions.
+            Some(existing) => existing.is_from_command |= existing.get_ttl_seconds().is_none(),
+            None => {
+                check_conflicts(&index, &record.indexes)?;
+                record.indexes.push(index);
+                check_index_count(&record)?;
+            }
         }
     }
     if !statement.context.in_transaction

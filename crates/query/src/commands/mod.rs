@@ -6,6 +6,7 @@ mod explain;
 mod indexes;
 mod modify;
 mod read;
+mod restore;
 mod statistics;
 mod write;
 
@@ -52,6 +53,9 @@ pub(crate) fn find_command(name: &[u8]) -> Option<Command> {
         b"createIndexes" => (Write, true, indexes::create_indexes),
         b"dropIndexes" | b"deleteIndexes" => (WriteExisting, false, indexes::drop_indexes),
         b"listIndexes" => (Read, true, indexes::list_indexes),
+        b"getLatestTimestamp" => (Read, true, restore::get_latest_timestamp),
+        b"restoreCollection" => (Admin, false, restore::restore_collection),
+        b"restoreTimestamp" => (Admin, false, restore::restore_timestamp),
         b"dbStats" | b"dbstats" => (Read, false, statistics::report_database_statistics),
         b"collStats" | b"collstats" => (Read, false, statistics::report_collection_statistics),
         _ => return None,

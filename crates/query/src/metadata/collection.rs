@@ -36,13 +36,20 @@ pub(crate) fn merge_options(options: Document<'_>, changes: Document<'_>) -> Res
     Ok(merged.into_bytes().into())
 }
 
-fn get_validation_options(record: &CollectionRecord) -> Document<'_> {
-    Document::new(record.schema_options.as_ref().filter(|_| record.has_schema_validator()).unwrap_or(&record.options))
+/// Returns the collection's own options that are in effect, and the schema's, which take precedence.
+fn get_validation_options(record: &CollectionRecord) -> [Document<'_>; 2] {
+    let own_options = if record.has_schema_validator() { Document::EMPTY } else { Document::new(&record.options) };
+    [own_options, record.schema_options.as_deref().map(Document::new).unwrap_or_default()]
 }
 
 /// Returns the validator, its level and its action.
-fn parse_validation_options<'a>(options: Document<'a>, scope: &Scope<'_>) -> Result<(Filter<'a>, &'a str, &'a str)> {
-    let get_option = |name, default| Some(options.get(name)).filter(|value| !value.is_nullish()).unwrap_or(default);
+fn parse_validation_options<'a>(
+    options: [Document<'a>; 2],
+    scope: &Scope<'_>,
+) -> Result<(Filter<'a>, &'a str, &'a str)> {
+    let get_option = |name, default| {
+        options.iter().map(|options| options.get(name)).rfind(|value| !value.is_nullish()).unwrap_or(default)
+    };
     let validator = get_option("validator", Document::EMPTY.into()).require_document("validator")?;
     let level = get_option("validationLevel", "strict".into()).require_str("validationLevel")?;
     let action = get_option("validationAction", "error".into()).require_str("validationAction")?;
@@ -54,7 +61,7 @@ fn parse_validation_options<'a>(options: Document<'a>, scope: &Scope<'_>) -> Res
 
 /// Checks the validation options of a command. `Collection::parse` accepts more, because it reads stored ones.
 pub(crate) fn check_validation_options(command: Document<'_>, environment: &Environment<'_>) -> Result<()> {
-    parse_validation_options(command, &Scope::new(environment, None, &[])).map(drop)
+    parse_validation_options([Document::EMPTY, command], &Scope::new(environment, None, &[])).map(drop)
 }
 
 impl<'a> Collection<'a> {
@@ -119,7 +126,8 @@ impl<'a> Collection<'a> {
     /// Returns the options in effect, including those from the schema.
     pub fn build_options(&self) -> Result<Bytes> {
         let collation = build_document! { "collation" => Document::new(&self.record.options).get("collation") };
-        merge_options(get_validation_options(self.record), collation.as_document())
+        let [own_options, schema_options] = get_validation_options(self.record);
+        merge_options(Document::new(&merge_options(own_options, schema_options)?), collation.as_document())
     }
 
     /// Checks `document`, which replaces `previous`, against the validator.

@@ -60,7 +60,7 @@ impl CollectionRecord {
 
     /// Returns whether the schema's validator replaces the collection's own.
     pub fn has_schema_validator(&self) -> bool {
-        self.schema_options.as_ref().is_some_and(|options| !Document::new(options).is_empty())
+        self.schema_options.as_ref().is_some_and(|options| !Document::new(options).get("validator").is_missing())
     }
 }
 

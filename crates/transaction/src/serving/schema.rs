@@ -19,7 +19,7 @@ use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
 use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_base::Instant;
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::SchemaHint;
 use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::message::{CallId, Response};
@@ -36,6 +36,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A failure is reported again this often while the database is in use. The catalog ignores the reports of a staged
 /// database, and forgets all reports if it loses commits.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// Starts the stored message of a failure after which the version's validators do not apply either.
+const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct SchemaState {
@@ -45,6 +47,14 @@ struct SchemaState {
 }
 
 impl SchemaState {
+    fn build_validator_error(&self) -> Option<CommandError> {
+        let (version, cause) =
+            self.failure.as_ref().filter(|(_, cause)| cause.starts_with(MISSING_VALIDATORS_PREFIX))?;
+        let message =
+            format!("the database accepts no insert or update until it can adopt schema version {version}: {cause}");
+        Some(CommandError::new(ErrorCode::IllegalOperation, message))
+    }
+
     fn get_failed_version(&self) -> u64 {
         self.failure.as_ref().map_or(0, |(version, _)| *version)
     }
@@ -219,6 +229,9 @@ impl ServingCopy {
             self.schema.failure = Some(Failure::from_reply(&output.reply));
             Some(hearthdb_query::build_validators_only_schema(collections).into())
         } else {
+            if let Some(failure) = self.schema.failure.as_mut().filter(|_| output.failed) {
+                failure.message = format!("{MISSING_VALIDATORS_PREFIX}{}", Failure::from_reply(&output.reply).message);
+            }
             None
         };
         if let Some(collections) = next_collections {
@@ -245,6 +258,7 @@ impl ServingCopy {
             return Ok(());
         }
         writes.insert(Bytes::from_static(SCHEMA_STATE_KEY), Some(encode_value(&state)));
+        self.executor.validator_error = state.build_validator_error();
         self.schema.state = Some(state);
         self.schema.stage = Stage::Proposed(self.propose_writes(shard, writes));
         Ok(())
@@ -254,6 +268,7 @@ impl ServingCopy {
         if self.schema.state.is_none() {
             let value = read_or_prefetch(&self.get_applied_view(shard), |view, mode| view.get(SCHEMA_STATE_KEY, mode))?;
             let state: SchemaState = decode_value(value);
+            self.executor.validator_error = state.build_validator_error();
             self.schema.ttl_version = state.version;
             self.schema.newest_version = self.schema.newest_version.max(state.get_failed_version());
             self.schema.state = Some(state);

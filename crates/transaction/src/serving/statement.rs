@@ -1,13 +1,16 @@
 //! Runs a statement on the worker's thread if it is cheap and its data is cached, and otherwise hands it to a job.
 
-use crate::execution::{Access, DatabaseSettings, Execution, Interruption, Program, ProgramKind, ReadWriteSet};
+use crate::execution::{
+    Access, DatabaseSettings, Execution, Interruption, Program, ProgramKind, ReadWriteSet, build_error_output,
+};
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Reservation};
 use crate::view::View;
 use crate::work_meter::WorkMeter;
 use bytes::Bytes;
-use hearthdb_query::{Interrupt, KeyValueAccess, Maintenance, QueryCache, StatementOutput};
+use hearthdb_document::CommandError;
+use hearthdb_query::{Interrupt, KeyValueAccess, Maintenance, QueryCache, StatementOutput, get_command_properties};
 use std::sync::Arc;
 
 /// Parsing is charged before it starts, so a large command is not even started on the worker's thread.
@@ -16,6 +19,8 @@ const PARSING_NS_PER_BYTE: u64 = 4;
 pub(super) struct Executor {
     pub settings: Arc<DatabaseSettings>,
     pub requested_maintenance: Option<Maintenance>,
+    /// Fails every statement that may store a document, while the database lacks the validators of its schema.
+    pub validator_error: Option<CommandError>,
 }
 
 /// A statement that a job has run.
@@ -52,7 +57,7 @@ pub(super) fn take_finished_statement(progress: &mut Progress) -> Result<Option<
 
 impl Executor {
     pub fn new(settings: DatabaseSettings) -> Self {
-        Self { settings: Arc::new(settings), requested_maintenance: None }
+        Self { settings: Arc::new(settings), requested_maintenance: None, validator_error: None }
     }
 
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
@@ -85,6 +90,11 @@ impl Executor {
         read_write_set: &mut ReadWriteSet,
         reserve: impl FnOnce() -> Reservation,
     ) -> Result<StatementOutput, Blocked> {
+        if let (Some(error), ProgramKind::Command) = (&self.validator_error, &program.kind)
+            && get_command_properties(&program.command).stores_documents
+        {
+            return Ok(build_error_output(error));
+        }
         let meter = shard.create_meter();
         let mut result = match meter.charge_work_ns(program.command.len() as u64 * PARSING_NS_PER_BYTE) {
             Ok(()) => Access::new(&self.settings, view, read_write_set, &meter)

@@ -1,0 +1,67 @@
+//! The commands with which a backup reads, and a restore writes, what no application may set.
+//!
+//! A front accepts those whose names start with `restore` only on a staged database.
+
+use bytes::Bytes;
+use hearthdb_document::{Document, Result, Value, Writer};
+
+use super::{check_option_names, parse_collection_name, parse_flag};
+use crate::StatementOutput;
+use crate::definition::check_index_count;
+use crate::metadata::{CollectionRecord, IndexRecord, merge_options, normalize_index_specification};
+use crate::statement::Statement;
+use crate::timestamp::{read_latest_timestamp, write_latest_timestamp};
+
+/// Creates the collection and the indexes that do not exist yet. They come from listings of stored definitions, so the
+/// checks for new input do not apply.
+pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &["options", "indexes"])?;
+    let name = parse_collection_name(command)?;
+    let options = merge_options(Document::EMPTY, command.get("options").require_document("options")?)?;
+    let mut record = match statement.get_metadata().find_collection(name) {
+        None => CollectionRecord { options, ..CollectionRecord::new(name) },
+        Some(existing) if existing.record.options == options => existing.record.clone(),
+        Some(_) => fail!(NamespaceExists, "collection {name:?} already exists, but with different options"),
+    };
+    for fields in command.get("indexes").require_array("indexes")?.iter_values() {
+        statement.environment.charge_work(5000 + 500 * record.indexes.len() + 4 * fields.get_payload_bytes())?;
+        let fields = fields.require_document("indexes")?;
+        let specification = fields.get("specification").require_document("specification")?;
+        // A listed index without a collation has the simple one, not the collection's.
+        let Some(specification) = normalize_index_specification(specification, Document::EMPTY, false)? else {
+            continue;
+        };
+        let mut index = IndexRecord::new(specification, parse_flag(fields, "isFromSchema")?);
+        index.is_from_command |= parse_flag(fields, "isFromCommand")?;
+        if index.is_from_schema {
+            record.schema_options.get_or_insert(Bytes::from_static(Document::EMPTY.as_bytes()));
+        }
+        match record.indexes.iter().find(|other| other.get_name() == index.get_name()) {
+            None => record.indexes.push(index),
+            Some(other) if other.has_same_specification(&index) => {}
+            Some(_) => fail!(IndexKeySpecsConflict, "a different index exists with the name {:?}", index.get_name()),
+        }
+        check_index_count(&record)?;
+    }
+    if let Some(output) = statement.advance_index_builds(std::slice::from_mut(&mut record))? {
+        return Ok(output);
+    }
+    statement.define_collection(record)?;
+    Ok(StatementOutput::from_reply(Writer::default()))
+}
+
+pub(super) fn get_latest_timestamp(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &[])?;
+    let timestamp = Value::Timestamp(read_latest_timestamp(statement.keyspace)?);
+    Ok(StatementOutput::from_fields(&build_document! { "timestamp" => timestamp }))
+}
+
+/// Makes every timestamp that the database generates from now on greater than the given one.
+pub(super) fn restore_timestamp(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &[])?;
+    let Value::Timestamp(timestamp) = command.get("restoreTimestamp") else {
+        fail!(TypeMismatch, "'restoreTimestamp' needs a timestamp, but got {}", command.get("restoreTimestamp"));
+    };
+    write_latest_timestamp(statement.keyspace, timestamp.max(read_latest_timestamp(statement.keyspace)?))?;
+    Ok(StatementOutput::from_reply(Writer::default()))
+}

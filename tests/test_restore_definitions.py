@@ -1,0 +1,130 @@
+"""A restore gives a database the definitions that it had, each with its owner: the database or its schema."""
+
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from bson import Timestamp
+
+from control import expect_error
+from harness import BINARY_PATH, Cluster, Database, Document, generate_name, run_cluster, run_hearthdb, wait_until
+from test_backup import read_contents
+from test_restore import UNIQUE_TITLE, assert_round_trip, restore_backup, write_backup
+from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with run_cluster(["us-east", "eu-west"], ["--rtt-ms", "20-20"]) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def target() -> Iterator[Cluster]:
+    with run_cluster(["us-east"]) as running_cluster:
+        yield running_cluster
+
+
+def create_from_commands(cluster: Cluster, *commands: Document, **fields: str) -> Database:
+    """Returns a new database with state that only a restore or an earlier release can create."""
+    client, name = cluster.connect_client(), generate_name()
+    staged = client.admin.command({"stageDatabase": name, "region": "us-east", **fields})
+    for command in commands:
+        client[staged["stagedNameWithoutSchema"]].command(command)
+    client.admin.command("commitStagedDatabase", staged["stagedName"])
+    return client[name]
+
+
+def test_extended_ttl_lasts_until_a_version_changes_it(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, build_ttl_index(HOUR_S))
+    indexes = [{"specification": build_ttl_index(YEAR_S), "isFromSchema": True}]
+    command = {"restoreCollection": "entries", "options": {}, "indexes": indexes}
+    database = create_from_commands(cluster, command, schema=schema)
+    database.entries.insert_one(build_entry(3 * HOUR_S))
+    assert_round_trip(cluster, tmp_path, database)
+    apply_indexes(client, schema, UNIQUE_TITLE, build_ttl_index(HOUR_S))
+    assert database.entries.count_documents({}, hint="by_title") == 1
+    apply_indexes(client, schema, build_ttl_index(2 * HOUR_S))
+    assert database.entries.count_documents({}) == 0
+
+
+def test_schema_changes_during_the_backup(cluster: Cluster, target: Cluster, tmp_path: Path) -> None:
+    client, schema, prefix = cluster.connect_client("eu-west"), generate_name("schema"), generate_name()
+    apply_indexes(client, schema, build_ttl_index(HOUR_S))
+    names, path = [f"{prefix}_{index:02}" for index in range(20)], tmp_path / "backup"
+    client.admin.command("createDatabases", names, region="eu-west", schema=schema)
+    command = [BINARY_PATH, "backup", *names, "--concurrency", 1, "--output", path, "--uri", cluster.get_uri()]
+    with subprocess.Popen(list(map(str, command))) as backup:
+        wait_until(lambda: client.admin.command("describeDatabase", names[1])["schemaVersion"], "the backup reads")
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            apply_indexes(client, schema, UNIQUE_TITLE, validator={"created_at": {"$exists": True}})
+            client[names[-1]].entries.insert_one(build_entry(2 * HOUR_S))
+        finally:
+            backup.send_signal(signal.SIGCONT)
+    assert restore_backup(target, path, "--region", "us-east")[0]["documents"] == 1
+    restored = target.connect_client()
+    assert read_contents(restored[names[-1]]) == read_contents(client[names[-1]])
+    assert restored.admin.command("describeDatabase", names[-1])["schema"] == schema
+
+
+def test_database_that_cannot_adopt_keeps_its_unique_index(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, UNIQUE_TITLE)
+    database = cluster.create_database(schema=schema)
+    database.entries.create_index("day")
+    database.entries.insert_one({"title": "same"})
+    apply_indexes(client, schema, UNIQUE_TITLE, {"key": {"day": 1}, "sparse": True})
+    assert_round_trip(cluster, tmp_path, database)
+    with expect_error(11000):
+        database.entries.insert_one({"title": "same"})
+
+
+def test_previous_version_does_not_outlast_the_adoption(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, build_ttl_index(HOUR_S), validator={"title": {"$exists": True}})
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_many([{"title": "same"}, {"title": "same"}])
+    path = write_backup(cluster, tmp_path, database)
+    apply_indexes(client, schema, UNIQUE_TITLE)
+    restore_backup(cluster, path, "--drop")
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    database.entries.delete_one({"title": "same"})
+    wait_until(lambda: "by_title" in database.entries.index_information(), "the database adopts the schema")
+    assert (set(database.entries.index_information()), database.entries.count_documents({})) == ({"_id_", "by_title"}, 2)
+
+
+def test_equivalent_indexes_are_restored(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema)
+    database = cluster.create_database(schema=schema)
+    database.entries.create_index("day")
+    apply_indexes(client, schema, {"key": {"day": 1}, "name": "by_day"})
+    restore_backup(cluster, write_backup(cluster, tmp_path, database), "--drop", "--without-schemas")
+    assert set(database.entries.index_information()) == {"_id_", "day_1", "by_day"}
+
+
+def test_definitions_of_an_earlier_release_are_restored(cluster: Cluster, target: Cluster, tmp_path: Path) -> None:
+    admin, schema = cluster.connect_client().admin, generate_name("schema")
+    options = {"validator": {"title": {"$regex": r"^[\w-.]+$"}}}
+    collections = {"entries": {"indexes": [{**UNIQUE_TITLE, "collation": {"locale": "en_GB"}}], **options}}
+    with expect_error(2):
+        admin.command("applySchema", schema, collections=collections)
+    admin.command("applySchema", schema, collections=collections, expectedVersion=0, isRestored=True)
+    command = {"restoreCollection": "notes", "options": options, "indexes": []}
+    database = create_from_commands(cluster, command, schema=schema)
+    database.notes.insert_one({"title": "a.b"})
+    run_hearthdb("restore", "--input", write_backup(cluster, tmp_path, database), "--dir", target.directory)
+    assert read_contents(target.connect_client()[database.name]) == read_contents(database)
+
+
+def test_timestamps_continue_above_those_of_the_backup(cluster: Cluster, tmp_path: Path) -> None:
+    database = create_from_commands(cluster, {"restoreTimestamp": Timestamp(2**32 - 1000, 0)})
+    update = {"$currentDate": {"revision": {"$type": "timestamp"}}}
+    database.notes.update_one({"_id": 0}, update, upsert=True)
+    assert_round_trip(cluster, tmp_path, database)
+    database.notes.update_one({"_id": 1}, update, upsert=True)
+    assert [note["revision"] for note in database.notes.find()] == [Timestamp(2**32 - 1000, count) for count in (1, 2)]

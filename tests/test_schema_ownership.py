@@ -1,0 +1,84 @@
+"""How the definitions of a schema combine with those that a database's own commands have made."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from control import expect_error
+from harness import Cluster, Database, generate_name, run_cluster, wait_until
+from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
+from test_schemas import describe_after_use
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with run_cluster(["us-east"]) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def schema(cluster: Cluster) -> str:
+    name = generate_name("schema")
+    cluster.connect_client().admin.command("applySchema", name, collections={})
+    return name
+
+
+@pytest.fixture
+def database(cluster: Cluster, schema: str) -> Database:
+    return cluster.create_database(schema=schema)
+
+
+def test_schema_changes_a_declared_index_that_a_command_made_first(database: Database, schema: str) -> None:
+    database.command("createIndexes", "entries", indexes=[build_ttl_index(HOUR_S), {"key": {"day": 1}}])
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S), {"key": {"day": 1}})
+    database.entries.insert_one({"day": 1})
+    apply_indexes(database.client, schema, build_ttl_index(YEAR_S), {"key": {"day": 1}, "unique": True})
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    assert (database.entries.count_documents({}), get_adopted_version(database)) == (2, 3)
+    assert database.entries.index_information()["day_1"]["unique"]
+
+
+def test_repeated_index_outlasts_its_declaration_unless_it_has_a_ttl(database: Database, schema: str) -> None:
+    indexes = [build_ttl_index(HOUR_S), {"key": {"day": 1}, "unique": True}]
+    apply_indexes(database.client, schema, *indexes)
+    database.command("createIndexes", "entries", indexes=indexes)
+    apply_indexes(database.client, schema)
+    assert set(database.entries.index_information()) == {"_id_", "day_1"}
+    database.entries.drop_index("day_1")
+
+
+@pytest.mark.parametrize("option", [{"validationLevel": "strict"}, {"validationAction": "error"}])
+def test_schema_without_a_validator_keeps_the_own_one(database: Database, schema: str, option: dict[str, str]) -> None:
+    database.create_collection("entries", validator={"day": 1})
+    apply_indexes(database.client, schema, **option)
+    with expect_error(121):
+        database.entries.insert_one({"day": 2})
+    with expect_error(20):
+        database.command("collMod", "entries", validationLevel="off", validationAction="warn")
+    database.command("collMod", "entries", validator={"day": 2})
+    assert database.entries.options() == {"validator": {"day": 2}, **option}
+
+
+def test_dropped_collection_is_created_with_the_options_of_a_dump(database: Database, schema: str) -> None:
+    database.create_collection("entries", collation={"locale": "de"})
+    apply_indexes(database.client, schema, validator={"day": 1})
+    create_command = {"create": "entries", **database.entries.options()}
+    apply_indexes(database.client, schema, validator={"day": 2})
+    database.entries.drop()
+    database.command(create_command)
+    assert database.entries.options()["collation"]["locale"] == "de"
+    database.entries.insert_one({"day": 2})
+    with expect_error(48):
+        database.command("create", "entries", validator={"day": 3})
+
+
+def test_full_definitions_do_not_disable_a_new_validator(database: Database, schema: str) -> None:
+    database.create_collection("padding", validator={"text": "x" * ((1 << 20) - 250)})
+    apply_indexes(database.client, schema, validator={"$jsonSchema": {"required": ["day"], "description": "x" * 400}})
+    wait_until(lambda: describe_after_use(database).get("schemaError"), "the adoption has failed")
+    with expect_error(20, "validators cannot be stored"):
+        database.entries.insert_one({})
+    database.padding.drop()
+    wait_until(lambda: describe_after_use(database)["schemaVersion"] == 2, "the database adopts the schema")
+    with expect_error(121):
+        database.entries.insert_one({})

@@ -1,0 +1,86 @@
+"""A schema's TTL index deletes only what the schema's current version expires."""
+
+import time
+from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from control import expect_error
+from harness import Client, Cluster, Database, Document, generate_name, run_cluster, wait_until
+
+HOUR_S = 3600
+YEAR_S = 365 * 86_400
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with run_cluster(["us-east"]) as running_cluster:
+        yield running_cluster
+
+
+def build_ttl_index(seconds: int) -> Document:
+    return {"key": {"created_at": 1}, "name": "retention", "expireAfterSeconds": seconds}
+
+
+def build_entry(age_s: float) -> Document:
+    return {"created_at": datetime.now(UTC) - timedelta(seconds=age_s)}
+
+
+def apply_indexes(client: Client, schema: str, *indexes: Document, **options: object) -> None:
+    client.admin.command("applySchema", schema, collections={"entries": {"indexes": list(indexes), **options}})
+
+
+def get_adopted_version(database: Database) -> int:
+    """Announces no schema version to the database."""
+    return int(database.client.admin.command("describeDatabase", database.name)["schemaVersion"])
+
+
+def test_idle_databases_follow_the_current_ttl(cluster: Cluster) -> None:
+    client, databases = cluster.connect_client(), []
+    changes = [[build_ttl_index(YEAR_S)], [], [build_ttl_index(HOUR_S), {"key": {"day": 1}}]]
+    for indexes in changes:
+        schema = generate_name("schema")
+        apply_indexes(client, schema, build_ttl_index(HOUR_S))
+        databases.append(cluster.create_database(schema=schema))
+        databases[-1].entries.insert_one(build_entry(HOUR_S - 6))
+        apply_indexes(client, schema, *indexes)
+    time.sleep(6)
+    wait_until(lambda: all(get_adopted_version(database) == 2 for database in databases), "expiry has adopted", 30)
+    assert [database.entries.count_documents({}) for database in databases] == [1, 1, 0]
+
+
+def test_shorter_ttl_reaches_a_database_that_skips_versions(cluster: Cluster) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, build_ttl_index(YEAR_S))
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    apply_indexes(client, schema, build_ttl_index(HOUR_S))
+    indexes = [{"key": {"day": 1}}, build_ttl_index(HOUR_S)]
+    for _repetition in range(2):
+        apply_indexes(client, schema, *indexes)
+    assert (database.entries.count_documents({}), get_adopted_version(database)) == (0, 3)
+    [listed] = client.admin.command("listSchemas", prefix=schema)["schemas"]
+    assert listed["collections"] == {"entries": {"indexes": indexes}}
+
+
+def test_version_that_cannot_be_adopted_lengthens_the_ttl(cluster: Cluster) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, build_ttl_index(HOUR_S))
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_many([{"day": 1}, {"day": 1}])
+    apply_indexes(client, schema, build_ttl_index(3 * HOUR_S), {"key": {"day": 1}, "unique": True})
+    database.entries.insert_many([build_entry(2 * HOUR_S), build_entry(4 * HOUR_S)])
+    assert (database.entries.count_documents({}), get_adopted_version(database)) == (3, 1)
+
+
+def test_coll_mod_cannot_change_an_index_of_the_schema(cluster: Cluster) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, build_ttl_index(HOUR_S), {"key": {"day": 1}})
+    database = cluster.create_database(schema=schema)
+    for name, seconds in [("retention", YEAR_S), ("retention", 1), ("day_1", 1)]:
+        with expect_error(20, "applySchema"):
+            database.command("collMod", "entries", index={"name": name, "expireAfterSeconds": seconds})
+    database.command("collMod", "entries", index={"name": "retention", "expireAfterSeconds": HOUR_S})
+    with expect_error(13, "staged"):
+        database.command("restoreCollection", "entries", options={}, indexes=[])
