@@ -10,7 +10,7 @@ use super::waiters::{Condition, Outcome};
 use crate::rows::Table;
 use bytes::Bytes;
 use hearthdb_base::RegionId;
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{ErrorCode, StoredSchema};
 use hearthdb_protocol::catalog::{
     Command, CommandId, CommandOrder, Entry, EntryKey, Feed, Refusal, Reply, Schema, UserChange,
 };
@@ -203,7 +203,8 @@ impl Catalog {
         let key = EntryKey::Schema(name.to_owned());
         let schema = self.state.read_entry(context, &key)?.and_then(Entry::into_schema);
         let current_version = schema.as_ref().map_or(0, |schema| schema.version);
-        let is_unchanged = schema.is_some_and(|schema| schema.collections == collections);
+        let current = schema.as_ref().map(|schema| StoredSchema::decode_bytes(&schema.collections));
+        let is_unchanged = current.is_some_and(|current| current.collections == &collections[..]);
         // A repetition of the command that made the current version succeeds.
         if let Some(expected_version) = expected_version
             && expected_version != current_version
@@ -215,7 +216,9 @@ impl Catalog {
         }
         let version = current_version + u64::from(!is_unchanged);
         if !is_unchanged {
-            self.state.publish_entry(key, Some(Entry::Schema(Schema { version, collections: collections.clone() })));
+            let collections = current
+                .map_or_else(|| collections.clone(), |current| current.encode_successor(collections, version).into());
+            self.state.publish_entry(key, Some(Entry::Schema(Schema { version, collections })));
         }
         Ok(self.await_control_feed(Reply::SchemaVersion(version)))
     }

@@ -83,7 +83,7 @@ pub fn describe_database(worker: &mut FrontWorker, _: &mut dyn Context, request:
 
 pub fn apply_schema(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_any_role(&[Role::Restore])?;
-    let arguments = Arguments::from_command(&request.command.body, &["collections", "expectedVersion"])?;
+    let arguments = Arguments::from_command(&request.command.body, &["collections", "expectedVersion", "isRestored"])?;
     let expected_version = arguments.get_optional::<u32>("expectedVersion")?.map(u64::from);
     // A restore creates missing schemas. A change to an existing one would reach databases that it does not restore.
     if expected_version != Some(0) {
@@ -96,8 +96,12 @@ pub fn apply_schema(worker: &mut FrontWorker, context: &mut dyn Context, request
         return Err(CommandError::new(ErrorCode::BSONObjectTooLarge, message));
     }
     let (client, respond) = (request.client, request.respond);
+    // A backup may hold a definition that an earlier release accepted under other rules.
+    let is_restored = arguments.get_optional::<bool>("isRestored")? == Some(true) && expected_version == Some(0);
+    let validate_schema =
+        if is_restored { hearthdb_query::validate_restored_schema } else { hearthdb_query::validate_schema };
     // Validation compiles regular expressions.
-    let validate = move || hearthdb_query::validate_schema(&collections).map(|()| collections.into());
+    let validate = move || validate_schema(&collections).map(|()| collections.into());
     worker.continuations.await_job(context, validate, move |worker, context, result| match result {
         Ok(collections) => worker.run_catalog_command(
             context,
