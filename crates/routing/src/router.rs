@@ -157,6 +157,11 @@ impl<T> Router<T> {
         }
     }
 
+    /// Returns the tokens of the calls in flight.
+    pub fn iterate_tokens(&self) -> impl Iterator<Item = &T> {
+        self.calls.values().map(|call| &call.token)
+    }
+
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         self.completions.pop_front()
     }
@@ -230,6 +235,12 @@ impl<T> Router<T> {
     /// Returns the term in which the presumed leader of `shard` was last seen to lead, or 0.
     pub fn get_leader_term(&self, shard: ShardId) -> u64 {
         self.route_indexes.get(&shard).map_or(0, |index| self.routes[*index].leader_term)
+    }
+
+    /// Returns the voters of `shard`, as of its latest response with a claim, or else as the region's map lists them.
+    pub fn list_voters(&mut self, context: &mut dyn Context, shard: ShardId) -> NodeList {
+        let route_index = self.resolve_route(context, shard);
+        self.routes[route_index].voters.clone()
     }
 
     pub fn get_topology(&self) -> &Topology {

@@ -11,6 +11,7 @@ use super::FrontWorker;
 use super::continuation::TimerId;
 use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
+use crate::driver::DriverProperties;
 use crate::fair_pool::{Charge, FairPool};
 use crate::input_buffer::InputBuffer;
 use crate::quota::Reservation;
@@ -43,6 +44,8 @@ pub struct ActiveRequest {
 
 pub struct Connection {
     pub login: Login,
+    /// The user of `Login::Revoked`.
+    pub revoked_user: Option<UserId>,
     pub request: Option<ActiveRequest>,
     pub request_count: u64,
     pub is_closed: bool,
@@ -50,6 +53,7 @@ pub struct Connection {
     pub recent_reply_bytes: usize,
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
+    pub driver: DriverProperties,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
     pub input: InputBuffer,
@@ -68,7 +72,7 @@ pub struct Connection {
 impl Connection {
     pub fn revoke_user(&mut self, user_id: UserId) {
         if matches!(&self.login, Login::Active(user) if user.id == user_id) {
-            self.login = Login::Revoked;
+            (self.login, self.revoked_user) = (Login::Revoked, Some(user_id));
         }
         self.conversation.take_if(|conversation| conversation.user.id == user_id);
     }
@@ -107,12 +111,14 @@ impl FrontWorker {
         };
         let connection = Connection {
             login: Login::None,
+            revoked_user: None,
             request: None,
             request_count: 0,
             is_closed: false,
             recent_reply_bytes: 0,
             conversation: None,
             application_name: None,
+            driver: DriverProperties::default(),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
             is_waiting_for_memory: false,

@@ -2,7 +2,7 @@
 
 use super::activity::{self, ActivityHandler};
 use super::connection::{ActiveRequest, Login};
-use super::control::{ControlHandler, find_control_handler};
+use super::control::{ControlHandler, find_control_command_name, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
 use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
@@ -115,6 +115,16 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
     }
 }
 
+struct ParseFailure {
+    error: CommandError,
+    control_command_name: Option<String>,
+}
+
+fn parse_command(message: &[u8]) -> Result<Command<'_>, ParseFailure> {
+    let build_failure = |error| ParseFailure { error, control_command_name: find_control_command_name(message) };
+    Command::parse(message).map_err(build_failure)
+}
+
 fn check_command_size(command: &Command<'_>, max_length: usize) -> Result<(), Failure> {
     match command.body.as_bytes().len() {
         length if length <= max_length => Ok(()),
@@ -147,7 +157,7 @@ fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) 
 impl FrontWorker {
     pub(super) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
         if let Some(request) = self.register_request(context, id, message, None) {
-            self.dispatch_parsed_command(context, request, Command::parse(message));
+            self.dispatch_parsed_command(context, request, parse_command(message));
         }
     }
 
@@ -162,14 +172,14 @@ impl FrontWorker {
         if let [message] = &blocks[..]
             && message.len() <= MAX_INLINE_MESSAGE_BYTES
         {
-            return self.dispatch_parsed_command(context, request, Command::parse(message));
+            return self.dispatch_parsed_command(context, request, parse_command(message));
         }
         let length = blocks.iter().map(|block| block.len()).sum();
         let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
         let parse_message = move || {
             let mut message = Vec::with_capacity(length);
             blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
-            Command::parse(&message).map(Command::detach)
+            parse_command(&message).map(Command::detach)
         };
         self.continuations.await_job_of_class(
             context,
@@ -204,7 +214,9 @@ impl FrontWorker {
             serial: connection.request_count,
             arrival_time: self.now,
             kind: RequestKind::Read,
+            driver: connection.driver,
             transaction: None,
+            commit_number: None,
         })
     }
 
@@ -212,13 +224,16 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
-        result: Result<Command<'_>, CommandError>,
+        result: Result<Command<'_>, ParseFailure>,
     ) {
         match result {
             Ok(command) => {
                 self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
             }
-            Err(error) => self.send_failure(context, &request, error.into()),
+            Err(ParseFailure { error, control_command_name }) => {
+                control_command_name.into_iter().for_each(|name| self.log_parse_failure(&request, name, &error));
+                self.send_failure(context, &request, error.into());
+            }
         }
     }
 
@@ -229,7 +244,13 @@ impl FrontWorker {
         command: Command<'_>,
         should_check_fail_point: bool,
     ) {
+        let refusal_record = self.prepare_refusal_record(&request, &command);
+        let is_login = matches!(command.name, "saslStart" | "saslContinue");
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
+            refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+            let may_follow_write = is_login
+                || (request.kind == RequestKind::RetryableWrite && failure.error.code == ErrorCode::Unauthorized);
+            let failure = if may_follow_write { failure.mark_as_unwritten() } else { failure };
             self.send_failure(context, &request, failure);
         }
     }
@@ -280,8 +301,13 @@ impl FrontWorker {
         mut command: Command<'_>,
         handler: AuthenticatedHandler,
     ) -> Result<(), Failure> {
+        if let AuthenticatedHandler::EndTransaction { is_commit: true } = handler {
+            request.commit_number = command.role.get_transaction();
+        }
         let user = self.get_authenticated_user(request, command.name)?;
         if self.defer_until_shutdown(request, &command) {
+            let refusal_record = self.prepare_refusal_record(request, &command);
+            refusal_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
             return Ok(());
         }
         // The session is advanced before any check, so that a refused first statement leaves an aborted transaction.
@@ -309,7 +335,10 @@ impl FrontWorker {
             }
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return self.end_transaction(context, *request, user, command, is_commit, None);
+                return match is_commit {
+                    true => self.start_commit(context, *request, user, command),
+                    false => self.end_transaction(context, *request, user, command, false, None),
+                };
             }
             AuthenticatedHandler::Activity(start_command) => {
                 require_admin_database(command.database, command.name)?;
@@ -336,9 +365,14 @@ impl FrontWorker {
     }
 
     fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
-        match self.find_connection(request).map(|connection| &connection.login) {
-            Some(Login::Active(user)) => Ok(user.clone()),
-            Some(Login::Revoked) => Err(build_revoked_failure()),
+        match self.find_connection(request).map(|connection| (&connection.login, connection.revoked_user)) {
+            Some((Login::Active(user), _)) => Ok(user.clone()),
+            Some((Login::Revoked, user)) => Err(match user.zip(request.commit_number) {
+                Some((user, number)) if self.sessions.may_have_committed(user, number) => {
+                    Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)
+                }
+                _ => build_revoked_failure(),
+            }),
             _ => Err(Failure::new(ErrorCode::Unauthorized, format!("Command {command_name} requires authentication"))),
         }
     }

@@ -6,7 +6,8 @@ use super::reply::{ClientRequest, build_binary};
 use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::Arguments;
 use crate::command::{Command, MAX_WRITE_BATCH_SIZE};
-use crate::failure::Failure;
+use crate::driver::DriverProperties;
+use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Account;
 use crate::scram::{Challenge, ClientFirstMessage, MECHANISM};
 use crate::wire::MAX_MESSAGE_BYTES;
@@ -92,6 +93,11 @@ impl FrontWorker {
         {
             connection.application_name = Some(name.into());
         }
+        if let Some(driver) = DriverProperties::from_handshake(&command.body)
+            && let Some(connection) = self.find_connection(request)
+        {
+            connection.driver = driver;
+        }
         // `hello` never waits. If the user is not cached the field is omitted, and the driver sends `saslStart`.
         if let Ok(Ok(start)) = command.body.get_document("speculativeAuthenticate").map(SaslStart::parse)
             && let Some(user) = self.directory.get_cached_user(&start.message.user_name)
@@ -118,9 +124,12 @@ impl FrontWorker {
                 let reply = worker.start_conversation(context, &request, &start, user);
                 worker.send_success(context, &request, reply);
             }
-            Ok(None) => worker.send_failure(context, &request, build_authentication_error().into()),
+            Ok(None) => {
+                worker.send_failure(context, &request, Failure::from(build_authentication_error()).mark_as_unwritten())
+            }
+            // The driver reports this error as that of its request, which may be the retry of an applied write.
             Err(CommandError { message, .. }) => {
-                worker.send_failure(context, &request, Failure::for_outage(request.kind, &message));
+                worker.send_failure(context, &request, Failure::for_lost_reply(RequestKind::RetryableWrite, &message));
             }
         };
         match self.directory.get_cached_user(&user_name) {
