@@ -228,7 +228,7 @@ impl Engine for Host {
     }
 
     fn poll_job(&mut self, now: Instant) -> Option<Job> {
-        self.clock.now = now;
+        self.clock.advance_time(now);
         if now >= self.next_tick {
             self.handle_tick(now);
         }

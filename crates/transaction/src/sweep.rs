@@ -55,6 +55,8 @@ impl Step {
 pub(crate) struct Sweep {
     next_step_at: Instant,
     job: Option<JobId>,
+    /// The highest value of the wall clock minus the monotonic one, so that a backward step postpones no pass.
+    clock_offset_ms: i64,
     scheduled_visits: BTreeSet<(Instant, DatabaseId)>,
 }
 
@@ -93,7 +95,9 @@ impl Sweep {
             return context.set_timer(self.next_step_at);
         }
         let [records, progress] = [RECORD_KEYSPACE, PROGRESS_KEYSPACE].map(|keyspace| context.get_snapshot(keyspace));
-        let (now_ms, pass_interval) = (context.get_unix_time_ms(), period / PASSES_PER_PERIOD);
+        let monotonic_ms = (context.get_time().as_micros() / 1000) as i64;
+        self.clock_offset_ms = self.clock_offset_ms.max(context.get_unix_time_ms() - monotonic_ms);
+        let (now_ms, pass_interval) = (monotonic_ms + self.clock_offset_ms, period / PASSES_PER_PERIOD);
         let plan =
             move || plan_step(&*records, &*progress, now_ms, pass_interval).unwrap_or(Step::from_delay(STEP_INTERVAL));
         self.job = Some(context.spawn_job(Job::new(JobClass::Read, plan)));
@@ -122,8 +126,10 @@ fn plan_step(
     pass_interval: Duration,
 ) -> Result<Step, ReadError> {
     let progress: Progress = decode_value(progress.get(PROGRESS_KEY, ReadMode::Blocking)?);
-    // A clock that has gone back must not postpone the next pass.
-    let elapsed = Duration::from_millis(now_ms.abs_diff(progress.pass_start_unix_ms));
+    // A clock that is behind the previous leader's must not postpone the next pass.
+    let compute_age =
+        |time_ms| u64::try_from(now_ms.saturating_sub(time_ms)).map_or(Duration::MAX, Duration::from_millis);
+    let elapsed = compute_age(progress.pass_start_unix_ms);
     let (pass_start_unix_ms, start) = match progress.next_database {
         Some(id) => (progress.pass_start_unix_ms, id),
         None if elapsed < pass_interval => return Ok(Step::from_delay(pass_interval - elapsed)),
@@ -136,7 +142,7 @@ fn plan_step(
     let next_database = page.next_database.map(|id| id.0);
     let databases =
         page.records.into_iter().filter(|(_, record)| record.get_serving_copy().is_some()).map(|(id, _)| id);
-    let remaining = pass_interval.saturating_sub(Duration::from_millis(now_ms.abs_diff(pass_start_unix_ms)));
+    let remaining = pass_interval.saturating_sub(compute_age(pass_start_unix_ms));
     let delay = if next_database.is_some() { STEP_INTERVAL } else { remaining.max(STEP_INTERVAL) };
     Ok(Step { databases: databases.collect(), progress: Some(Progress { pass_start_unix_ms, next_database }), delay })
 }

@@ -32,6 +32,17 @@ const RANGE_COST_BYTES: u64 = 8 << 10;
 pub(crate) struct Clock {
     pub now: Instant,
     pub unix_time_ms: i64,
+    /// The highest value of `unix_time_ms` minus `now` so far.
+    offset_ms: Option<i64>,
+}
+
+impl Clock {
+    /// Advances `unix_time_ms` at least as far as `now`, so that a backward step of the wall clock postpones nothing.
+    pub fn advance_time(&mut self, now: Instant) {
+        let now_ms = (now.as_micros() / 1000) as i64;
+        let offset_ms = self.offset_ms.unwrap_or(i64::MIN).max(self.unix_time_ms - now_ms);
+        *self = Self { now, unix_time_ms: now_ms + offset_ms, offset_ms: Some(offset_ms) };
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,9 +86,9 @@ pub(super) struct ErasureState {
     last_job_time: Option<Instant>,
 }
 
-/// A clock that was set back makes a time due as if it had been set forward.
+/// A time in the future precedes a restart with a clock that has gone back. Its age is unknown, so it is due.
 fn get_age(unix_time_ms: i64, clock: Clock) -> Duration {
-    Duration::from_millis(clock.unix_time_ms.abs_diff(unix_time_ms))
+    u64::try_from(clock.unix_time_ms.saturating_sub(unix_time_ms)).map_or(Duration::MAX, Duration::from_millis)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -212,7 +223,7 @@ mod tests {
     #[test]
     fn stored_state_has_stable_bytes() {
         let mut state = ErasureState::default();
-        let clock = Clock { now: Instant::from_micros(99), unix_time_ms: 10 };
+        let clock = Clock { now: Instant::from_micros(99), unix_time_ms: 10, offset_ms: None };
         state.purging_keyspaces.insert(KeyspaceId(1));
         state.release_ranges(
             Some(KeyspaceId(2)),

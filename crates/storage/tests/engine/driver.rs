@@ -45,7 +45,7 @@ pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub events: Vec<EngineEvent>,
     now: Instant,
-    unix_time_ms: i64,
+    pub unix_time_ms: i64,
     log_index: u64,
 }
 

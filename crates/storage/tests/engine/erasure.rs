@@ -137,6 +137,21 @@ fn idle_keyspace_is_purged_within_the_period_and_only_once() {
 }
 
 #[test]
+fn backward_clock_step_does_not_postpone_the_purge() {
+    for should_restart in [false, true] {
+        let mut store = Store::open();
+        store.driver.apply_batch(|batch| batch.delete(SECRET, &store.key));
+        store.driver.advance_time(PERIOD_S / 4);
+        store.driver.unix_time_ms -= PERIOD_S as i64 * 700;
+        if should_restart {
+            store.restart_engine();
+        }
+        store.driver.advance_time(PERIOD_S * 3 / 4);
+        store.assert_erased();
+    }
+}
+
+#[test]
 fn open_snapshots_and_exports_stay_readable_and_do_not_prevent_erasure() {
     for should_export in [false, true] {
         let mut store = Store::open();

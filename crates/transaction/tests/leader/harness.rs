@@ -67,6 +67,8 @@ pub struct TestContext {
     pub shard: ShardId,
     pub pressure: WritePressure,
     pub now: Instant,
+    /// Added to the wall clock.
+    pub clock_step_ms: i64,
     pub calls: VecDeque<(CallId, Request)>,
     pub unapplied: Vec<WriteBatch>,
     pub applied_bytes: usize,
@@ -101,7 +103,7 @@ impl Environment for TestContext {
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        1_800_000_000_000 + self.now.as_micros() as i64 / 1000
+        1_800_000_000_000 + self.now.as_micros() as i64 / 1000 + self.clock_step_ms
     }
 
     fn generate_random(&mut self) -> u64 {
@@ -205,6 +207,7 @@ impl TestShard {
             shard,
             pressure: WritePressure::None,
             now: Instant::default(),
+            clock_step_ms: 0,
             calls: VecDeque::new(),
             unapplied: Vec::new(),
             applied_bytes: 0,

@@ -3,7 +3,7 @@
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::{DateTime, Document, doc};
-use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::data::{DataResponse, SchemaHint};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::worker::Environment;
 use std::time::Duration;
@@ -110,5 +110,66 @@ fn erase_stored_replies_without_running_their_writes_again() {
         let [upsert, removal, deletion] = writes.map(|write| shard.run_operation(write));
         assert!(matches!((upsert, removal), (DataResponse::OutcomeUnknown, DataResponse::OutcomeUnknown)));
         assert_eq!((decode_reply(&deletion).get_i32("n").unwrap(), count_habits(shard)), (2, 1));
+    }
+}
+
+#[test]
+fn answer_a_waiting_request_after_the_wall_clock_steps_back() {
+    let shard = &mut create_shard(Limits::default());
+    let insert = build_insert([build_expiring_habit(shard, 1, 10), build_expiring_habit(shard, 2, 20)]);
+    Session::new(1).run_write(shard, &insert);
+    let callers = [(); 2].map(|()| {
+        shard.context.now = shard.context.now + Duration::from_millis(10);
+        shard.send_operation(build_read(&doc! {"count": "habits"}))
+    });
+    shard.context.clock_step_ms = -600_000;
+    shard.apply_proposals();
+    (0..100).for_each(|_| _ = shard.run_next_iteration());
+    assert!(callers.iter().all(|caller| shard.get_response(*caller).is_some()));
+}
+
+/// Sends a write with a version of the schema whose TTL is `ttl_seconds`, and which indexes `fields` of `notes`.
+fn announce_schema(shard: &mut TestShard, version: u64, ttl_seconds: i32, fields: &[&str]) {
+    let indexes: Vec<_> = fields.iter().map(|field| doc! {"key": {*field: 1}}).collect();
+    let collections = doc! {"habits": {"indexes": [{"key": {"until": 1}, "expireAfterSeconds": ttl_seconds}]}, "notes": {"indexes": indexes}};
+    let hint = SchemaHint { version, collections: Some(collections.to_vec().unwrap().into()) };
+    shard.send_operation(Session::new(200 + version).build_write(&build_increment(0), hint));
+}
+
+#[test]
+fn delete_nothing_by_a_schema_that_the_directory_does_not_confirm() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    announce_schema(shard, 1, 0, &[]);
+    shard.run_until_idle();
+    let insert = build_insert([build_expiring_habit(shard, 1, 10_000)]);
+    Session::new(1).run_write(shard, &insert);
+    shard.advance_time(Duration::from_secs(30));
+    assert!(shard.has_stored_bytes(b"secret"));
+    announce_schema(shard, 1, 0, &[]);
+    shard.run_until_idle();
+    assert!(!shard.has_stored_bytes(b"secret"));
+}
+
+#[test]
+fn follow_the_new_ttl_while_its_version_builds_an_index() {
+    for (ttl_seconds, is_kept) in [(3600, true), (0, false)] {
+        let shard = &mut create_habits(Limits { max_transaction_write_bytes: 20_000, ..Limits::default() }, 1);
+        announce_schema(shard, 1, 0, &[]);
+        shard.run_until_idle();
+        let mut session = Session::new(1);
+        for _ in 0..100 {
+            session.run_write(shard, &doc! {"insert": "notes", "documents": vec![doc! {}; 100]});
+        }
+        let insert = build_insert([build_expiring_habit(shard, 1, 100)]);
+        session.run_write(shard, &insert);
+        for _ in 0..5 {
+            announce_schema(shard, 2, ttl_seconds, &["day"]);
+            shard.context.now = shard.context.now + Duration::from_millis(600);
+            shard.run_jobs();
+            shard.apply_proposals();
+        }
+        let caller = shard.send_operation(build_read(&doc! {"listIndexes": "notes"}));
+        assert_eq!(decode_documents(&shard.get_response(caller).unwrap()).len(), 1, "the build must be unfinished");
+        assert_eq!(shard.has_stored_bytes(b"secret"), is_kept);
     }
 }
