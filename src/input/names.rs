@@ -1,7 +1,7 @@
 //! Database names from the command line and from a file with one name per line.
 
 use super::characters::check_name_characters;
-use super::open_text_file;
+use super::{Utf16Encoder, open_text_file};
 use anyhow::{Context, ensure};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointMapData;
@@ -49,6 +49,7 @@ impl DatabaseNames {
     pub fn read_names(&self) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Result<String, InvalidName>>>> {
         let describe_error = || format!("cannot read {}", self.file.clone().unwrap_or_default().display());
         let reader = self.file.as_deref().map(open_text_file).transpose().with_context(describe_error)?;
+        let (reader, encoder) = reader.unzip();
         let mut is_first_name = true;
         let parse_line = move |(line, line_number): (io::Result<String>, u64)| {
             let line = match line {
@@ -56,11 +57,12 @@ impl DatabaseNames {
                 Err(error) => return Some(Err(error).with_context(describe_error)),
             };
             // Each part of a concatenated file may start with a byte order mark.
-            let name = line.trim_start_matches('\u{feff}').trim_matches([' ', '\t']).to_owned();
+            let name = line.trim_start_matches('\u{feff}').trim_matches([' ', '\t', '\n']).to_owned();
             if name.is_empty() {
                 return None;
             }
-            Some(Ok(match check_line(&name, std::mem::take(&mut is_first_name)) {
+            let result = check_line(&name, std::mem::take(&mut is_first_name));
+            Some(Ok(match result.and(encoder.flatten().map_or(Ok(()), |encoder| check_utf16_line(&line, encoder))) {
                 Err(problem) if !self.verbatim || name.contains(char::REPLACEMENT_CHARACTER) => {
                     let name = name.chars().take(100).collect();
                     Err(InvalidName { name, location: format!("line {line_number}: "), problem })
@@ -99,15 +101,36 @@ impl DatabaseNames {
     }
 }
 
-/// Splits at `\n`, `\r\n` and `\r`. Invalid UTF-8 becomes U+FFFD.
-fn split_lines(reader: impl BufRead) -> impl Iterator<Item = io::Result<String>> {
-    reader.split(b'\n').flat_map(|line| match line {
-        Ok(line) => {
-            let text = String::from_utf8_lossy(line.strip_suffix(b"\r").unwrap_or(&line));
-            text.split('\r').map(|part| Ok(part.to_owned())).collect()
+/// Splits after `\n`, `\r\n` and `\r`, each of which becomes `\n`. Invalid UTF-8 becomes U+FFFD.
+fn split_lines(mut reader: impl BufRead) -> impl Iterator<Item = io::Result<String>> {
+    let read_lines = move || {
+        let mut bytes = Vec::new();
+        match reader.read_until(b'\n', &mut bytes) {
+            Ok(0) => None,
+            Ok(_) => {
+                let text = String::from_utf8_lossy(&bytes).replace("\r\n", "\n").replace('\r', "\n");
+                Some(text.split_inclusive('\n').map(|line| Ok(line.to_owned())).collect())
+            }
+            Err(error) => Some(vec![Err(error)]),
         }
-        Err(error) => vec![Err(error)],
-    })
+    };
+    std::iter::from_fn(read_lines).flatten()
+}
+
+/// UTF-8 that was appended to a UTF-16 file decodes without an error, as letters of other scripts. It holds no UTF-16
+/// line ending, so it either ends the file without one, or ends with a UTF-8 line ending inside the line.
+fn check_utf16_line(line: &str, encoder: Utf16Encoder) -> Result<(), String> {
+    let units: Vec<u16> = line.trim_start_matches('\u{feff}').encode_utf16().collect();
+    // UTF-8 text has neither a null byte nor 0xFF.
+    for (index, run) in units.rsplit(|unit| *unit <= 0xff || *unit == 0xfeff).enumerate() {
+        let Ok(text) = String::from_utf8(run.iter().copied().flat_map(encoder).collect()) else { continue };
+        let is_allowed = |character| is_letter_or_digit(character) || "_-@+ \t\r\n\u{feff}".contains(character);
+        let has_name = text.split_whitespace().any(|name| name.len() > 1);
+        if has_name && text.chars().all(is_allowed) && (index == 0 || text.ends_with('\n')) {
+            return Err("looks like UTF-8 text inside a UTF-16 file".into());
+        }
+    }
+    Ok(())
 }
 
 fn is_letter_or_digit(character: char) -> bool {
@@ -165,6 +188,24 @@ mod tests {
         }
         for contents in files {
             assert_eq!(read_file(&contents, false), names.map(|name| Ok(name.to_owned())), "{contents:?}");
+        }
+    }
+
+    #[test]
+    fn reject_utf8_that_was_appended_to_utf16() {
+        for encoder in [u16::to_le_bytes, u16::to_be_bytes] {
+            let encode = |text: &str| text.encode_utf16().flat_map(encoder).collect::<Vec<u8>>();
+            for first_line in ["\u{feff}user_41\r\n", "\u{feff}user_41"] {
+                for (appended, rest) in [("user_42\n", ""), ("user_4", ""), ("zoë_1", ""), ("user_42\n", "user_43\n")]
+                {
+                    let contents = [&encode(first_line), appended.as_bytes(), &encode(rest)].concat();
+                    let names = read_file(contents, false);
+                    assert!(names.last().unwrap().is_err(), "{appended:?}: {names:?}");
+                }
+            }
+            let names = ["中上海", "ਪੰਜਾਬ", "user_中", "josé", "日記"];
+            let contents = encode(&format!("\u{feff}{}", names.join("\n")));
+            assert_eq!(read_file(contents, false), names.map(|name| Ok(name.to_owned())));
         }
     }
 
