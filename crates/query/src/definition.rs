@@ -61,7 +61,11 @@ impl Statement<'_> {
         let metadata = self.get_metadata();
         let collection = metadata.require_collection(&name)?;
         for index in collection.get_secondary_indexes().iter().filter(|index| !built_ids.contains(&index.id)) {
-            CollectionWriter::new(self, collection).build_index(index, &StepBudget::new(usize::MAX))?;
+            CollectionWriter::new(self, collection).build_index(
+                index,
+                &StepBudget::new(usize::MAX),
+                &mut Vec::new(),
+            )?;
         }
         Ok(())
     }

@@ -3,11 +3,12 @@
 //! The caller repeats the command until it is finished. Every run finds its builds by their specifications, so a
 //! command that is resent after a failover or a move continues where it was. The last step publishes all its indexes.
 
-use hearthdb_document::{CommandError, Result, Writer};
+use bytes::Bytes;
+use hearthdb_document::{CommandError, Document, Result, Writer};
 
 use crate::StatementOutput;
 use crate::keyspace::StepBudget;
-use crate::metadata::{CollectionRecord, END_POSITION, IndexBuild, IndexRecord, Position, UNASSIGNED_ID};
+use crate::metadata::{CollectionRecord, END_POSITION, Index, IndexBuild, IndexRecord, Position, UNASSIGNED_ID};
 use crate::statement::Statement;
 use crate::writer::CollectionWriter;
 
@@ -35,11 +36,38 @@ impl Statement<'_> {
     /// Runs one step for the indexes of `records` that have no id and need entries. Returns the statement's output,
     /// or `None` after the last step, when the caller must define `records`.
     pub fn advance_index_builds(&self, records: &mut [CollectionRecord]) -> Result<Option<StatementOutput>> {
-        self.advance_builds(records).map(BuildStatus::into_early_output)
+        self.advance_schema_builds(records, &mut Vec::new())
     }
 
-    fn advance_builds(&self, records: &mut [CollectionRecord]) -> Result<BuildStatus> {
-        let (mut ids, initial_metadata) = (Vec::new(), self.get_metadata());
+    /// Like `advance_index_builds`. After a failure, `violating_keys` has the keys of the documents that cause it.
+    pub fn advance_schema_builds(
+        &self,
+        records: &mut [CollectionRecord],
+        violating_keys: &mut Vec<Bytes>,
+    ) -> Result<Option<StatementOutput>> {
+        self.advance_builds(records, violating_keys).map(BuildStatus::into_early_output)
+    }
+
+    /// Fails if the documents with these distinct keys violate a new index of `records`. The caller must discard the writes.
+    pub fn probe_index_builds(&self, records: &mut [CollectionRecord], document_keys: &[&[u8]]) -> Result<()> {
+        let ids = self.open_index_builds(records)?;
+        let (metadata, budget) = (self.get_metadata(), StepBudget::new(usize::MAX));
+        for key in document_keys {
+            let mut collections = metadata.get_collections().iter();
+            let collection = collections.find(|collection| key.starts_with(&collection.get_primary_index().prefix));
+            let Some((collection, document)) = collection.zip(self.keyspace.get(key)?) else { continue };
+            let lacks_document = |index: &&Index<'_>| ids.contains(&index.id) && index.build_position <= Some(key);
+            for index in collection.unfinished_indexes.iter().filter(lacks_document) {
+                let (writer, key) = (CollectionWriter::new(self, collection), Bytes::copy_from_slice(key));
+                writer.index_document(index, key, Document::new(&document), &budget, &mut Vec::new())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the ids of the builds that `records` need.
+    fn open_index_builds(&self, records: &mut [CollectionRecord]) -> Result<Vec<u16>> {
+        let mut ids = Vec::new();
         for record in records.iter_mut() {
             let has_new_index = record.indexes.iter().any(|index| index.id == UNASSIGNED_ID);
             if has_new_index && record.id != UNASSIGNED_ID && self.keyspace.has_rows(record.id)? {
@@ -49,10 +77,16 @@ impl Statement<'_> {
                 }
             }
         }
+        Ok(ids)
+    }
+
+    fn advance_builds(&self, records: &mut [CollectionRecord], violating_keys: &mut Vec<Bytes>) -> Result<BuildStatus> {
+        let initial_metadata = self.get_metadata();
+        let ids = self.open_index_builds(records)?;
         if ids.is_empty() {
             return Ok(BuildStatus::Finished);
         }
-        match self.run_build_step(&ids) {
+        match self.run_build_step(&ids, violating_keys) {
             Ok(BuildStatus::Finished) => {}
             // Discarding this step restores the definitions, so no concurrent transaction conflicts with it.
             Err(error)
@@ -106,7 +140,7 @@ impl Statement<'_> {
         Ok(id)
     }
 
-    fn run_build_step(&self, ids: &[u16]) -> Result<BuildStatus> {
+    fn run_build_step(&self, ids: &[u16], violating_keys: &mut Vec<Bytes>) -> Result<BuildStatus> {
         let metadata = self.get_metadata();
         let budget = StepBudget::new(self.context.limits.max_step_bytes);
         let mut status = BuildStatus::Finished;
@@ -115,7 +149,7 @@ impl Statement<'_> {
             .iter()
             .flat_map(|collection| collection.unfinished_indexes.iter().map(move |index| (collection, index)));
         for (collection, index) in builds.filter(|(_, index)| ids.contains(&index.id)) {
-            let position = CollectionWriter::new(self, collection).build_index(index, &budget)?;
+            let position = CollectionWriter::new(self, collection).build_index(index, &budget, violating_keys)?;
             if position != END_POSITION {
                 status = BuildStatus::Unfinished;
             }

@@ -21,6 +21,10 @@ const MAX_PARSE_MEMORY_BYTES: usize = 16 << 20;
 
 /// Wraps a schema of which only the validators apply. No collection can have this name.
 const VALIDATORS_ONLY_FIELD: &str = "$validatorsOnly";
+/// Wraps a schema that is only checked against the documents in `DOCUMENT_KEYS_FIELD`.
+const PROBE_FIELD: &str = "$probe";
+/// In a probe, and in the reply of a failed build: the keys of the documents that violate an index.
+const DOCUMENT_KEYS_FIELD: &str = "documentKeys";
 
 /// What the caller knows about the database's schema.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,6 +41,15 @@ pub fn build_validators_only_schema(collections: &[u8]) -> Vec<u8> {
     let mut schema = Writer::with_capacity(collections.len() + 32);
     schema.append(VALIDATORS_ONLY_FIELD, Document::new(collections));
     schema.into_bytes()
+}
+
+/// Returns input for `apply_schema` that fails if the documents that caused `failed_reply` still violate `collections`,
+/// and is otherwise unfinished. It writes nothing, whereas each step of a build conflicts with all open transactions.
+pub fn build_schema_probe(collections: &[u8], failed_reply: &[u8]) -> Vec<u8> {
+    let mut probe = Writer::default();
+    probe.append(PROBE_FIELD, Document::new(collections));
+    probe.append(DOCUMENT_KEYS_FIELD, Document::new(failed_reply).get(DOCUMENT_KEYS_FIELD));
+    probe.into_bytes()
 }
 
 /// Checks the `collections` document of `applySchema`.
@@ -87,7 +100,8 @@ fn check_schema(collections: &[u8], is_restored: bool) -> Result<()> {
 pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Result<StatementOutput> {
     statement.environment.charge_work(10 * input.as_bytes().len())?;
     let wrapped_schema = input.get(VALIDATORS_ONLY_FIELD).as_document();
-    let schema = StoredSchema::decode_bytes(wrapped_schema.unwrap_or(input).as_bytes());
+    let probed_schema = input.get(PROBE_FIELD).as_document();
+    let schema = StoredSchema::decode_bytes(wrapped_schema.or(probed_schema).unwrap_or(input).as_bytes());
     let (metadata, collections) = (statement.get_metadata(), Document::new(schema.collections));
     let declarations: BTreeMap<_, _> = collections.iter_named().collect();
     let ttl_versions: BTreeMap<_, _> = schema.ttl_versions.iter_named().collect();
@@ -109,7 +123,21 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         statement.environment.charge_work(2000)?;
         records.push(apply(metadata.copy_record(name), Some(declaration.require_document(name)?))?);
     }
-    if let Some(output) = statement.advance_index_builds(&mut records)? {
+    if probed_schema.is_some() {
+        let get_key = |value| if let Value::Binary(_, key) = value { Some(key) } else { None };
+        let keys: Vec<_> = input.get(DOCUMENT_KEYS_FIELD).iter_flattened().filter_map(get_key).collect();
+        statement.probe_index_builds(&mut records, &keys)?;
+        return Ok(StatementOutput { is_unfinished: true, ..StatementOutput::default() });
+    }
+    let mut violating_keys = Vec::new();
+    let result = statement.advance_schema_builds(&mut records, &mut violating_keys);
+    if let Some(mut output) = result.unwrap_or_else(|error| Some(StatementOutput::from_error(&error))) {
+        if output.failed {
+            let mut reply = Writer::default();
+            reply.append_fields(Document::new(&output.reply));
+            reply.append_array(DOCUMENT_KEYS_FIELD, violating_keys.iter().map(|key| Value::Binary(0, key)));
+            output.reply = reply.into_bytes();
+        }
         for record in statement.get_metadata().get_records().iter().filter(|_| output.is_unfinished) {
             statement.environment.charge_work(500)?;
             let declaration = declarations.get(record.name.as_str()).and_then(|declaration| declaration.as_document());

@@ -254,18 +254,47 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         ))
     }
 
-    /// Adds the entries that a new or unfinished index lacks, until `budget` is exhausted.
-    pub fn build_index(&self, index: &Index<'_>, budget: &StepBudget) -> Result<Position> {
+    /// Adds the entries that a new or unfinished index lacks, until `budget` is exhausted. After a failure,
+    /// `violating_keys` has the keys of the documents that cause it.
+    pub fn build_index(
+        &self,
+        index: &Index<'_>,
+        budget: &StepBudget,
+        violating_keys: &mut Vec<Bytes>,
+    ) -> Result<Position> {
         let start = index.build_position.unwrap_or_default();
         self.statement.keyspace.visit_rows_from(self.collection.record.id, start, budget, |document_key, document| {
-            let (document_key, document) = (Bytes::copy_from_slice(document_key), Document::new(&document));
-            let memory = &mut self.statement.environment.create_reservation();
-            self.generate_keys(index, Some(document), &document_key, memory)?.iter().try_for_each(|key| {
-                self.check_new_key(index, key, document)?;
+            self.index_document(
+                index,
+                Bytes::copy_from_slice(document_key),
+                Document::new(&document),
+                budget,
+                violating_keys,
+            )
+        })
+    }
+
+    /// Runs `build_index` for one document.
+    pub fn index_document(
+        &self,
+        index: &Index<'_>,
+        document_key: Bytes,
+        document: Document<'_>,
+        budget: &StepBudget,
+        violating_keys: &mut Vec<Bytes>,
+    ) -> Result<()> {
+        let memory = &mut self.statement.environment.create_reservation();
+        let result = self.generate_keys(index, Some(document), &document_key, memory).and_then(|keys| {
+            keys.iter().try_for_each(|key| {
+                if let Err(error) = self.check_new_key(index, key, document) {
+                    violating_keys.extend(self.statement.keyspace.get(key)?);
+                    return Err(error);
+                }
                 budget.charge_write(key.len() + document_key.len());
                 self.add_index_entry(Bytes::copy_from_slice(key), &document_key)
             })
-        })
+        });
+        result.inspect_err(|_| violating_keys.push(document_key))
     }
 }
 

@@ -88,6 +88,8 @@ pub(super) struct SchemaAdoption {
     /// Set while the validators of a version that has failed are being adopted.
     failure: Option<Failure>,
     reported_at: Option<Instant>,
+    /// The reply of the last failed build. Its documents are probed before the next build of that version starts.
+    failed_reply: Option<Vec<u8>>,
     /// The newest version that is known to exist.
     newest_version: u64,
     /// The newest version whose longer and removed TTLs the newest state is known to have.
@@ -214,12 +216,19 @@ impl ServingCopy {
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
         let schema = SchemaContext { adopted_version: previous.version, ..SchemaContext::default() };
-        let program = Program { schema, ..build_program(shard, ProgramKind::ApplySchema, collections, 1) };
+        let is_retry = version == previous.get_failed_version() && self.schema.failure.is_none();
+        let failed_reply = self.schema.failed_reply.as_ref().filter(|_| is_retry);
+        let probe = failed_reply.map(|reply| Bytes::from(hearthdb_query::build_schema_probe(collections, reply)));
+        let input = probe.as_ref().unwrap_or(collections);
+        let program = Program { schema, ..build_program(shard, ProgramKind::ApplySchema, input, 1) };
         let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         if !output.keeps_writes {
             writes = WriteSet::default();
         }
-        if !output.failed && version > self.schema.ttl_version {
+        if self.schema.failure.is_none() && !(probe.is_some() && output.failed) {
+            self.schema.failed_reply = output.failed.then(|| output.reply.clone());
+        }
+        if !output.failed && probe.is_none() && version > self.schema.ttl_version {
             (self.schema.ttl_version, self.should_resume) = (version, true);
         }
         let next_collections = if output.is_unfinished {

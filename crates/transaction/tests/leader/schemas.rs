@@ -47,3 +47,28 @@ fn adopt_a_violated_version_once_the_data_is_corrected() {
     assert_eq!(write_with_unique_title(shard, session, &build_increment(0)), None);
     assert_eq!(describe_schema(shard), (1, false));
 }
+
+#[test]
+fn retry_a_violated_version_without_a_commit() {
+    let shard = &mut TestShard::with_database(Limits { max_transaction_write_bytes: 20_000, ..Limits::default() });
+    let session = &mut Session::new(1);
+    // The build reaches the duplicate only after several steps.
+    for first_id in (0..1000).step_by(100) {
+        session
+            .run_write(shard, &build_insert((first_id..first_id + 100).map(|id| doc! {"_id": id, "title": id % 999})));
+    }
+    let repeated_create = doc! {"create": "habits"};
+    let mut use_for_six_seconds = |shard: &mut TestShard| {
+        for _ in 0..6 {
+            assert_eq!(write_with_unique_title(shard, session, &repeated_create), None);
+            shard.advance_time(Duration::from_secs(1));
+        }
+    };
+    use_for_six_seconds(shard);
+    let applied_bytes = shard.context.applied_bytes;
+    use_for_six_seconds(shard);
+    assert_eq!((describe_schema(shard), shard.context.applied_bytes), ((0, true), applied_bytes));
+    Session::new(2).run_write(shard, &build_delete(doc! {"_id": 0}));
+    use_for_six_seconds(shard);
+    assert_eq!(describe_schema(shard), (1, false));
+}
