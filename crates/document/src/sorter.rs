@@ -2,9 +2,19 @@
 
 use std::cmp::Ordering;
 
+use bytes::Bytes;
+
 use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
 use crate::path::get_nested_element;
 use crate::{Environment, KeyPattern, MemoryReservation, Result, Scope, Value, measure_key_comparison};
+
+/// No storage buffer that several rows share is larger.
+const MAX_SHARED_BUFFER_BYTES: usize = 1 << 20;
+
+/// Returns `document` in a form that retains about its length, instead of the storage block that it may be a slice of.
+pub fn detach_document(document: Bytes) -> Bytes {
+    if document.len() < MAX_SHARED_BUFFER_BYTES { Bytes::copy_from_slice(&document) } else { document }
+}
 
 /// Keeps the `limit` items with the lowest keys, in memory proportional to `limit`.
 pub struct Sorter<'a, T> {

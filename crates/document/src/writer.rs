@@ -246,5 +246,6 @@ impl Document<'_> {
 /// A finished document is accounted for by its length, so it must not keep much more capacity.
 #[inline]
 pub(crate) fn trim_capacity(bytes: Vec<u8>) -> Vec<u8> {
-    if bytes.capacity() > 2 * bytes.len() { bytes.as_slice().to_vec() } else { bytes }
+    let max_spare_bytes = bytes.len().min(256).max(bytes.len() / 8);
+    if bytes.capacity() - bytes.len() > max_spare_bytes { bytes.as_slice().to_vec() } else { bytes }
 }

@@ -1,7 +1,7 @@
 //! Executes a plan: reads its ranges, fetches and filters the documents, then sorts, skips and limits them.
 
 use bytes::Bytes;
-use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, Sorter};
+use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, Sorter, detach_document};
 
 use crate::keyspace::{KeyRange, RowVersion};
 use crate::planner::{Order, Plan};
@@ -106,7 +106,7 @@ impl Scan {
             self.read_range(source, selection, usize::MAX, memory, &mut |document| {
                 let (key, size_bytes) =
                     (selection.sort.build_sort_key(Document::new(&document), &source.scope)?, document.len());
-                sorter.push(key, document, size_bytes).map(|()| true)
+                sorter.push(key, detach_document(document), size_bytes).map(|()| true)
             })?;
             self.plan.ranges.truncate(range_index);
         }

@@ -140,7 +140,7 @@ impl<'s> Step<'s> {
                     _ => KeyBuffer::from_slice(&scope.environment.generate_random().to_be_bytes()),
                 };
                 let size_bytes = document.len();
-                sorter.push(key, document, size_bytes)?;
+                sorter.push(key, crate::detach_document(document), size_bytes)?;
             }
             (Stage::Group(group), State::Group(groups)) => group.add_document(groups, Document::new(&document))?,
             (Stage::Window(window), State::Window(sorter)) => window.add_document(sorter, document, scope)?,

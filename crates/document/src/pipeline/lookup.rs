@@ -181,7 +181,7 @@ impl<'s> JoinTable<'s> {
                 Ok(())
             })?;
             size_bytes += document.len();
-            table.documents.push(document);
+            table.documents.push(crate::detach_document(document));
             table.memory.resize(size_bytes.min(max_bytes))?;
             Ok(size_bytes <= max_bytes)
         })?;

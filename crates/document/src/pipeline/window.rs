@@ -72,7 +72,7 @@ impl<'a> WindowFields<'a> {
         let mut key = partition_key.clone();
         key.extend_from_slice(&self.sort.build_sort_key(Document::new(&document), scope)?);
         let size_bytes = document.len() + measure_heap_bytes(&partition_key);
-        sorter.push(key, (partition_key, document), size_bytes)
+        sorter.push(key, (partition_key, crate::detach_document(document)), size_bytes)
     }
 
     pub fn emit_partitions(

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use hearthdb_document::{Document, DocumentSink, OwnedValue, Pipeline, Projection, Result, Value, Writer};
+use hearthdb_document::{
+    Document, DocumentSink, OwnedValue, Pipeline, Projection, Result, Value, Writer, detach_document,
+};
 
 use super::{check_option_names, get_command_name, get_option, iter_options, statistics};
 use crate::cursor::{Batch, DEFAULT_FIRST_BATCH_SIZE};
@@ -155,7 +157,7 @@ impl<'a> ReadRequest<'a> {
         if !batch.is_full() {
             scan.run(source, &selection, batch.get_remaining_count(), &mut |document| {
                 let accepts_more = match &mut projection {
-                    None => batch.push(Document::new(&document), |_| document.clone())?,
+                    None => batch.push(Document::new(&document), |_| detach_document(document.clone()))?,
                     Some((projection, writer)) => {
                         let project = |writer: &mut _| {
                             projection.write_fields(writer, Document::new(&document), &selection.filter, &source.scope)
@@ -179,7 +181,9 @@ impl<'a> ReadRequest<'a> {
         let Source { statement, scope, .. } = source;
         let (expected_count, is_full) = (batch.get_remaining_count(), Cell::new(false));
         let sink: &mut DocumentSink<'_> = &mut |result| {
-            batch.push(Document::new(&result), |_| result.clone()).inspect(|_| is_full.set(batch.is_full()))
+            batch
+                .push(Document::new(&result), |_| detach_document(result.clone()))
+                .inspect(|_| is_full.set(batch.is_full()))
         };
         if let Some(("$collStats", options)) = stages.get("0").as_document().and_then(Document::get_only_field) {
             let input = statistics::build_stage_output(
