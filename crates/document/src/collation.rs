@@ -7,6 +7,7 @@ use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, MaxVa
 use icu_collator::preferences::{CollationCaseFirst, CollationNumericOrdering};
 use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
 use icu_locale_core::Locale;
+use icu_normalizer::properties::CanonicalCombiningClassMapBorrowed;
 
 use crate::locales::is_supported_locale;
 use crate::{Document, OwnedValue, Result, Value, build_document};
@@ -25,6 +26,18 @@ impl PartialEq for Collation {
 
 /// The `version` that MongoDB's own builds require, so that they can restore a dump.
 const COMPATIBLE_VERSION: &str = "57.1";
+
+/// Returns the sum of the squared lengths of the runs of combining marks in `text`. Collating it can take time in
+/// proportion to that, because the collator searches the rest of a run at each mark.
+pub(crate) fn count_combining_mark_pairs(text: &[u8]) -> usize {
+    let classes = CanonicalCombiningClassMapBorrowed::new();
+    // The listed characters have class 0, but the collator decomposes them into marks.
+    let is_mark = |character| {
+        classes.get_u8(character) != 0
+            || matches!(character, '\u{F73}' | '\u{F75}' | '\u{F81}' | '\u{FF9E}' | '\u{FF9F}')
+    };
+    String::from_utf8_lossy(text).split(|character| !is_mark(character)).map(|run| run.chars().count().pow(2)).sum()
+}
 
 impl Collation {
     /// Parses a client's collation. Returns `None` for the locale `simple`, which compares bytes.

@@ -10,6 +10,7 @@
 use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 
+use crate::collation::count_combining_mark_pairs;
 use crate::comparison::compare_metered;
 use crate::key_encoding::{KeyBuffer, append_integer_key, append_key_metered};
 use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value};
@@ -20,6 +21,10 @@ pub(crate) const WORK_REPORT_INTERVAL_NS: usize = 20_000;
 const MAX_NONBLOCKING_WORK_NS: usize = 300_000;
 /// Beyond this, growing or freeing a statement's buffers can take a millisecond, so all of it is a blocking call.
 const MAX_NONBLOCKING_MEMORY_BYTES: usize = 2 << 20;
+
+/// Collating one run of this many combining marks can take half a second, in a call that cannot be interrupted.
+const MAX_COMBINING_RUN_LENGTH: usize = 8192;
+const COMBINING_MARK_PAIR_NS: usize = 7;
 
 /// A statement with a larger command, or that reads a larger row, is a blocking call.
 pub const MAX_NONBLOCKING_INPUT_BYTES: usize = 256 << 10;
@@ -69,6 +74,7 @@ pub struct Environment<'a> {
     reply_memory_bytes: Cell<usize>,
     is_blocking: Cell<bool>,
     is_parsing_stored_definitions: Cell<bool>,
+    is_encoding_stored_keys: Cell<bool>,
     has_clock_dependency: Cell<bool>,
     random_state: Cell<u64>,
     object_id_counter: Cell<Option<u64>>,
@@ -96,6 +102,7 @@ impl<'a> Environment<'a> {
             reply_memory_bytes: Cell::new(0),
             is_blocking: Cell::new(false),
             is_parsing_stored_definitions: Cell::new(false),
+            is_encoding_stored_keys: Cell::new(false),
             has_clock_dependency: Cell::new(false),
             random_state: Cell::new(random_seed),
             object_id_counter: Cell::new(None),
@@ -164,6 +171,28 @@ impl<'a> Environment<'a> {
 
     pub fn is_parsing_stored_definitions(&self) -> bool {
         self.is_parsing_stored_definitions.get()
+    }
+
+    /// Runs `encode` without `MAX_COMBINING_RUN_LENGTH`, so that a document stored before that limit can be changed.
+    #[inline]
+    pub fn encode_stored_keys<T>(&self, encode: impl FnOnce() -> T) -> T {
+        let was_encoding = self.is_encoding_stored_keys.replace(true);
+        let result = encode();
+        self.is_encoding_stored_keys.set(was_encoding);
+        result
+    }
+
+    /// Accounts for the part of collating `text` that is not linear in its length.
+    fn charge_combining_marks(&self, text: &[u8]) -> Result<()> {
+        let pair_count = count_combining_mark_pairs(text);
+        if pair_count > MAX_COMBINING_RUN_LENGTH.pow(2) && !self.is_encoding_stored_keys.get() {
+            fail!(
+                BadValue,
+                "cannot collate a string whose combining marks equal a run of {}; the limit is {MAX_COMBINING_RUN_LENGTH}",
+                pair_count.isqrt()
+            );
+        }
+        self.charge_work(COMBINING_MARK_PAIR_NS * pair_count)
     }
 
     /// Runs `function` with the random numbers that follow from `seed`.
@@ -370,7 +399,8 @@ impl<'a> Scope<'a> {
             (Value::String(text) | Value::Symbol(text), Some(_)) => {
                 self.environment.charge_work(100 + 30 * text.len())?;
                 // The collator buffers 8 bytes per collation element, and a character can expand to 18 of them.
-                text.len() * if text.is_ascii() { 16 } else { 64 }
+                text.len()
+                    * if text.is_ascii() { 16 } else { self.environment.charge_combining_marks(text).map(|()| 64)? }
             }
             // A decimal is converted to a double and back through text.
             (Value::Decimal(_), _) => return self.environment.charge_work(1000),

@@ -26,6 +26,8 @@ pub struct KeyPattern<'a> {
 #[derive(Clone, Copy)]
 enum Progress<'a> {
     Complete(Value<'a>),
+    /// The path ends with the index of an empty array. An index stores that array, and a sort uses undefined.
+    EmptyElement,
     /// The path has reached an array, with this path remaining.
     AtArray(Document<'a>, Option<&'a [u8]>),
 }
@@ -36,7 +38,10 @@ impl<'a> Progress<'a> {
     fn new(position: (Value<'a>, Option<&'a [u8]>)) -> Self {
         match position {
             (Value::Array(array), Some(path)) if selects_element(array, path) => match split_path(path) {
-                (index, None) => Self::Complete(array.get(index)),
+                (index, None) => match array.get(index) {
+                    Value::Array(Document::EMPTY) => Self::EmptyElement,
+                    element => Self::Complete(element),
+                },
                 _ => Self::new(follow_path(array, path)),
             },
             (Value::Array(array), path) => Self::AtArray(array, path),
@@ -46,7 +51,11 @@ impl<'a> Progress<'a> {
 
     #[inline]
     fn get_value(&self) -> Value<'a> {
-        if let Self::Complete(value) = *self { value.replace_missing(Value::Null) } else { Value::Null }
+        match *self {
+            Self::Complete(value) => value.replace_missing(Value::Null),
+            Self::EmptyElement => Value::Array(Document::EMPTY),
+            Self::AtArray(..) => Value::Null,
+        }
     }
 }
 
@@ -55,7 +64,7 @@ fn selects_element(array: Document<'_>, path: &[u8]) -> bool {
     parse_array_index(name).is_some() && !array.get(name).is_missing()
 }
 
-/// Receives the values of one key, all of which are `Progress::Complete`.
+/// Receives the values of one key, none of which is `Progress::AtArray`.
 type TupleVisitor<'v> = dyn FnMut(&[Progress<'_>]) -> Result<()> + 'v;
 
 impl<'a> KeyPattern<'a> {
@@ -136,7 +145,7 @@ impl<'a> KeyPattern<'a> {
     fn expand_arrays(&self, states: &[Progress<'_>], scope: &Scope<'_>, visit: &mut TupleVisitor<'_>) -> Result<()> {
         let mut arrays = states.iter().zip(&self.fields).filter_map(|(state, field)| match state {
             Progress::AtArray(array, _) => Some((*array, field.path)),
-            Progress::Complete(_) => None,
+            Progress::Complete(_) | Progress::EmptyElement => None,
         });
         let Some((array, path)) = arrays.next() else {
             let is_omitted =
@@ -150,7 +159,7 @@ impl<'a> KeyPattern<'a> {
         for element in array.iter_values().chain(array.is_empty().then_some(Value::Undefined)) {
             scope.environment.charge_work(states.len() * (10 + (element.get_payload_bytes() + path.len()) / 32))?;
             let element_states = states.iter().map(|&state| match (state, element) {
-                (Progress::Complete(_), _) => state,
+                (Progress::Complete(_) | Progress::EmptyElement, _) => state,
                 (Progress::AtArray(_, None), _) => Progress::Complete(element),
                 (Progress::AtArray(_, Some(path)), Value::Document(child)) => Progress::new(follow_path(child, path)),
                 (Progress::AtArray(..), _) => Progress::Complete(Value::Missing),
@@ -162,7 +171,12 @@ impl<'a> KeyPattern<'a> {
 
     pub fn build_sort_key(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<KeyBuffer> {
         let mut lowest_key = KeyBuffer::new();
-        let result = self.generate_keys(document, &[], scope, &mut |key| {
+        let result = self.visit_tuples(document, scope, &mut |tuple| {
+            let mut key = KeyBuffer::new();
+            for (state, field) in tuple.iter().zip(&self.fields) {
+                let value = if matches!(state, Progress::EmptyElement) { Value::Undefined } else { state.get_value() };
+                scope.append_key(&mut key, value, field.is_descending)?;
+            }
             if lowest_key.is_empty() || key < lowest_key {
                 lowest_key = key;
             }

@@ -222,7 +222,14 @@ impl<'a> Projection<'a> {
         scope: &Scope<'_>,
     ) -> Result<()> {
         scope.environment.prepare_copy(root.as_bytes().len())?;
-        let mut projector = Projector { mode: self.mode, root, scope, start_bytes: writer.get_size_bytes(), writer };
+        let mut projector = Projector {
+            mode: self.mode,
+            root,
+            scope,
+            start_bytes: writer.get_size_bytes(),
+            writer,
+            is_in_nested_array: false,
+        };
         let Some(path) = self.positional_path else { return projector.write_fields(&self.root, root) };
         let (value, remaining_path) = follow_path(root, path);
         let array_path = &path[..path.len() - remaining_path.map_or(0, |remaining_path| remaining_path.len() + 1)];
@@ -253,6 +260,8 @@ struct Projector<'a> {
     writer: &'a mut Writer,
     /// The writer's size before this document.
     start_bytes: usize,
+    /// An enclosing array is directly inside another. `$slice` has no effect there.
+    is_in_nested_array: bool,
 }
 
 impl Projector<'_> {
@@ -290,7 +299,7 @@ impl Projector<'_> {
                 self.scope.environment.prepare_copy(value.as_value().get_payload_bytes() + value.get_heap_bytes())?;
                 self.writer.append(name, value.as_value());
             }
-            (Action::Slice { skip, limit }, Value::Array(array)) => {
+            (Action::Slice { skip, limit }, Value::Array(array)) if !self.is_in_nested_array => {
                 self.scope.environment.charge_work(array.as_bytes().len())?;
                 self.writer.append_array(name, slice_array(array, *skip, *limit));
             }
@@ -305,10 +314,13 @@ impl Projector<'_> {
                 let keeps_scalars = self.mode != Mode::Include || node.has_computed_fields;
                 let start = self.writer.begin_array(name);
                 let elements = array.iter_values().filter(|element| keeps_scalars || element.as_container().is_some());
+                let was_in_nested_array = self.is_in_nested_array;
                 for (index, element) in elements.enumerate() {
+                    self.is_in_nested_array = was_in_nested_array || element.as_array().is_some();
                     self.scope.environment.charge_work(20)?;
                     self.write_field(IndexName::new(index).as_ref(), element, action)?;
                 }
+                self.is_in_nested_array = was_in_nested_array;
                 self.writer.end_container(start);
             }
             (Action::Nested(node), _) if node.has_computed_fields || current.as_document().is_some() => {

@@ -92,7 +92,9 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         let document = stored.map(|stored| Document::new(stored));
         let id = document.or(previous).unwrap_or_default().get("_id");
         let mut document_key = KeyBuffer::from_slice(&primary.prefix);
-        self.statement.create_scope(&primary.collation).append_key(&mut document_key, id, false)?;
+        let environment = self.statement.environment;
+        let mut append_id = || self.statement.create_scope(&primary.collation).append_key(&mut document_key, id, false);
+        if previous.is_some() { environment.encode_stored_keys(append_id) } else { append_id() }?;
         if let Some(document) = document {
             self.check_document(document, previous)?;
             if previous.is_none() {
@@ -100,7 +102,6 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             }
         }
         let (mut removed_keys, mut added_keys) = (SmallVec::<[Bytes; 4]>::new(), SmallVec::<[Bytes; 4]>::new());
-        let environment = self.statement.environment;
         let mut memory = environment.create_reservation();
         let document_bytes = document.or(previous).unwrap_or_default().as_bytes().len();
         memory.grow(stored.map_or(0, Bytes::len))?;
@@ -114,7 +115,8 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 continue;
             }
             let key_memory = &mut environment.create_reservation();
-            let previous_keys = self.generate_keys(index, previous, &document_key, key_memory)?;
+            let previous_keys =
+                environment.encode_stored_keys(|| self.generate_keys(index, previous, &document_key, key_memory))?;
             let Some(document) = document else {
                 // A deletion must need less memory than the insertion did, so it does not collect the keys.
                 previous_keys

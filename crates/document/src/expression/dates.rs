@@ -79,12 +79,24 @@ pub(super) fn get_offset_seconds(time_ms: i64, zone: &TimeZone) -> i64 {
     zone.to_offset(Timestamp::from_second(time_ms.div_euclid(1000)).unwrap_or(limit)).seconds().into()
 }
 
-/// A skipped local time resolves to the instant after the transition, and a repeated one to its second occurrence.
+/// A skipped local time resolves to the instant after the transition, and a repeated one usually to its second
+/// occurrence. MongoDB chooses the first in zones that had daylight saving time at the Unix epoch, and west of UTC
+/// unless daylight saving time ends.
 pub(super) fn convert_from_local(time: DateTime, zone: &TimeZone) -> i64 {
-    resolve_local_time(time, zone, None)
+    let local_time = zone.to_ambiguous_timestamp(time);
+    let AmbiguousOffset::Fold { before, after } = local_time.offset() else {
+        return resolve_local_time(time, zone, None);
+    };
+    let is_daylight_saving = |instant| zone.to_offset_info(instant).dst().is_dst();
+    let has_daylight_saving_at_epoch = is_daylight_saving(Timestamp::UNIX_EPOCH);
+    let is_first = match after.is_negative() {
+        true => has_daylight_saving_at_epoch || !local_time.earlier().is_ok_and(is_daylight_saving),
+        false => has_daylight_saving_at_epoch && !local_time.later().is_ok_and(is_daylight_saving),
+    };
+    resolve_local_time(time, zone, is_first.then(|| before.seconds().into()))
 }
 
-/// Like `convert_from_local`, but chooses the first occurrence if that has `preferred_offset_seconds`.
+/// Like `convert_from_local`, but chooses the first occurrence exactly if that has `preferred_offset_seconds`.
 pub(super) fn resolve_local_time(time: DateTime, zone: &TimeZone, preferred_offset_seconds: Option<i64>) -> i64 {
     let offset = match zone.to_ambiguous_timestamp(time).offset() {
         AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => offset,

@@ -94,7 +94,8 @@ impl<'a> Update<'a> {
             UpdateKind::Replacement(replacement) => build_replacement(*replacement, id, filter.is_none(), scope)?,
             UpdateKind::Pipeline(pipeline) => {
                 let replacement = pipeline.transform_document(Bytes::copy_from_slice(document.as_bytes()), scope)?;
-                build_replacement(Document::new(&replacement), id, true, scope)?
+                let result = build_replacement(Document::new(&replacement), id, true, scope)?;
+                UpdatedDocument { is_always_modified: replacement != document.as_bytes(), ..result }
             }
         };
         let new_id = Document::new(&result.bytes).get("_id");

@@ -14,10 +14,11 @@ const MAX_ARRAY_PADDING: usize = 1_500_000;
 
 pub(super) type Target<'a> = (&'a [u8], &'a Operation<'a>);
 
-/// Orders names bytewise, except that array indexes are ordered numerically. New fields are appended in this order.
+/// Orders names bytewise, except that those that start with 1 to 9 are ordered by length first, and so array indexes
+/// numerically. New fields are appended in this order.
 #[inline]
-fn get_name_order(name: &[u8]) -> (&[u8], Option<usize>) {
-    parse_array_index(name).map_or((name, None), |index| (b"0", Some(index)))
+fn get_name_order(name: &[u8]) -> (&[u8], usize, &[u8]) {
+    if matches!(name, [b'1'..=b'9', ..]) { (b"1", name.len(), name) } else { (name, 0, b"") }
 }
 
 fn compare_paths(left: &[u8], right: &[u8]) -> Ordering {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearthdb_document::{Collation, Document, Environment, Filter, Result, Scope, Value, Writer, to_text};
+use hearthdb_document::{
+    Collation, CommandError, Document, Environment, ErrorCode, Filter, Result, Scope, Value, Writer, to_text,
+};
 
 use super::{CollectionRecord, Index, IndexBuild};
 
@@ -139,14 +141,11 @@ impl<'a> Collection<'a> {
         scope: &Scope<'_>,
     ) -> Result<()> {
         for rule in self.validator.get_conjuncts() {
-            if !rule.matches_document(document, scope)? {
-                return match previous {
-                    Some(previous)
-                        if self.is_validation_moderate && !self.validator.matches_document(previous, scope)? =>
-                    {
-                        Ok(())
-                    }
-                    _ => self.report_violation(rule, document, scope),
+            let verdict = evaluate_rule(rule, document, scope)?;
+            if !matches!(verdict, Ok(true)) {
+                return match previous.filter(|_| self.is_validation_moderate) {
+                    Some(previous) if !matches!(evaluate_rule(&self.validator, previous, scope)?, Ok(true)) => Ok(()),
+                    _ => self.report_violation(rule, verdict.err(), document, scope),
                 };
             }
         }
@@ -154,16 +153,23 @@ impl<'a> Collection<'a> {
     }
 
     #[cold]
-    fn report_violation(&self, rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -> Result<()> {
+    fn report_violation(
+        &self,
+        rule: &Filter<'_>,
+        cause: Option<CommandError>,
+        document: Document<'_>,
+        scope: &Scope<'_>,
+    ) -> Result<()> {
         let mut details = Writer::default();
         let (path, requirement) = match rule {
+            _ if let Some(cause) = &cause => (String::new(), format!("the validator ({})", cause.message)),
             Filter::Schema(schema) if let Some(violation) = schema.find_violation(document.into(), scope)? => {
                 let specified_as = build_document! { violation.keyword => violation.specified_value };
                 details.append("operatorName", "$jsonSchema");
                 details.append("specifiedAs", specified_as.as_value());
                 (violation.path, specified_as.as_value().to_string())
             }
-            Filter::Not(rule) => return self.report_violation(rule, document, scope),
+            Filter::Not(rule) => return self.report_violation(rule, None, document, scope),
             Filter::Field(path, _) => (to_text(path).to_owned(), "the validator".to_owned()),
             _ => (String::new(), "the validator".to_owned()),
         };
@@ -178,5 +184,18 @@ impl<'a> Collection<'a> {
             "Document failed validation: {subject} violates {requirement} of collection {name:?}"
         );
         Err(error.with_fields(&build_document! { "errInfo" => information.as_value() }))
+    }
+}
+
+/// The inner error is that of an expression that cannot be evaluated on `document`, which then violates `rule`.
+fn evaluate_rule(rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -> Result<Result<bool>> {
+    match rule.matches_document(document, scope) {
+        Err(error)
+            if !rule.contains_expression()
+                || [ErrorCode::Interrupted, ErrorCode::ExceededMemoryLimit].contains(&error.code) =>
+        {
+            Err(error)
+        }
+        verdict => Ok(verdict),
     }
 }

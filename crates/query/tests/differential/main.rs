@@ -126,4 +126,5 @@ define_listed_tests! {
     compare_listed_stages => "stages",
     compare_listed_patterns => "patterns",
     compare_listed_values => "values",
+    compare_listed_edge_cases => "edge_cases",
 }

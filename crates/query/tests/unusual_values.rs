@@ -1,0 +1,61 @@
+//! Values that make a validator fail, or a collation slow.
+
+mod support;
+
+use support::{Database, parse_document};
+
+const COLLATION: &str = "collation: {locale: 'en', strength: 1}";
+
+#[test]
+fn report_failed_validator_expression_as_violation() {
+    let mut database = Database::default();
+    database.run_command("{create: 'users', validator: {$expr: {$gt: [{$add: ['$age', 1]}, 0]}}}");
+    database.check_error("{insert: 'users', documents: [{age: 'x'}]}", 121, "$add");
+}
+
+fn create_collated_index() -> Database {
+    let mut database = Database::default();
+    database
+        .run_command(&format!("{{createIndexes: 'users', indexes: [{{key: {{name: 1}}, name: 'n', {COLLATION}}}]}}"));
+    database
+}
+
+fn build_insert(name: &str) -> String {
+    format!("{{insert: 'users', documents: [{{_id: 1, name: '{name}'}}]}}")
+}
+
+#[test]
+fn refuse_to_collate_long_runs_of_combining_marks() {
+    let mut database = create_collated_index();
+    for name in ["\u{F71}".repeat(9000), "\u{F73}".repeat(9000), format!("a{}", "\u{301}".repeat(3000)).repeat(8)] {
+        database.check_error(&build_insert(&name), 2, "combining marks");
+        let find = format!("{{find: 'users', filter: {{other: {{$in: ['{name}', 'b']}}}}, {COLLATION}}}");
+        database.check_error(&find, 2, "combining marks");
+    }
+}
+
+#[test]
+fn announce_collation_of_short_text_with_many_marks_as_blocking() {
+    let mut database = create_collated_index();
+    database.keyspace.refuses_blocking_calls = true;
+    assert!(database.execute_command(&parse_document(&build_insert(&"\u{F71}".repeat(800)))).is_err());
+    database.run_command(&build_insert(&"\u{F40}\u{F71}".repeat(400)));
+}
+
+#[test]
+fn change_stored_documents_above_combining_mark_limit() {
+    let changes = [
+        "{delete: 'users', deletes: [{q: {_id: 1}, limit: 1}]}",
+        "{update: 'users', updates: [{q: {_id: 1}, u: {$set: {name: 'b'}}}]}",
+    ];
+    for change in changes {
+        let mut database = create_collated_index();
+        database.run_command(&build_insert("a"));
+        // At strength 1 the marks do not change the index entry, so these are the rows that an earlier release stored.
+        let encode = |name: String| bson::doc! {"_id": 1, "name": name}.to_vec().unwrap();
+        let row = database.keyspace.rows.values_mut().find(|row| **row == encode("a".into())).unwrap();
+        *row = encode(format!("a{}", "\u{301}".repeat(9000))).into();
+        database.run_command(change);
+        database.check_results(&format!("{{find: 'users', filter: {{name: 'a'}}, {COLLATION}}}"), "[]");
+    }
+}
