@@ -6,6 +6,7 @@
 
 use crate::activity::{KilledRequests, RequestTimer};
 use crate::lifecycle::{OwnershipCheck, build_absence_response};
+use crate::memory::HeldCommands;
 use crate::moves::{IncomingMove, OutgoingMove};
 use crate::record::{DatabaseRecord, Residence};
 use crate::resources::Charge;
@@ -39,6 +40,7 @@ pub(crate) struct Database {
     pub incoming: Option<IncomingMove>,
     pub scheduler: TaskScheduler,
     pub killed_requests: KilledRequests,
+    held_commands: HeldCommands,
     /// Set by a change of state that a waiting task may have waited for.
     pub should_resume: bool,
     pub scheduled_at: Option<Instant>,
@@ -69,6 +71,7 @@ impl Database {
             incoming: None,
             scheduler: TaskScheduler::new(shard.now),
             killed_requests: KilledRequests::default(),
+            held_commands: HeldCommands::default(),
             should_resume: false,
             scheduled_at: None,
             stalled_tasks: Vec::new(),
@@ -122,6 +125,12 @@ impl Database {
                 task.progress.cancellation = Some(Cancellation::Killed);
             } else if self.scheduler.is_full() && serving::get_schema_hint(&request.operation).is_some() {
                 return shard.send_response(*caller, Response::Data(DataResponse::Overloaded), Validity::Permanent);
+            } else if let Some(statement) = request.operation.get_statement() {
+                match self.held_commands.charge_command(&shard.resources.store_memory.commands, statement.command.len())
+                {
+                    Ok(charge) => task.progress._command_charge = charge,
+                    Err(_) => return self.reject_large_command(shard, *caller, &request.operation),
+                }
             }
         }
         shard.resources.thread_sharing.record_request(shard.database, shard.now);
@@ -130,6 +139,20 @@ impl Database {
             Some(time_limit) => self.run_task(shard, task, time_limit),
             None => self.scheduler.defer_task(task, shard.now),
         }
+    }
+
+    fn reject_large_command(&mut self, shard: &mut Shard<'_>, caller: Caller, operation: &DataOperation) {
+        let response = match *operation {
+            // `Overloaded` would tell the front that the transaction has not started.
+            DataOperation::Continue { id, handle, .. } => {
+                self.copy.iter_mut().for_each(|copy| copy.close_transaction(id, handle));
+                serving::build_no_such_transaction(
+                    "its database's waiting commands exceeded their share of memory_budget_bytes",
+                )
+            }
+            _ => DataResponse::Overloaded,
+        };
+        shard.send_response(caller, Response::Data(response), Validity::Permanent);
     }
 
     pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {

@@ -69,7 +69,8 @@ pub(crate) struct ExecutedStatement {
     pub reads_clock: bool,
     /// The length of the read set before the statement.
     pub first_read_index: usize,
-    pub undo_log: UndoLog,
+    /// `None` if it was too large to keep. A repair then starts at the transaction's first statement.
+    pub undo_log: Option<UndoLog>,
 }
 
 #[derive(Default)]

@@ -32,6 +32,7 @@ use smallvec::SmallVec;
 const FORMAT_VERSION: u8 = 2;
 const BUCKET_PREFIX: [u8; 2] = [0, 1];
 const REPLY_PREFIX: [u8; 2] = [0, 2];
+pub(crate) const REPLY_KEYS: std::ops::Range<&[u8]> = &REPLY_PREFIX..&[0, REPLY_PREFIX[1] + 1];
 const MAX_BUCKET_RECORD_COUNT: usize = 8;
 pub(crate) const MAX_INLINE_REPLY_BYTES: usize = 96;
 const SCAN_BATCH_BUCKET_COUNT: usize = 64;

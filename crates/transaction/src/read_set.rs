@@ -1,6 +1,7 @@
 //! The keys and key ranges that a transaction has read.
 
-use std::ops::Range;
+use crate::write_set::WriteSet;
+use std::ops::{Bound, Range};
 
 /// Above this count, neighbouring ranges are merged. That bounds memory and validation time, and can only add
 /// conflicts, never hide one.
@@ -37,6 +38,21 @@ impl ReadSet {
         self.is_merged
     }
 
+    /// Only for a result of `merge_ranges`. The number of lookups is bounded by both the ranges and the writes.
+    pub fn overlaps_writes(&self, writes: &WriteSet) -> bool {
+        let mut ranges = &self.ranges[..];
+        while let Some((start, _)) = ranges.first()
+            && let Some((key, _)) =
+                writes.iter_range((Bound::Included(&self.keys[start.clone()]), Bound::Unbounded)).next()
+        {
+            match ranges.partition_point(|(_, end)| self.keys[end.clone()] <= key[..]) {
+                0 => return true,
+                passed_count => ranges = &ranges[passed_count..],
+            }
+        }
+        false
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.keys.capacity() + self.ranges.capacity() * size_of::<(Range<usize>, Range<usize>)>()
     }
@@ -60,8 +76,9 @@ impl ReadSet {
         }
     }
 
+    /// Returns sorted, disjoint ranges that cover these.
     #[cold]
-    fn merge_ranges(&self) -> Self {
+    pub fn merge_ranges(&self) -> Self {
         let mut ranges: Vec<_> = self.iter().collect();
         ranges.sort_unstable();
         ranges.dedup_by(|next, previous| {

@@ -3,6 +3,7 @@
 //! Of all transactions that read and then write a key from one snapshot, only one can commit. So each contended range
 //! has a queue and one *priority slot*. Retries get their snapshots one at a time, oldest conflict first, and while one
 //! holds the slot, other commits to the range wait. First attempts never queue, so pure readers are not delayed.
+//! Commits also wait while a retry waits for earlier commits to the range. All that have waited run when a slot ends.
 //!
 //! A slot is not a lock: it expires, and every commit is still validated. Its timeout rises when a holder finishes
 //! late, as on a slow network, and decays when one commits in time. A late holder goes to the back of the queue.
@@ -74,6 +75,10 @@ struct Queue {
     /// By `Retry::priority`.
     waiting: BTreeMap<u64, SessionKey>,
     last_conflict_at: Instant,
+    /// The latest task that has tried to write to the range. No slot is given while it has the write priority.
+    last_writer: TaskId,
+    /// The holder of the write priority for which the current slot has been extended.
+    extended_for: Option<TaskId>,
 }
 
 impl Queue {
@@ -97,6 +102,12 @@ pub(crate) struct RetryQueues {
     pub superseded_tasks: Vec<TaskId>,
     last_serial: u64,
     has_slot_ended: bool,
+    /// A delayed commit may no longer overlap a range, or a waiting retry has left.
+    has_queue_changed: bool,
+    last_delayed_task: TaskId,
+    /// The tasks up to this one have waited for a slot to end, so they go ahead of the waiting retries.
+    last_admitted_task: TaskId,
+    write_priority_holder: Option<TaskId>,
 }
 
 impl RetryQueues {
@@ -128,13 +139,24 @@ impl RetryQueues {
                 let (id, slot) = (self.last_serial, pending_proposal.map_or(Slot::Free, Slot::Committing));
                 let (start, end) = (Vec::new(), Vec::new());
                 let (slot_timeout, waiting) = (MIN_SLOT_TIMEOUT, BTreeMap::new());
-                self.queues.push(Queue { id, start, end, slot, slot_timeout, waiting, last_conflict_at: now });
+                self.queues.push(Queue {
+                    id,
+                    start,
+                    end,
+                    slot,
+                    slot_timeout,
+                    waiting,
+                    last_conflict_at: now,
+                    last_writer: TaskId::default(),
+                    extended_for: None,
+                });
                 self.queues.len() - 1
             }
         };
         let previous = self.remove_retry(session);
         // The range follows the latest conflict, because "the newest entry" of an index is a moving range.
         let queue = &mut self.queues[queue_index];
+        self.has_queue_changed |= (&queue.start, &queue.end) != (&start, &end);
         (queue.start, queue.end, queue.last_conflict_at) = (start, end, now);
         let priority = match &previous {
             Some(Retry { slot_period: Some((start, expires_at)), .. }) if *expires_at <= now => {
@@ -173,17 +195,33 @@ impl RetryQueues {
         true
     }
 
-    /// Returns whether another session holds the slot of a range that `writes` would change.
-    pub fn should_delay_commit(&self, session: SessionKey, writes: &WriteSet, now: Instant) -> bool {
+    /// Returns whether another session holds, or waits for, the slot of a range that `writes` would change.
+    pub fn should_delay_commit(
+        &mut self,
+        task: TaskId,
+        session: Option<SessionKey>,
+        writes: &WriteSet,
+        now: Instant,
+    ) -> bool {
         let list_held_slots = || {
             self.queues.iter().filter_map(|queue| match queue.slot {
                 Slot::Held { session, priority, expires_at } if now < expires_at => Some((queue, session, priority)),
                 _ => None,
             })
         };
-        let own_priority = list_held_slots().find(|(_, holder, _)| *holder == session).map_or(u64::MAX, |slot| slot.2);
-        list_held_slots()
-            .any(|(queue, _, priority)| priority < own_priority && writes.overlaps_range(&queue.start, &queue.end))
+        let own_priority =
+            list_held_slots().find(|(_, holder, _)| Some(*holder) == session).map_or(u64::MAX, |slot| slot.2);
+        let follows_waiting_retries = own_priority == u64::MAX && task > self.last_admitted_task;
+        let mut is_delayed = false;
+        for queue in self.queues.iter_mut().filter(|queue| writes.overlaps_range(&queue.start, &queue.end)) {
+            is_delayed |= matches!(queue.slot, Slot::Held { priority, expires_at, .. } if now < expires_at && priority < own_priority)
+                || (follows_waiting_retries && !queue.waiting.is_empty());
+            queue.last_writer = task;
+        }
+        if is_delayed {
+            self.last_delayed_task = self.last_delayed_task.max(task);
+        }
+        is_delayed
     }
 
     pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
@@ -196,13 +234,22 @@ impl RetryQueues {
     }
 
     /// Returns whether a slot has been released or has expired, so that the commits that it delayed can run.
-    pub fn take_slot_end_signal(&mut self, now: Instant) -> bool {
+    /// It must precede `take_ready_task`.
+    pub fn take_slot_end_signal(&mut self, write_priority_holder: Option<TaskId>, now: Instant) -> bool {
+        self.write_priority_holder = write_priority_holder;
         for queue in &mut self.queues {
-            if matches!(queue.slot, Slot::Held { expires_at, .. } if expires_at <= now) {
+            let Slot::Held { expires_at, .. } = &mut queue.slot else { continue };
+            // The retry cannot commit while another task has the write priority. Only one such task extends a slot.
+            if write_priority_holder.is_some_and(|holder| *queue.extended_for.get_or_insert(holder) == holder) {
+                *expires_at = (*expires_at).max(now + queue.slot_timeout);
+            } else if *expires_at <= now {
                 (queue.slot, self.has_slot_ended) = (Slot::Free, true);
             }
         }
-        std::mem::take(&mut self.has_slot_ended)
+        if self.has_slot_ended {
+            self.last_admitted_task = self.last_delayed_task;
+        }
+        std::mem::take(&mut self.has_slot_ended) | std::mem::take(&mut self.has_queue_changed)
     }
 
     /// Called when the session's transaction has ended and will not be retried.
@@ -233,13 +280,16 @@ impl RetryQueues {
         let session = self.queues.iter().filter_map(Queue::get_next_session).find(|session| {
             let queue_ids = &self.retries[session].queue_ids;
             let mut queues = self.queues.iter().filter(|queue| queue_ids.contains(&queue.id));
-            queues.all(|queue| queue.get_next_session() == Some(*session))
+            queues.all(|queue| {
+                queue.get_next_session() == Some(*session) && Some(queue.last_writer) != self.write_priority_holder
+            })
         })?;
         let retry = self.retries.get_mut(&session).expect("a queued session has a retry");
         let is_needed = |queue: &Queue| retry.queue_ids.contains(&queue.id);
         let timeout = self.queues.iter().filter(|queue| is_needed(queue)).map(|queue| queue.slot_timeout).max()?;
         for queue in self.queues.iter_mut().filter(|queue| is_needed(queue)) {
             queue.waiting.remove(&retry.priority);
+            queue.extended_for = None;
             queue.slot = Slot::Held { session, priority: retry.priority, expires_at: now + timeout };
         }
         (retry.expires_at, retry.slot_period) = (now + RETRY_TIMEOUT, Some((now, now + timeout)));
@@ -276,6 +326,7 @@ impl RetryQueues {
                 queue.waiting.remove(&retry.priority);
             }
             self.released_tasks.push(task);
+            self.has_queue_changed = true;
         }
         Some(retry)
     }

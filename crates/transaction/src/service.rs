@@ -1,6 +1,6 @@
 //! Dispatches a data shard's events to its active databases, and evicts the idle ones.
 
-use crate::activity::{DiskUsageScan, list_operations, select_largest};
+use crate::activity::{DiskUsageScan, KillRequest, list_operations, select_largest};
 use crate::database::Database;
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
@@ -25,6 +25,8 @@ const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// A leader transfer does not wait for transactions that have been open for longer than this.
 const MAX_DRAINED_TRANSACTION_AGE: Duration = Duration::from_secs(1);
 const MAX_CONTENTION_REPORT_LENGTH: usize = 100;
+/// After a pass for `killOp`, the next one waits 1 ms for each this many operations and databases that it has examined.
+const KILL_PASS_ITEMS_PER_MS: usize = 1000;
 
 /// The leader of one data shard, for one term.
 pub struct DataService {
@@ -35,6 +37,8 @@ pub struct DataService {
     timers: BinaryHeap<Reverse<(Instant, DatabaseId)>>,
     intake: TransferIntake,
     disk_usage_scan: DiskUsageScan,
+    kill_requests: Vec<KillRequest>,
+    next_kill_pass_at: Instant,
     schema_reporter: SchemaReporter,
     sweep: Sweep,
     next_maintenance_at: Instant,
@@ -50,6 +54,8 @@ impl DataService {
             timers: BinaryHeap::new(),
             intake: TransferIntake::default(),
             disk_usage_scan: DiskUsageScan::default(),
+            kill_requests: Vec::new(),
+            next_kill_pass_at: Instant::default(),
             schema_reporter: SchemaReporter::default(),
             sweep: Sweep::default(),
             next_maintenance_at: Instant::default(),
@@ -159,14 +165,8 @@ impl DataService {
                 ActivityResponse::Operations(list_operations(databases, user, includes_idle, max_count, term, now))
             }
             ActivityRequest::KillOperation { id, user } => {
-                let mut is_killed = false;
-                let owner = self.databases.iter().find(|(_, database)| database.has_operation(id, user, term));
-                if let Some((&owner, _)) = owner {
-                    self.dispatch_event(context, owner, |database, _| {
-                        is_killed = database.kill_operation(id, term, now)
-                    });
-                }
-                ActivityResponse::Killed(is_killed)
+                self.kill_requests.push(KillRequest { caller, id, user, killed_in: None });
+                return self.run_kill_pass(context);
             }
             ActivityRequest::ListUsage { resource: Resource::Cpu, max_count } => {
                 for (id, database) in &mut self.databases {
@@ -182,6 +182,30 @@ impl DataService {
             }
         };
         context.send_response(caller, Response::Activity(response));
+    }
+
+    /// Serves all waiting `killOp` requests in one pass over the shard's operations, if the next pass is due.
+    fn run_kill_pass(&mut self, context: &mut dyn LeaderContext) {
+        if self.kill_requests.is_empty() {
+            return;
+        }
+        let (now, term) = (context.get_time(), context.get_term());
+        if now < self.next_kill_pass_at {
+            return context.set_timer(self.next_kill_pass_at);
+        }
+        let mut requests = std::mem::take(&mut self.kill_requests);
+        requests.sort_by_key(|request| request.id);
+        let item_count: usize = self
+            .databases
+            .iter_mut()
+            .map(|(id, database)| 1 + database.kill_operations(&mut requests, *id, term, now))
+            .sum();
+        self.next_kill_pass_at =
+            context.get_time() + Duration::from_millis((item_count / KILL_PASS_ITEMS_PER_MS) as u64);
+        for KillRequest { caller, killed_in, .. } in requests {
+            killed_in.into_iter().for_each(|id| self.dispatch_event(context, id, |_, _| ()));
+            context.send_response(caller, Response::Activity(ActivityResponse::Killed(killed_in.is_some())));
+        }
     }
 
     fn list_contention(&self) -> Vec<DatabaseContention> {
@@ -272,6 +296,7 @@ impl ShardService for DataService {
             context.set_timer(self.next_maintenance_at.min(*deadline));
         }
         self.schema_reporter.handle_timer(context);
+        self.run_kill_pass(context);
     }
 
     fn set_draining(&mut self, context: &mut dyn LeaderContext, is_draining: bool) {
@@ -288,13 +313,14 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, intake, disk_usage_scan, .. } = *self;
+        let Self { resources, state, databases, intake, disk_usage_scan, kill_requests, .. } = *self;
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
             AppliedAction::Respond(caller, ..) => Some(caller),
             AppliedAction::Notify(_) => None,
         }));
         callers.extend(disk_usage_scan.callers.into_keys());
+        callers.extend(kill_requests.iter().map(|request| request.caller));
         callers.extend(intake.into_callers());
         resources.0.report_memory();
         resources.0.publish_gauges();

@@ -5,6 +5,7 @@
 
 use crate::activity::RequestTimer;
 use crate::execution::Execution;
+use crate::memory::CommandCharge;
 use crate::outcome::LogPosition;
 use crate::versions::{Pin, ValidationPosition};
 use bytes::Bytes;
@@ -89,6 +90,8 @@ pub(crate) struct Progress {
     pub id: TaskId,
     pub timer: RequestTimer,
     pub cancellation: Option<Cancellation>,
+    /// Counts a large command until the task ends.
+    pub _command_charge: Option<CommandCharge>,
     /// A statement that a job has finished.
     pub finished: Option<(Box<Execution>, Reservation)>,
     /// Whether the task has ever handed a statement to a job.

@@ -8,68 +8,36 @@
 //!   `pending`.
 //! - `history` has one entry per key, so its size does not depend on how often a key is written.
 //! - Commits are indexed only on demand: a database with one transaction at a time never touches `history`.
-//! - No method takes time in proportion to `history` or to a large commit, which is never indexed or copied.
+//! - No method takes time in proportion to `history` or to a large commit, which is indexed in steps and never copied.
 //! - No commit is added while `is_backlogged`, so `pending_writes` is small, and a pending large commit is the last.
 
+mod pins;
+
+pub(crate) use pins::Pin;
+
 use crate::read_set::ReadSet;
-use crate::resources::Charge;
+use crate::resources::{Account, Charge};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use crate::write_set::{MAX_INLINE_DROP_COUNT, WriteSet, compute_write_bytes, to_bounds};
 use bytes::Bytes;
 use hearthdb_protocol::service::ProposalId;
-use smallvec::SmallVec;
-use std::cell::RefCell;
+use pins::Pins;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::rc::Rc;
 use std::sync::Arc;
 
 const MIN_PRUNE_THRESHOLD: usize = 64;
 /// The entries of `history` that one call of `prune_history` visits.
 const PRUNE_STEP_COUNT: usize = 2048;
+/// The rows of a large commit that one call of `prune_history` adds to `history`.
+const LARGE_INDEX_STEP_COUNT: usize = 1024;
 /// Further commits wait while writes with this much memory, or about 14,000 small rows, are being replicated.
 const MAX_PENDING_BYTES: usize = 2 << 20;
 /// An estimate of the memory that a history entry and the replaced version occupy besides key and value.
 const VERSION_OVERHEAD_BYTES: usize = 96;
 const RANGE_LOOKUP_NS: u64 = 100;
 const HISTORY_ENTRY_NS: u64 = 10;
-
-/// The pinned sequence numbers in ascending order, each with its number of pins.
-type PinCounts = Rc<RefCell<SmallVec<[(u64, usize); 2]>>>;
-
-/// Keeps the history that validates reads of the state after the commit with this sequence number.
-pub(crate) struct Pin {
-    sequence: u64,
-    pin_counts: PinCounts,
-}
-
-impl Pin {
-    fn new(sequence: u64, pin_counts: &PinCounts) -> Self {
-        let mut counts = pin_counts.borrow_mut();
-        match counts.binary_search_by_key(&sequence, |(sequence, _)| *sequence) {
-            Ok(index) => counts[index].1 += 1,
-            Err(index) => counts.insert(index, (sequence, 1)),
-        }
-        Self { sequence, pin_counts: pin_counts.clone() }
-    }
-}
-
-impl Clone for Pin {
-    fn clone(&self) -> Self {
-        Self::new(self.sequence, &self.pin_counts)
-    }
-}
-
-impl Drop for Pin {
-    fn drop(&mut self) {
-        let mut counts = self.pin_counts.borrow_mut();
-        let index = counts.partition_point(|(sequence, _)| *sequence < self.sequence);
-        counts[index].1 -= 1;
-        if counts[index].1 == 0 {
-            counts.remove(index);
-        }
-    }
-}
 
 /// A write to `key`, inside the range `start..end` that a transaction read earlier.
 pub(crate) struct Conflict {
@@ -87,18 +55,34 @@ pub(crate) struct ValidationPosition {
     read_index: usize,
     /// The last visited key of `history` in the range at `read_index`.
     key: Option<Bytes>,
+    /// The value of `Versions::indexed_large_sequence` for which `key` is valid.
+    indexed_large_sequence: u64,
 }
 
 struct PendingCommit {
     proposal: ProposalId,
     /// Empty for a large commit.
     writes: WriteSet,
+    /// Until the commit is applied, new snapshots can see them.
+    replaced_versions: Vec<ReplacedVersion>,
 }
 
+/// The sequence numbers of the states that have a version, and its size in bytes.
+type ReplacedVersion = (Range<u64>, usize);
+
+#[derive(Clone, Copy, Default)]
 struct LastWrite {
     sequence: u64,
-    /// Estimates the replaced version from the size of the new one.
     version_bytes: usize,
+    /// The size of the version that the oldest pin sees. `Pins` accounts for those between the two.
+    oldest_version_bytes: usize,
+}
+
+impl LastWrite {
+    /// A snapshot also keeps the newest version in memory after a checkpoint has written it.
+    fn get_charged_bytes(&self) -> usize {
+        self.version_bytes.max(self.oldest_version_bytes)
+    }
 }
 
 pub(crate) struct Versions {
@@ -111,7 +95,11 @@ pub(crate) struct Versions {
     history: BTreeMap<Bytes, LastWrite>,
     /// With their sequence numbers, in ascending order. Each counts toward `memory` once it is applied.
     large_commits: VecDeque<(u64, Arc<WriteSet>)>,
-    pin_counts: PinCounts,
+    /// The last key of the first of `large_commits` that is also in `history`.
+    large_index_position: Option<Bytes>,
+    /// That of the latest large commit that has moved to `history`.
+    indexed_large_sequence: u64,
+    pins: Pins,
     prune_threshold: usize,
     /// The oldest pinned sequence number at the start of the latest pass over `history`.
     pruned_sequence: u64,
@@ -121,11 +109,11 @@ pub(crate) struct Versions {
 }
 
 fn compute_large_version_bytes(writes: &WriteSet) -> usize {
-    writes.get_size_bytes() + writes.get_row_count() * VERSION_OVERHEAD_BYTES
+    writes.get_size_bytes().max(writes.get_replaced_total_bytes()) + writes.get_row_count() * VERSION_OVERHEAD_BYTES
 }
 
 impl Versions {
-    pub fn new(memory: Charge) -> Self {
+    pub fn new(account: &Rc<Account>) -> Self {
         Self {
             applied_sequence: 0,
             pending: VecDeque::new(),
@@ -134,11 +122,13 @@ impl Versions {
             pending_writes: Arc::default(),
             history: BTreeMap::new(),
             large_commits: VecDeque::new(),
-            pin_counts: PinCounts::default(),
+            large_index_position: None,
+            indexed_large_sequence: 0,
+            pins: Pins::new(account.add_charge(0)),
             prune_threshold: MIN_PRUNE_THRESHOLD,
             pruned_sequence: 0,
             prune_position: None,
-            memory,
+            memory: account.add_charge(0),
         }
     }
 
@@ -152,15 +142,15 @@ impl Versions {
     }
 
     pub fn get_version_bytes(&self) -> usize {
-        self.memory.get_amount()
+        self.memory.get_amount() + self.pins.get_version_bytes()
     }
 
     pub fn pin_applied_state(&self) -> Pin {
-        Pin::new(self.applied_sequence, &self.pin_counts)
+        self.pins.create_pin(self.applied_sequence)
     }
 
     pub fn pin_newest_state(&self) -> Pin {
-        Pin::new(self.get_last_sequence(), &self.pin_counts)
+        self.pins.create_pin(self.get_last_sequence())
     }
 
     /// Returns the writes that turn the applied state into the newest state, except for a large commit.
@@ -193,7 +183,10 @@ impl Versions {
         self.index_pending_commits();
         let last_sequence = self.get_last_sequence();
         if position.last_sequence != last_sequence {
-            *position = ValidationPosition { last_sequence, read_index: first_read_index, key: None };
+            *position = ValidationPosition { last_sequence, read_index: first_read_index, ..Default::default() };
+        }
+        if position.indexed_large_sequence != self.indexed_large_sequence {
+            (position.key, position.indexed_large_sequence) = (None, self.indexed_large_sequence);
         }
         let first_large_index = self.large_commits.partition_point(|(sequence, _)| *sequence <= pin.sequence);
         for (read_index, (start, end)) in reads.iter().enumerate().skip(position.read_index) {
@@ -232,7 +225,7 @@ impl Versions {
     pub fn add_commit(&mut self, proposal: ProposalId, writes: WriteSet) {
         assert!(self.get_pending_large_writes().is_none(), "a commit follows a large commit that is not applied");
         self.pending_bytes += writes.get_memory_bytes();
-        self.pending.push_back(PendingCommit { proposal, writes });
+        self.pending.push_back(PendingCommit { proposal, writes, replaced_versions: Vec::new() });
     }
 
     pub fn add_large_commit(&mut self, proposal: ProposalId, writes: Arc<WriteSet>) {
@@ -241,8 +234,8 @@ impl Versions {
     }
 
     pub fn handle_applied(&mut self, applied_proposal: ProposalId) {
-        let has_pins = !self.pin_counts.borrow().is_empty();
-        while let Some(commit) = self.pending.pop_front_if(|commit| commit.proposal <= applied_proposal) {
+        let has_pins = self.pins.get_oldest_sequence().is_some();
+        while let Some(mut commit) = self.pending.pop_front_if(|commit| commit.proposal <= applied_proposal) {
             self.applied_sequence += 1;
             self.pending_bytes -= commit.writes.get_memory_bytes();
             if let Some((_, writes)) = self.large_commits.back().filter(|(last, _)| *last == self.applied_sequence) {
@@ -256,8 +249,10 @@ impl Versions {
                     }
                 }
             } else if has_pins {
-                record_writes(&mut self.history, &mut self.memory, &commit.writes, self.applied_sequence);
+                commit.replaced_versions =
+                    self.record_writes(&commit.writes, commit.writes.iter(), self.applied_sequence);
             }
+            self.charge_versions(commit.replaced_versions);
         }
         if (!has_pins && self.pending.is_empty()) || self.history.len() > self.prune_threshold {
             self.prune_history();
@@ -268,7 +263,7 @@ impl Versions {
 
     /// Returns whether `prune_history` has left a pass unfinished.
     pub fn is_pruning(&self) -> bool {
-        self.prune_position.is_some()
+        self.prune_position.is_some() || self.has_redundant_large_commits()
     }
 
     /// Forgets writes that no live pin precedes, in one step of a pass over `history`.
@@ -289,10 +284,10 @@ impl Versions {
             self.prune_position = end.map(|(key, _)| key.clone());
             let step = (start, self.prune_position.clone().map_or(Bound::Unbounded, Bound::Excluded));
             let removed = self.history.extract_if(step, |_, write| write.sequence <= oldest_sequence);
-            let removed_bytes: usize = removed.map(|(_, write)| write.version_bytes).sum();
+            let removed_bytes: usize = removed.map(|(_, write)| write.get_charged_bytes()).sum();
             self.memory.set_amount(self.memory.get_amount() - removed_bytes);
         }
-        if !self.is_pruning() {
+        if self.prune_position.is_none() {
             self.prune_threshold = MIN_PRUNE_THRESHOLD + 2 * self.history.len();
         }
     }
@@ -301,7 +296,60 @@ impl Versions {
         let oldest_sequence = self.get_oldest_sequence();
         while let Some((_, writes)) = self.large_commits.pop_front_if(|(sequence, _)| *sequence <= oldest_sequence) {
             self.memory.set_amount(self.memory.get_amount() - compute_large_version_bytes(&writes));
+            self.large_index_position = None;
         }
+        if self.has_redundant_large_commits() {
+            self.index_large_commit();
+        }
+    }
+
+    /// Returns whether an applied large commit may repeat keys of `history` or of another large commit.
+    fn has_redundant_large_commits(&self) -> bool {
+        let index = if self.history.is_empty() { 1 } else { 0 };
+        self.large_commits.get(index).is_some_and(|(sequence, _)| *sequence <= self.applied_sequence)
+    }
+
+    /// Runs one step of moving the first large commit to `history`.
+    fn index_large_commit(&mut self) {
+        let ((sequence, writes), start) = (self.large_commits[0].clone(), self.large_index_position.take());
+        let rows = writes.iter_range((start.as_deref().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        self.large_index_position = rows.clone().nth(LARGE_INDEX_STEP_COUNT - 1).map(|(key, _)| key.clone());
+        let replaced_versions = self.record_writes(&writes, rows.take(LARGE_INDEX_STEP_COUNT), sequence);
+        self.charge_versions(replaced_versions);
+        if self.large_index_position.is_none() {
+            self.large_commits.pop_front();
+            self.indexed_large_sequence = sequence;
+            self.memory.set_amount(self.memory.get_amount() - compute_large_version_bytes(&writes));
+        }
+    }
+
+    /// Adds `rows` of `writes` to `history`. Returns the versions that are now neither a key's oldest nor its newest.
+    fn record_writes<'a>(
+        &mut self,
+        writes: &WriteSet,
+        rows: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>,
+        sequence: u64,
+    ) -> Vec<ReplacedVersion> {
+        let (oldest_sequence, mut replaced_versions) = (self.get_oldest_sequence(), Vec::new());
+        for (key, value) in rows {
+            let version_bytes = compute_write_bytes(key, value.as_ref()) + VERSION_OVERHEAD_BYTES;
+            let write = LastWrite { sequence, version_bytes, oldest_version_bytes: writes.get_replaced_bytes(key) };
+            let entry = self.history.entry(key.clone()).or_default();
+            let previous_bytes = entry.get_charged_bytes();
+            // A large commit can be indexed after later commits.
+            let (older, mut newer) = if entry.sequence < sequence { (*entry, write) } else { (write, *entry) };
+            if older.sequence > oldest_sequence {
+                newer.oldest_version_bytes = older.oldest_version_bytes;
+                replaced_versions.push((older.sequence..newer.sequence, older.version_bytes));
+            }
+            *entry = newer;
+            self.memory.set_amount(self.memory.get_amount() + newer.get_charged_bytes() - previous_bytes);
+        }
+        replaced_versions
+    }
+
+    fn charge_versions(&self, versions: Vec<ReplacedVersion>) {
+        versions.into_iter().for_each(|(visible_in, size_bytes)| self.pins.charge_version(visible_in, size_bytes));
     }
 
     fn clear_history(&mut self) {
@@ -315,7 +363,7 @@ impl Versions {
 
     /// Returns the oldest state that a snapshot has, or that a new one would get.
     fn get_oldest_sequence(&self) -> u64 {
-        self.pin_counts.borrow().first().map_or(u64::MAX, |(sequence, _)| *sequence).min(self.applied_sequence)
+        self.pins.get_oldest_sequence().unwrap_or(u64::MAX).min(self.applied_sequence)
     }
 
     fn get_last_sequence(&self) -> u64 {
@@ -323,11 +371,14 @@ impl Versions {
     }
 
     fn index_pending_commits(&mut self) {
-        while let Some(commit) = self.pending.get(self.indexed_count) {
+        while let Some(commit) = self.pending.get_mut(self.indexed_count) {
+            let (writes, sequence) =
+                (std::mem::take(&mut commit.writes), self.applied_sequence + self.indexed_count as u64 + 1);
+            let replaced_versions = self.record_writes(&writes, writes.iter(), sequence);
+            Arc::make_mut(&mut self.pending_writes).insert_all(&writes);
+            let commit = &mut self.pending[self.indexed_count];
+            (commit.writes, commit.replaced_versions) = (writes, replaced_versions);
             self.indexed_count += 1;
-            let sequence = self.applied_sequence + self.indexed_count as u64;
-            record_writes(&mut self.history, &mut self.memory, &commit.writes, sequence);
-            Arc::make_mut(&mut self.pending_writes).insert_all(&commit.writes);
         }
     }
 }
@@ -335,13 +386,5 @@ impl Versions {
 impl Drop for Versions {
     fn drop(&mut self) {
         self.clear_history();
-    }
-}
-
-fn record_writes(history: &mut BTreeMap<Bytes, LastWrite>, memory: &mut Charge, writes: &WriteSet, sequence: u64) {
-    for (key, value) in writes.iter() {
-        let version_bytes = compute_write_bytes(key, value.as_ref()) + VERSION_OVERHEAD_BYTES;
-        let replaced = history.insert(key.clone(), LastWrite { sequence, version_bytes });
-        memory.set_amount(memory.get_amount() + version_bytes - replaced.map_or(0, |write| write.version_bytes));
     }
 }

@@ -59,6 +59,9 @@ pub(crate) struct WriteSet {
     size_bytes: usize,
     data_bytes: usize,
     encoded: Option<Box<EncodedWrites>>,
+    /// The sizes of the large committed values that the writes replace. A rollback leaves them, as an overestimate.
+    replaced_bytes: BTreeMap<Bytes, usize>,
+    replaced_total_bytes: usize,
     /// `None` unless the transaction has an open cursor.
     cursor_snapshots: Option<Box<CursorSnapshots>>,
     /// The commit makes every replica remove the database's deleted and overwritten rows from its files.
@@ -97,6 +100,22 @@ impl WriteSet {
             self.size_bytes -= size_bytes;
             self.data_bytes -= if is_data_key(key) && value.is_some() { size_bytes } else { 0 };
         }
+    }
+
+    /// Must precede a write to `key`, whose current value has `value_bytes`.
+    pub fn record_replaced_value(&mut self, key: &Bytes, value_bytes: usize) {
+        if !self.entries.contains_key(key) && self.replaced_bytes.insert(key.clone(), value_bytes).is_none() {
+            self.replaced_total_bytes += value_bytes;
+        }
+    }
+
+    /// Returns 0 unless the write to `key` replaces a large value.
+    pub fn get_replaced_bytes(&self, key: &[u8]) -> usize {
+        self.replaced_bytes.get(key).copied().unwrap_or(0)
+    }
+
+    pub fn get_replaced_total_bytes(&self) -> usize {
+        self.replaced_total_bytes
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&Option<Bytes>> {
@@ -170,7 +189,11 @@ impl WriteSet {
 impl Drop for WriteSet {
     fn drop(&mut self) {
         if self.entries.len() > MAX_INLINE_DROP_COUNT || self.encoded.is_some() {
-            drop_in_background((std::mem::take(&mut self.entries), self.encoded.take()));
+            drop_in_background((
+                std::mem::take(&mut self.entries),
+                std::mem::take(&mut self.replaced_bytes),
+                self.encoded.take(),
+            ));
         }
     }
 }

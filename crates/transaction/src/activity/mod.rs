@@ -6,6 +6,6 @@ mod trace;
 mod usage;
 
 pub(crate) use disk_usage::DiskUsageScan;
-pub(crate) use operations::{KilledRequests, list_operations};
+pub(crate) use operations::{KillRequest, KilledRequests, list_operations};
 pub(crate) use trace::RequestTimer;
 pub(crate) use usage::{CpuUsage, select_largest};

@@ -3,9 +3,9 @@
 use crate::database::Database;
 use crate::scheduler::TaskStatus;
 use crate::serving::{ServingCopy, Transaction};
-use crate::task::{Cancellation, TaskId};
+use crate::task::Cancellation;
 use bytes::Bytes;
-use hearthdb_base::Instant;
+use hearthdb_base::{DatabaseId, Instant};
 use hearthdb_document::{Document, ErrorCode, Value};
 use hearthdb_protocol::activity::{OperationReport, OperationState, TransactionReport};
 use hearthdb_protocol::catalog::UserId;
@@ -44,6 +44,15 @@ impl KilledRequests {
     pub fn remove_expired(&mut self, now: Instant) {
         self.0.retain(|_, responded_at| now - *responded_at < KILLED_REQUEST_RETENTION);
     }
+}
+
+pub(crate) struct KillRequest {
+    pub caller: Caller,
+    pub id: u64,
+    /// If set, only this user's operation is killed.
+    pub user: Option<UserId>,
+    /// The operation's database, once it is certain to end without effect.
+    pub killed_in: Option<DatabaseId>,
 }
 
 /// A client's request that the scheduler keeps, or an open transaction without one.
@@ -119,32 +128,40 @@ pub(crate) fn list_operations<'a>(
 }
 
 impl Database {
-    pub fn has_operation(&self, id: u64, user: Option<UserId>, term: u64) -> bool {
-        self.collect_operations(user, true, term).iter().any(|operation| operation.id == id)
-    }
-
-    /// Returns whether the operation will end without effect.
-    pub fn kill_operation(&mut self, id: u64, term: u64, now: Instant) -> bool {
-        let Some(operation) = self.collect_operations(None, true, term).into_iter().find(|other| other.id == id) else {
-            return false;
-        };
-        let task_id: TaskId = match (operation.status.map(|status| status.task), operation.transaction) {
-            // Until a write has looked for its outcome record, it may be the retry of one that has committed.
-            (Some(task), _)
-                if matches!(task.get_data_operation(), Some(DataOperation::Write { .. }))
-                    && !task.progress.has_executed =>
-            {
-                return false;
+    /// Kills the operations that `requests` name, and returns the number of operations that it has examined.
+    /// `requests` must be sorted by id.
+    pub fn kill_operations(
+        &mut self,
+        requests: &mut [KillRequest],
+        database: DatabaseId,
+        term: u64,
+        now: Instant,
+    ) -> usize {
+        let operations = self.collect_operations(None, true, term);
+        let (operation_count, mut tasks, mut transactions) = (operations.len(), Vec::new(), Vec::new());
+        for operation in operations {
+            let first_index = requests.partition_point(|request| request.id < operation.id);
+            let matching = requests[first_index..].iter_mut().take_while(|request| request.id == operation.id);
+            for request in matching.filter(|request| request.user.is_none_or(|user| user == operation.user)) {
+                match operation.status.as_ref().map(|status| status.task) {
+                    // Until a write has looked for its outcome record, it may be the retry of one that has committed.
+                    Some(task)
+                        if matches!(task.get_data_operation(), Some(DataOperation::Write { .. }))
+                            && !task.progress.has_executed =>
+                    {
+                        continue;
+                    }
+                    Some(task) => tasks.push(task.progress.id),
+                    None => transactions.extend(operation.transaction.map(|(id, open)| (id, open.handle))),
+                }
+                request.killed_in = Some(database);
             }
-            (Some(task), _) => task.progress.id,
-            (None, transaction) => {
-                let (id, handle) = transaction.map(|(id, open)| (id, open.handle)).expect("it is an idle transaction");
-                self.copy.as_mut().expect("the operation has a copy").close_transaction(id, handle);
-                return true;
-            }
-        };
-        self.scheduler.cancel_task(task_id, Cancellation::Killed, now);
-        true
+        }
+        tasks.into_iter().for_each(|task| self.scheduler.cancel_task(task, Cancellation::Killed, now));
+        for (id, handle) in transactions {
+            self.copy.as_mut().expect("the operation has a copy").close_transaction(id, handle);
+        }
+        operation_count
     }
 
     fn collect_operations(&self, user: Option<UserId>, includes_idle: bool, term: u64) -> Vec<Operation<'_>> {

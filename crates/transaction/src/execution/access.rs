@@ -16,11 +16,17 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::worker::catch_panic;
 use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
 use hearthdb_storage::{ReadError, ReadMode, ScanRange};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::hash::BuildHasher;
 
 /// The estimated cost of a scanned row without its bytes. A written byte costs 1 ns, and a read one a quarter of that.
 const ROW_NS: usize = 250;
 /// A statement that needs more memory runs in a job, where it counts toward the store's total.
 const MAX_INLINE_MEMORY_BYTES: usize = 2 << 20;
+
+/// A smaller value is accounted for, as an old version, by the size of the value that replaces it.
+const MIN_TRACKED_VALUE_BYTES: usize = 512;
+const MAX_TRACKED_VALUE_COUNT: usize = 16 << 10;
 
 /// What stopped a statement.
 enum Stop {
@@ -46,6 +52,8 @@ pub(crate) struct Access<'a> {
     reserved_bytes: usize,
     /// What reverts the writes since the savepoint, and `index_entry_bytes` at that point.
     savepoint: (UndoLog, usize),
+    /// The sizes of the large values that were read, by the hashes of their keys. A row is read before it is replaced.
+    read_value_bytes: FxHashMap<u64, usize>,
     /// That of the running program.
     cursor_id: i64,
     stop: Option<Stop>,
@@ -68,6 +76,7 @@ impl<'a> Access<'a> {
             initial_write_bytes,
             reserved_bytes: 0,
             savepoint: Default::default(),
+            read_value_bytes: FxHashMap::default(),
             cursor_id: 0,
             stop: None,
         }
@@ -235,8 +244,20 @@ impl<'a> Access<'a> {
             Some((last_key, _)) => reads.add_range(start, last_key, true),
             None => reads.add_range(start, end, false),
         }
+        rows.iter().for_each(|(key, value)| self.record_value_size(key, value));
         let row_ns: usize = rows.iter().map(|(_, value)| ROW_NS + value.len() / 4).sum();
         self.charge_work_ns(LOOKUP_NS + row_ns as u64)
+    }
+
+    #[inline]
+    fn record_value_size(&mut self, key: &[u8], value: &Bytes) {
+        if value.len() >= MIN_TRACKED_VALUE_BYTES {
+            // A write follows its read within one batch of a scan, so this loses the sizes of at most 1 in 16 rows.
+            if self.read_value_bytes.len() == MAX_TRACKED_VALUE_COUNT {
+                self.read_value_bytes.clear();
+            }
+            self.read_value_bytes.insert(FxBuildHasher.hash_one(key), value.len());
+        }
     }
 
     fn buffer_write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), Interrupt> {
@@ -244,6 +265,11 @@ impl<'a> Access<'a> {
         let ReadWriteSet { writes, undo_log, empty_ranges, .. } = self.read_write_set;
         if value.is_some() {
             empty_ranges.remove_key(&key);
+        }
+        if !self.read_value_bytes.is_empty()
+            && let Some(value_bytes) = self.read_value_bytes.remove(&FxBuildHasher.hash_one(&key[..]))
+        {
+            writes.record_replaced_value(&key, value_bytes);
         }
         self.savepoint.0.record_key(writes, &key);
         undo_log.insert_write(writes, key, value);
@@ -274,6 +300,7 @@ impl KeyValueAccess for Access<'_> {
         let result = self.view.get_after(&self.read_write_set.writes, key, self.get_read_mode());
         let value = result.map_err(|error| self.record_read_error(&error))?;
         self.read_write_set.reads.add_key(key);
+        value.iter().for_each(|value| self.record_value_size(key, value));
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
         Ok(value)
     }

@@ -1,10 +1,12 @@
 //! The totals that the worker threads of one store share. Those of memory are fractions of its memory budget.
 
+mod commands;
 mod replies;
 mod snapshots;
 mod statements;
 
 use crate::scheduler::PartPacer;
+pub(crate) use commands::{CommandCharge, HeldCommands};
 pub(crate) use replies::{FrontBacklog, UnsentReplies};
 pub(crate) use statements::{MemoryGrant, MemoryRequest, MemoryUsage};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,6 +17,7 @@ pub struct StoreMemory {
     pub(crate) statements: Arc<statements::StatementPools>,
     pub(crate) snapshots: Arc<snapshots::SnapshotTotal>,
     pub(crate) replies: Arc<replies::ReplyTotals>,
+    pub(crate) commands: Arc<commands::CommandTotal>,
     pub(crate) part_pacer: Arc<PartPacer>,
 }
 
@@ -24,6 +27,7 @@ impl StoreMemory {
             statements: Arc::new(statements::StatementPools::new(memory_budget_bytes)),
             snapshots: Arc::new(snapshots::SnapshotTotal::new(memory_budget_bytes)),
             replies: Arc::new(replies::ReplyTotals::new(memory_budget_bytes)),
+            commands: Arc::new(commands::CommandTotal::new(memory_budget_bytes)),
             part_pacer: Arc::default(),
         }
     }

@@ -49,6 +49,9 @@ struct Consumer {
     /// `None` if the database's writes wait for the statement. It is then never preempted, and does not wait for
     /// finished statements, which may be waiting for it.
     protected_until: Option<Instant>,
+    /// The size of its grant, and the pool's `last_serial` when it entered the pool.
+    granted_bytes: usize,
+    entry_serial: u64,
 }
 
 #[derive(Default)]
@@ -57,14 +60,24 @@ struct Pool {
     used_bytes: usize,
     /// The grants whose jobs have not finished.
     running: Vec<Consumer>,
-    /// The serial numbers of the `MemoryRequest`s, oldest first.
-    queue: VecDeque<u64>,
+    /// The serial numbers and sizes of the `MemoryRequest`s, oldest first.
+    queue: VecDeque<(u64, usize)>,
     last_serial: u64,
 }
 
 impl Pool {
     fn has_room(&self, size_bytes: usize) -> bool {
         self.used_bytes == 0 || self.used_bytes + size_bytes <= self.capacity_bytes
+    }
+
+    /// Returns whether the request `serial`, or with `None` a new statement, may enter the pool ahead of the queue. It
+    /// passes only requests that statements older than they are keep waiting anyway, so that no request starves.
+    fn can_pass_queue(&self, serial: Option<u64>) -> bool {
+        self.queue.iter().take_while(|(other, _)| Some(*other) != serial).all(|&(other, size_bytes)| {
+            let older = self.running.iter().filter(|consumer| consumer.entry_serial < other);
+            let older_bytes: usize = older.map(|consumer| consumer.granted_bytes).sum();
+            older_bytes > 0 && older_bytes + size_bytes > self.capacity_bytes
+        })
     }
 
     fn compute_database_bytes(&self, database: DatabaseId) -> usize {
@@ -124,7 +137,8 @@ impl MemoryGrant {
         front_backlog: Option<FrontBacklog>,
         has_write_priority: bool,
     ) -> Self {
-        let consumer = Consumer { database, usage, protected_until: (!has_write_priority).then(Instant::default) };
+        let protected_until = (!has_write_priority).then(Instant::default);
+        let consumer = Consumer { database, usage, protected_until, granted_bytes: 0, entry_serial: 0 };
         let protected_duration = INITIAL_PROTECTED_DURATION;
         Self { pools: pools.clone(), size_bytes: 0, consumer, protected_duration, front_backlog }
     }
@@ -194,8 +208,8 @@ impl MemoryGrant {
         if !pool.has_room(request.size_bytes)
             && pool.preempt_statement(self.consumer.database, request.needed_bytes, now)
         {
-            pool.queue.retain(|other| *other != serial);
-            pool.queue.push_front(serial);
+            pool.queue.retain(|other| other.0 != serial);
+            pool.queue.push_front((serial, request.size_bytes));
         }
         false
     }
@@ -223,10 +237,13 @@ impl MemoryGrant {
         let pool = &pools[class];
         let is_granted = match self.has_write_priority() {
             true => pool.has_room(size_bytes) || pool.running.is_empty(),
-            false => pool.has_room(size_bytes) && (is_in_pool || pool.queue.front().copied() == serial),
+            false => pool.has_room(size_bytes) && (is_in_pool || pool.can_pass_queue(serial)),
         };
         if is_granted {
-            self.size_bytes = size_bytes;
+            (self.size_bytes, self.consumer.granted_bytes) = (size_bytes, size_bytes);
+            if !is_in_pool {
+                self.consumer.entry_serial = pool.last_serial;
+            }
         }
         if self.size_bytes > 0 {
             let pool = &mut pools[find_class(self.size_bytes)];
@@ -264,14 +281,14 @@ impl MemoryRequest {
         *self.serial.get_or_insert_with(|| {
             let pool = &mut lock_mutex(&self.pools.0)[find_class(self.size_bytes)];
             pool.last_serial += 1;
-            pool.queue.push_back(pool.last_serial);
+            pool.queue.push_back((pool.last_serial, self.size_bytes));
             pool.last_serial
         })
     }
 
     fn leave_queue(&mut self) {
         if let Some(serial) = self.serial.take() {
-            lock_mutex(&self.pools.0)[find_class(self.size_bytes)].queue.retain(|other| *other != serial);
+            lock_mutex(&self.pools.0)[find_class(self.size_bytes)].queue.retain(|other| other.0 != serial);
         }
     }
 }
@@ -323,6 +340,20 @@ mod tests {
         long.release_memory();
         assert!(!larger.try_acquire(&mut larger_request, later) && smaller.try_acquire(&mut request, later));
         assert_eq!((long.check_preemption(), long.protected_duration), (None, 2 * INITIAL_PROTECTED_DURATION));
+    }
+
+    #[test]
+    fn pass_a_waiting_request_only_while_earlier_statements_block_it() {
+        let (pools, now) = (Arc::new(StatementPools::new(2048 * MIB)), Instant::default());
+        let [mut long, mut oversized, mut passing, mut late] = create_grants(&pools);
+        let mut request = oversized.create_request(200 * MIB);
+        long.start_run(now);
+        assert!(long.try_grow(40 * MIB) && !oversized.try_acquire(&mut request, now));
+        assert!(passing.try_grow(40 * MIB));
+        drop(long);
+        assert!(!late.try_grow(40 * MIB));
+        drop(passing);
+        assert!(oversized.try_acquire(&mut request, now));
     }
 
     #[test]

@@ -40,11 +40,14 @@ impl ServingCopy {
             Some(_) => return self.recover_outcome(shard, id, handle),
             None => self.wait_until_writable(shard, progress)?,
         }
-        if self.write_priority.get_holder().is_none()
-            && self.retry_queues.should_delay_commit(id.session, &open.read_write_set.writes, shard.now)
-        {
-            return Err(Blocked::Wait);
-        }
+        let open = &self.transactions[&id.session];
+        let (retry_queues, writes) = (&mut self.retry_queues, &open.read_write_set.writes);
+        self.write_priority.wait_for_contended_keys(
+            retry_queues,
+            (progress.id, Some(id.session)),
+            writes,
+            shard.now,
+        )?;
         // Without concurrent commits, the transaction's snapshot is still the newest state.
         let is_current = !open.is_repaired && !self.versions.has_commits_after(&open.pin);
         let view = if is_current { open.view.clone() } else { self.get_newest_view(shard) };
@@ -167,6 +170,7 @@ impl ServingCopy {
             }
         });
         self.size.record_commit(&writes);
+        self.stored_replies.record_commit(&writes);
         self.expiry.record_commit(&writes);
         self.retry_queues.record_commit(&writes, proposal);
         if let Some(encoded) = writes.take_encoded() {

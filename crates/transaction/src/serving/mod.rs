@@ -8,6 +8,7 @@ mod read;
 mod repair;
 mod schema;
 mod statement;
+mod stored_replies;
 mod transaction;
 mod ttl;
 mod write;
@@ -59,6 +60,7 @@ pub(crate) struct ServingCopy {
     write_priority: write_priority::WritePriority,
     pub unsent_replies: UnsentReplies,
     size: capacity::DatabaseSize,
+    stored_replies: stored_replies::StoredReplies,
     should_resume: bool,
     conflict_count: u64,
     repair_count: u64,
@@ -104,7 +106,7 @@ impl ServingCopy {
         let settings = DatabaseSettings { name, limits: shard.resources.limits.clone() };
         Self {
             identity,
-            versions: Versions::new(shard.resources.version_bytes.add_charge(0)),
+            versions: Versions::new(&shard.resources.version_bytes),
             executor: statement::Executor::new(settings),
             transactions: FxHashMap::default(),
             cursors: FxHashMap::default(),
@@ -119,6 +121,7 @@ impl ServingCopy {
             write_priority: Default::default(),
             unsent_replies: UnsentReplies::default(),
             size: Default::default(),
+            stored_replies: Default::default(),
             should_resume: false,
             conflict_count: 0,
             repair_count: 0,
@@ -250,7 +253,8 @@ impl ServingCopy {
 
     /// Returns whether something that a task may wait for has ended since the last call.
     pub fn take_resume_signal(&mut self, now: Instant) -> bool {
-        std::mem::take(&mut self.should_resume) | self.retry_queues.take_slot_end_signal(now)
+        std::mem::take(&mut self.should_resume)
+            | self.retry_queues.take_slot_end_signal(self.write_priority.get_holder(), now)
     }
 
     /// Returns a task of the copy's own that can start: a schema adoption, or maintenance.

@@ -50,14 +50,16 @@ impl ServingCopy {
             true => 0,
             false => statement_log.partition_point(|statement| statement.first_read_index <= conflict.read_index) - 1,
         };
+        let is_revertible = statement_log[first_statement_index..].iter().all(|statement| statement.undo_log.is_some());
+        let first_statement_index = if is_revertible { first_statement_index } else { 0 };
         let (statements, meter) = (&statement_log[first_statement_index..], shard.create_meter());
         let mut read_write_set = ReadWriteSet::default();
         let result = if open.read_write_set.writes.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES {
-            read_write_set.writes = open.read_write_set.writes.clone();
-            statements
-                .iter()
-                .rev()
-                .for_each(|statement| statement.undo_log.roll_back_writes(&mut read_write_set.writes));
+            if first_statement_index > 0 {
+                read_write_set.writes = open.read_write_set.writes.clone();
+                let undo_logs = statements.iter().rev().flat_map(|statement| &statement.undo_log);
+                undo_logs.for_each(|undo_log| undo_log.roll_back_writes(&mut read_write_set.writes));
+            }
             let (now_ms, cache) = (shard.context.get_unix_time_ms(), &mut shard.resources.query_cache.borrow_mut());
             Access::new(&self.executor.settings, view, &mut read_write_set, &meter)
                 .replay_statements(statements, now_ms, cache)

@@ -24,7 +24,7 @@ use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
 
-/// A transaction whose commands, replies and overwritten own writes exceed this is not kept for repair.
+/// A transaction whose commands and replies exceed this is not kept for repair. Its undo logs have the same limit.
 const MAX_STATEMENT_LOG_BYTES: usize = 256 << 10;
 
 pub(crate) struct Transaction {
@@ -44,6 +44,7 @@ pub(crate) struct Transaction {
     /// `None` once it has outgrown `MAX_STATEMENT_LOG_BYTES`, or the transaction has used a cursor.
     pub statement_log: Option<Vec<ExecutedStatement>>,
     statement_log_bytes: usize,
+    undo_log_bytes: usize,
     read_count: usize,
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
@@ -69,7 +70,9 @@ impl Transaction {
         self.last_reply = output.reply.into();
         self.statement_log_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
         let undo_log = std::mem::take(&mut self.read_write_set.undo_log);
-        self.statement_log_bytes += undo_log.get_memory_bytes();
+        let undo_log =
+            Some(undo_log).filter(|log| self.undo_log_bytes + log.get_memory_bytes() <= MAX_STATEMENT_LOG_BYTES);
+        self.undo_log_bytes += undo_log.as_ref().map_or(0, |log| log.get_memory_bytes());
         let uses_cursor = output.cursor.is_some() || matches!(program.kind, ProgramKind::GetMore(_));
         if uses_cursor {
             self.cursor_bytes -= self.cursors.remove(&program.cursor_id).map_or(0, |cursor| cursor.get_memory_bytes());
@@ -88,11 +91,13 @@ impl Transaction {
                 first_read_index,
                 undo_log,
             }),
-            None => self.statement_log_bytes = self.last_reply.len(),
+            None => (self.statement_log_bytes, self.undo_log_bytes) = (self.last_reply.len(), 0),
         }
         let footprint_bytes =
             self.read_write_set.reads.get_size_bytes() + self.read_write_set.writes.get_memory_bytes();
-        self.memory.set_amount(size_of::<Self>() + self.statement_log_bytes + self.cursor_bytes + footprint_bytes);
+        self.memory.set_amount(
+            size_of::<Self>() + self.statement_log_bytes + self.undo_log_bytes + self.cursor_bytes + footprint_bytes,
+        );
     }
 
     /// Responds to the latest statement. A later leader may have dropped or moved the database, so each needs a probe.
@@ -172,6 +177,7 @@ impl ServingCopy {
             statement_count: 0,
             statement_log: shard.resources.limits.enable_repair.then(Vec::new),
             statement_log_bytes: 0,
+            undo_log_bytes: 0,
             read_count: 0,
             last_reply: Bytes::new(),
             cursors: FxHashMap::default(),

@@ -13,6 +13,10 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_query::{Maintenance, StatementOutput, get_command_properties};
+use std::time::Duration;
+
+/// The second run of a faster write may delay all commits of its database.
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(100);
 
 fn build_response(reply: Bytes) -> DataResponse {
     DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
@@ -69,6 +73,7 @@ impl ServingCopy {
             ));
         }
         self.refresh_size(shard, &view, progress)?;
+        self.refresh_reply_size(shard, &view)?;
 
         let program = Program {
             is_retryable_write: has_driver_id,
@@ -89,7 +94,7 @@ impl ServingCopy {
         let Some(admission) = self.check_capacity(shard, &writes) else {
             return Err(self.request_exact_size(shard, progress));
         };
-        if let Err(error) = admission {
+        if let Err(error) = admission.and_then(|()| self.check_reply_capacity(shard, output.reply.len())) {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
                 shard.resources.rejected_writes.borrow_mut().add_write(id);
                 return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::CurrentTerm));
@@ -113,7 +118,8 @@ impl ServingCopy {
     /// caller must propose them or give up the write priority.
     ///
     /// While a job runs the program, other commits continue. If one of them conflicts, the program runs again, this
-    /// time ahead of other commits, so that it finishes however busy the database is.
+    /// time ahead of other commits, so that it finishes however busy the database is. A slow one first runs ahead of
+    /// only the commits that change what it has read.
     pub(super) fn run_on_newest_state(
         &mut self,
         shard: &mut Shard<'_>,
@@ -121,10 +127,20 @@ impl ServingCopy {
         program: &Program,
         progress: &mut Progress,
     ) -> Result<(StatementOutput, WriteSet), Blocked> {
+        let mut reserved_reads = None;
         if let Some((execution, reservation)) = &progress.finished {
             let ReadWriteSet { reads, writes, .. } = &execution.read_write_set;
+            self.write_priority.wait_for_contended_keys(
+                &mut self.retry_queues,
+                (progress.id, None),
+                writes,
+                shard.now,
+            )?;
             let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
             if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
+                if progress.retry_count == 0 && shard.now - progress.timer.received_at >= SLOW_WRITE_DURATION {
+                    reserved_reads = Some(reads.0.merge_ranges());
+                }
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
             } else if !(matches!(program.kind, ProgramKind::Command) && self.is_rejected_for_full_disk(shard, writes)) {
                 // Only commands are rejected. Schema and maintenance steps are proposed on a full disk too.
@@ -134,15 +150,22 @@ impl ServingCopy {
         if let Some(finished) = take_finished_statement(progress)? {
             return Ok((finished.output, finished.read_write_set.writes));
         }
+        if reserved_reads.is_some() {
+            self.release_write_priority(shard, progress.id);
+        }
         let reserve = || {
             let has_write_priority = progress.retry_count > 0 || self.write_priority.get_holder() == Some(progress.id);
-            if has_write_priority {
+            if let Some(reads) = reserved_reads {
+                self.write_priority.reserve_reads(progress.id, reads);
+            } else if has_write_priority {
                 self.write_priority.acquire(progress.id);
             }
             Reservation { pin: self.versions.pin_newest_state(), has_write_priority }
         };
         let mut read_write_set = ReadWriteSet::default();
         let output = self.executor.run_program(shard, &view, program, &mut read_write_set, reserve)?;
-        Ok((output, read_write_set.writes))
+        let writes = read_write_set.writes;
+        self.write_priority.wait_for_contended_keys(&mut self.retry_queues, (progress.id, None), &writes, shard.now)?;
+        Ok((output, writes))
     }
 }

@@ -11,11 +11,13 @@
 
 use super::ServingCopy;
 use crate::read_set::ReadSet;
+use crate::retry_queue::RetryQueues;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, TaskId};
 use crate::versions::{Conflict, Pin, ValidationPosition, Versions};
 use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
+use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::{ProposalId, WritePressure};
 use hearthdb_storage::KeyspaceId;
 use std::time::Duration;
@@ -34,15 +36,19 @@ struct Holder {
 }
 
 #[derive(Default)]
-pub(super) struct WritePriority(Option<Holder>);
+pub(super) struct WritePriority {
+    holder: Option<Holder>,
+    /// What the first runs of slow writes have read. Commits that would change it wait for their second runs.
+    reserved_reads: Vec<(TaskId, ReadSet)>,
+}
 
 impl WritePriority {
     pub fn get_holder(&self) -> Option<TaskId> {
-        self.0.as_ref().map(|holder| holder.task)
+        self.holder.as_ref().map(|holder| holder.task)
     }
 
     pub fn get_staged_part_count(&self) -> usize {
-        self.0.as_ref().map_or(0, |holder| holder.staged_part_count)
+        self.holder.as_ref().map_or(0, |holder| holder.staged_part_count)
     }
 
     /// The task must have passed `wait_until_writable` in this run.
@@ -50,9 +56,28 @@ impl WritePriority {
         self.get_or_create_holder(task);
     }
 
+    /// The reservation ends like the priority itself, so its task never waits for another while it has it.
+    pub fn reserve_reads(&mut self, task: TaskId, merged_reads: ReadSet) {
+        self.reserved_reads.push((task, merged_reads));
+    }
+
+    /// Blocks a commit that would make a retry or a slow write's second run fail. `session` is that of a transaction.
+    pub fn wait_for_contended_keys(
+        &self,
+        retry_queues: &mut RetryQueues,
+        (task, session): (TaskId, Option<SessionKey>),
+        writes: &WriteSet,
+        now: Instant,
+    ) -> Result<(), Blocked> {
+        let is_delayed = self.holder.is_none()
+            && (self.reserved_reads.iter().any(|(other, reads)| *other != task && reads.overlaps_writes(writes))
+                || retry_queues.should_delay_commit(task, session, writes, now));
+        if is_delayed { Err(Blocked::Wait) } else { Ok(()) }
+    }
+
     /// Ends the priority with the holder's commit. Returns the number of its staged parts, or `None` without a holder.
     pub fn finish_commit(&mut self) -> Option<usize> {
-        self.0.take().map(|holder| holder.staged_part_count)
+        self.holder.take().map(|holder| holder.staged_part_count)
     }
 
     /// Finds a conflict of `reads` within the task's time limit, or else yields and continues at `position`.
@@ -112,7 +137,7 @@ impl WritePriority {
     }
 
     fn get_or_create_holder(&mut self, task: TaskId) -> &mut Holder {
-        let holder = self.0.get_or_insert(Holder {
+        let holder = self.holder.get_or_insert(Holder {
             task,
             staged_part_count: 0,
             last_part_proposal: ProposalId(0),
@@ -140,9 +165,11 @@ impl ServingCopy {
         Ok(())
     }
 
-    /// Does nothing unless `task` has the priority.
+    /// Does nothing unless `task` has the priority or has reserved reads.
     pub fn release_write_priority(&mut self, shard: &mut Shard<'_>, task: TaskId) {
-        let Some(holder) = self.write_priority.0.take_if(|holder| holder.task == task) else { return };
+        self.should_resume |=
+            self.write_priority.reserved_reads.extract_if(.., |(other, _)| *other == task).count() > 0;
+        let Some(holder) = self.write_priority.holder.take_if(|holder| holder.task == task) else { return };
         self.should_resume = true;
         if holder.staged_part_count > 0 {
             shard.propose(|batch| batch.discard_staged(self.identity.keyspace));

@@ -1,0 +1,112 @@
+//! Later writers cannot starve a retry, and a slow write delays only the commits that would conflict with it.
+
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::{Document, doc};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::Caller;
+use std::time::Duration;
+
+fn send_write(shard: &mut TestShard, seed: u64, command: &Document) -> Caller {
+    shard.send_operation(Session::new(seed).build_write(command, Default::default()))
+}
+
+/// Returns a session whose read-modify-write of habit 0 has failed once.
+fn lose_conflict(shard: &mut TestShard) -> Session {
+    let mut session = Session::new(1);
+    session.begin_transaction(shard, &build_find(doc! {"_id": 0}));
+    session.run_statement(shard, &build_increment(0));
+    Session::new(2).run_write(shard, &build_increment(0));
+    assert_eq!(session.commit_transaction(shard), Some(112));
+    session
+}
+
+fn finish_retry(shard: &mut TestShard, mut session: Session, first_statement: Caller) -> Option<i32> {
+    session.accept_response(shard.get_response(first_statement).expect("the retry has its slot"));
+    session.run_statement(shard, &build_increment(0));
+    session.commit_transaction(shard)
+}
+
+#[test]
+fn delay_single_writes_during_a_retry() {
+    for write in [build_increment(0), build_increment_all()] {
+        let shard = &mut create_habits(Limits::default(), 5000);
+        let mut session = lose_conflict(shard);
+        let first_statement = shard.send_operation(session.build_begin(&build_find(doc! {"_id": 0})));
+        shard.run_until_idle();
+        send_write(shard, 3, &write);
+        assert_eq!(finish_retry(shard, session, first_statement), None);
+        assert_eq!(read_count(shard, 0), 3);
+    }
+}
+
+#[test]
+fn delay_later_commits_while_a_retry_waits_for_replication() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let (mut session, mut later) = (lose_conflict(shard), Session::new(4));
+    later.begin_transaction(shard, &build_increment(0));
+    send_write(shard, 3, &build_increment(0));
+    let first_statement = shard.send_operation(session.build_begin(&build_find(doc! {"_id": 0})));
+    shard.send_operation(later.build_commit());
+    shard.run_jobs();
+    assert_eq!(shard.context.unapplied.len(), 1);
+    shard.run_until_idle();
+    assert_eq!(finish_retry(shard, session, first_statement), None);
+    assert_eq!(read_count(shard, 0), 4);
+}
+
+#[test]
+fn grant_no_slot_during_a_repair_job_on_its_range() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let mut repaired = Session::new(3);
+    repaired.begin_transaction(shard, &build_find(doc! {"title": "swim"}));
+    repaired.run_statement(shard, &build_increment(0));
+    let mut session = lose_conflict(shard);
+    shard.send_operation(repaired.build_commit());
+    assert_eq!(shard.context.jobs.len(), 1);
+    let first_statement = shard.send_operation(session.build_begin(&build_find(doc! {"_id": 0})));
+    shard.run_next_iteration();
+    shard.run_until_idle();
+    assert_eq!(finish_retry(shard, session, first_statement), None);
+    assert_eq!(read_count(shard, 0), 3);
+}
+
+#[test]
+fn delay_only_overlapping_commits_during_second_run_of_slow_write() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let insert_note = doc! {"insert": "notes", "documents": [{}]};
+    Session::new(1).run_write(shard, &insert_note);
+    let slow_write = send_write(shard, 2, &build_increment_all());
+    send_write(shard, 3, &build_increment(0));
+    shard.run_next_iteration();
+    shard.apply_proposals();
+    shard.context.now = shard.context.now + Duration::from_millis(500);
+    shard.run_next_job();
+    assert_eq!(shard.context.jobs.len(), 1);
+
+    let callers = [send_write(shard, 4, &insert_note), send_write(shard, 5, &build_increment(0))];
+    shard.run_next_iteration();
+    shard.apply_proposals();
+    assert_eq!(callers.map(|caller| shard.get_response(caller).is_some()), [true, false]);
+    shard.run_next_job();
+    assert!(shard.context.jobs.is_empty());
+    shard.run_until_idle();
+    assert_eq!(get_error_code(&shard.get_response(slow_write).unwrap()), None);
+    assert_eq!(read_count(shard, 0), 3);
+}
+
+#[test]
+fn repair_repeated_updates_of_a_large_document() {
+    for (text_bytes, update_count) in [(270_000, 2), (100_000, 5)] {
+        let (shard, mut session, mut other) =
+            (&mut create_habits(Limits::default(), 2), Session::new(1), Session::new(2));
+        other.run_write(shard, &build_update(0, doc! {"$set": {"text": "x".repeat(text_bytes)}}));
+        session.begin_transaction(shard, &build_increment(1));
+        for _ in 0..update_count {
+            session.run_statement(shard, &build_increment(0));
+        }
+        other.run_write(shard, &build_increment(0));
+        assert_eq!(session.commit_transaction(shard), None);
+        assert_eq!([read_count(shard, 0), read_count(shard, 1)], [update_count + 1, 1]);
+    }
+}

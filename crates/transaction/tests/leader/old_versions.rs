@@ -1,0 +1,86 @@
+//! Every version that a snapshot retains counts toward `max_database_version_bytes`, and no other.
+
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::{Document, doc};
+use hearthdb_protocol::limits::Limits;
+use std::time::Duration;
+
+fn create_shard() -> TestShard {
+    create_habits(Limits { max_database_version_bytes: 4_000_000, ..Limits::default() }, 1)
+}
+
+fn build_upload(ids: std::ops::Range<i32>, text_bytes: usize) -> Document {
+    build_insert(ids.map(|id| doc! {"_id": id, "count": 0, "text": "x".repeat(text_bytes)}))
+}
+
+fn open_snapshot(shard: &mut TestShard, seed: u64) -> Session {
+    let mut session = Session::new(100 + seed);
+    session.begin_transaction(shard, &build_find(doc! {"_id": -1}));
+    shard.advance_time(Duration::from_millis(1));
+    session
+}
+
+fn is_open(shard: &mut TestShard, session: &mut Session) -> bool {
+    get_error_code(&session.run_statement(shard, &build_find(doc! {"_id": -1}))).is_none()
+}
+
+#[test]
+fn count_each_version_of_one_key_while_a_snapshot_sees_it() {
+    for keeps_snapshots_open in [false, true] {
+        let (shard, mut writer) = (&mut create_shard(), Session::new(1));
+        writer.run_write(shard, &build_upload(1..2, 200_000));
+        let mut oldest = open_snapshot(shard, 0);
+        for seed in 1..30 {
+            let session = open_snapshot(shard, seed);
+            writer.run_write(shard, &build_increment(1));
+            if !keeps_snapshots_open {
+                assert_eq!(session.commit_transaction(shard), None);
+            }
+        }
+        assert_eq!(is_open(shard, &mut oldest), !keeps_snapshots_open);
+    }
+}
+
+#[test]
+fn count_removed_values_at_their_own_size() {
+    let unset = doc! {"update": "habits", "updates": [{"q": {}, "u": {"$unset": {"text": 1}}, "multi": true}]};
+    for removal in [build_delete(doc! {}), unset, doc! {"drop": "habits"}] {
+        for (document_count, text_bytes) in [(30, 200_000), (6000, 1000)] {
+            let (shard, mut writer) = (&mut create_shard(), Session::new(1));
+            writer.run_write(shard, &build_upload(1..document_count, text_bytes));
+            let mut session = open_snapshot(shard, 0);
+            writer.run_write(shard, &removal);
+            assert!(!is_open(shard, &mut session), "{removal} document_count={document_count}");
+        }
+    }
+}
+
+#[test]
+fn count_no_document_that_exists_only_between_snapshots() {
+    let (shard, mut writer) = (&mut create_shard(), Session::new(1));
+    let mut session = open_snapshot(shard, 0);
+    for id in 1..30 {
+        writer.run_write(shard, &build_upload(id..id + 1, 200_000));
+        writer.run_write(shard, &build_delete(doc! {"_id": id}));
+    }
+    assert!(is_open(shard, &mut session));
+}
+
+#[test]
+fn keep_snapshot_and_conflicts_across_repeated_large_commits() {
+    for (document_count, text_bytes) in [(1, 1_100_000), (5000, 10)] {
+        let (shard, mut writer) = (&mut create_shard(), Session::new(1));
+        writer.run_write(shard, &build_upload(1..document_count + 1, text_bytes));
+        let mut session = open_snapshot(shard, 0);
+        session.run_statement(shard, &build_find(doc! {"_id": 0}));
+        session.run_statement(shard, &build_insert([doc! {"_id": -2}]));
+        writer.run_write(shard, &build_increment_all());
+        let entry = doc! {"q": {"_id": {"$gt": 0}}, "u": {"$inc": {"count": 1}}, "multi": true};
+        for _ in 0..10 {
+            writer.run_write(shard, &doc! {"update": "habits", "updates": [&entry]});
+        }
+        assert!(is_open(shard, &mut session), "document_count={document_count}");
+        assert_eq!(session.commit_transaction(shard), Some(112));
+    }
+}

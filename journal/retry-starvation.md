@@ -1,0 +1,11 @@
+# A read-modify-write starved beside other writers
+
+- **Found by** model-run stress and transaction tests.
+- **Symptom.** A transaction committed only when the other writers of its document stopped, after up to 141 attempts.
+- **Cause.** Single writes ignored a retry's slot. New commits kept a waiting retry from getting it. A slot was given while a repair
+  job was about to write its range.
+- **Fix.** Every commit, including single writes and maintenance, passes `wait_for_contended_keys`. It also waits while a retry is
+  queued for its range, until the next slot ends. No slot starts while the range's writer has the write priority, and one such
+  writer of another range extends the slot.
+- **Test.** `crates/transaction/tests/leader/fairness.rs`.
+- **Cost.** A write to a contended key can wait for one replication and one slot.
