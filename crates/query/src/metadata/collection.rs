@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearthdb_document::{Collation, Document, Environment, Filter, Result, Scope, Value, Writer, to_text};
+use hearthdb_document::{
+    Collation, CommandError, Document, Environment, ErrorCode, Filter, Result, Scope, Value, Writer, to_text,
+};
 
 use super::{CollectionRecord, Index, IndexBuild};
 
@@ -36,13 +38,20 @@ pub(crate) fn merge_options(options: Document<'_>, changes: Document<'_>) -> Res
     Ok(merged.into_bytes().into())
 }
 
-fn get_validation_options(record: &CollectionRecord) -> Document<'_> {
-    Document::new(record.schema_options.as_ref().filter(|_| record.has_schema_validator()).unwrap_or(&record.options))
+/// Returns the collection's own options that are in effect, and the schema's, which take precedence.
+fn get_validation_options(record: &CollectionRecord) -> [Document<'_>; 2] {
+    let own_options = if record.has_schema_validator() { Document::EMPTY } else { Document::new(&record.options) };
+    [own_options, record.schema_options.as_deref().map(Document::new).unwrap_or_default()]
 }
 
 /// Returns the validator, its level and its action.
-fn parse_validation_options<'a>(options: Document<'a>, scope: &Scope<'_>) -> Result<(Filter<'a>, &'a str, &'a str)> {
-    let get_option = |name, default| Some(options.get(name)).filter(|value| !value.is_nullish()).unwrap_or(default);
+fn parse_validation_options<'a>(
+    options: [Document<'a>; 2],
+    scope: &Scope<'_>,
+) -> Result<(Filter<'a>, &'a str, &'a str)> {
+    let get_option = |name, default| {
+        options.iter().map(|options| options.get(name)).rfind(|value| !value.is_nullish()).unwrap_or(default)
+    };
     let validator = get_option("validator", Document::EMPTY.into()).require_document("validator")?;
     let level = get_option("validationLevel", "strict".into()).require_str("validationLevel")?;
     let action = get_option("validationAction", "error".into()).require_str("validationAction")?;
@@ -54,7 +63,7 @@ fn parse_validation_options<'a>(options: Document<'a>, scope: &Scope<'_>) -> Res
 
 /// Checks the validation options of a command. `Collection::parse` accepts more, because it reads stored ones.
 pub(crate) fn check_validation_options(command: Document<'_>, environment: &Environment<'_>) -> Result<()> {
-    parse_validation_options(command, &Scope::new(environment, None, &[])).map(drop)
+    parse_validation_options([Document::EMPTY, command], &Scope::new(environment, None, &[])).map(drop)
 }
 
 impl<'a> Collection<'a> {
@@ -119,7 +128,8 @@ impl<'a> Collection<'a> {
     /// Returns the options in effect, including those from the schema.
     pub fn build_options(&self) -> Result<Bytes> {
         let collation = build_document! { "collation" => Document::new(&self.record.options).get("collation") };
-        merge_options(get_validation_options(self.record), collation.as_document())
+        let [own_options, schema_options] = get_validation_options(self.record);
+        merge_options(Document::new(&merge_options(own_options, schema_options)?), collation.as_document())
     }
 
     /// Checks `document`, which replaces `previous`, against the validator.
@@ -131,14 +141,11 @@ impl<'a> Collection<'a> {
         scope: &Scope<'_>,
     ) -> Result<()> {
         for rule in self.validator.get_conjuncts() {
-            if !rule.matches_document(document, scope)? {
-                return match previous {
-                    Some(previous)
-                        if self.is_validation_moderate && !self.validator.matches_document(previous, scope)? =>
-                    {
-                        Ok(())
-                    }
-                    _ => self.report_violation(rule, document, scope),
+            let verdict = evaluate_rule(rule, document, scope)?;
+            if !matches!(verdict, Ok(true)) {
+                return match previous.filter(|_| self.is_validation_moderate) {
+                    Some(previous) if !matches!(evaluate_rule(&self.validator, previous, scope)?, Ok(true)) => Ok(()),
+                    _ => self.report_violation(rule, verdict.err(), document, scope),
                 };
             }
         }
@@ -146,16 +153,23 @@ impl<'a> Collection<'a> {
     }
 
     #[cold]
-    fn report_violation(&self, rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -> Result<()> {
+    fn report_violation(
+        &self,
+        rule: &Filter<'_>,
+        cause: Option<CommandError>,
+        document: Document<'_>,
+        scope: &Scope<'_>,
+    ) -> Result<()> {
         let mut details = Writer::default();
         let (path, requirement) = match rule {
+            _ if let Some(cause) = &cause => (String::new(), format!("the validator ({})", cause.message)),
             Filter::Schema(schema) if let Some(violation) = schema.find_violation(document.into(), scope)? => {
                 let specified_as = build_document! { violation.keyword => violation.specified_value };
                 details.append("operatorName", "$jsonSchema");
                 details.append("specifiedAs", specified_as.as_value());
                 (violation.path, specified_as.as_value().to_string())
             }
-            Filter::Not(rule) => return self.report_violation(rule, document, scope),
+            Filter::Not(rule) => return self.report_violation(rule, None, document, scope),
             Filter::Field(path, _) => (to_text(path).to_owned(), "the validator".to_owned()),
             _ => (String::new(), "the validator".to_owned()),
         };
@@ -170,5 +184,18 @@ impl<'a> Collection<'a> {
             "Document failed validation: {subject} violates {requirement} of collection {name:?}"
         );
         Err(error.with_fields(&build_document! { "errInfo" => information.as_value() }))
+    }
+}
+
+/// The inner error is that of an expression that cannot be evaluated on `document`, which then violates `rule`.
+fn evaluate_rule(rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -> Result<Result<bool>> {
+    match rule.matches_document(document, scope) {
+        Err(error)
+            if !rule.contains_expression()
+                || [ErrorCode::Interrupted, ErrorCode::ExceededMemoryLimit].contains(&error.code) =>
+        {
+            Err(error)
+        }
+        verdict => Ok(verdict),
     }
 }

@@ -19,7 +19,7 @@ use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
 use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_base::Instant;
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::SchemaHint;
 use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::message::{CallId, Response};
@@ -36,6 +36,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A failure is reported again this often while the database is in use. The catalog ignores the reports of a staged
 /// database, and forgets all reports if it loses commits.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// Starts the stored message of a failure after which the version's validators do not apply either.
+const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct SchemaState {
@@ -45,6 +47,14 @@ struct SchemaState {
 }
 
 impl SchemaState {
+    fn build_validator_error(&self) -> Option<CommandError> {
+        let (version, cause) =
+            self.failure.as_ref().filter(|(_, cause)| cause.starts_with(MISSING_VALIDATORS_PREFIX))?;
+        let message =
+            format!("the database accepts no insert or update until it can adopt schema version {version}: {cause}");
+        Some(CommandError::new(ErrorCode::IllegalOperation, message))
+    }
+
     fn get_failed_version(&self) -> u64 {
         self.failure.as_ref().map_or(0, |(version, _)| *version)
     }
@@ -78,6 +88,8 @@ pub(super) struct SchemaAdoption {
     /// Set while the validators of a version that has failed are being adopted.
     failure: Option<Failure>,
     reported_at: Option<Instant>,
+    /// The reply of the last failed build. Its documents are probed before the next build of that version starts.
+    failed_reply: Option<Vec<u8>>,
     /// The newest version that is known to exist.
     newest_version: u64,
     /// The newest version whose longer and removed TTLs the newest state is known to have.
@@ -204,12 +216,19 @@ impl ServingCopy {
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
         let schema = SchemaContext { adopted_version: previous.version, ..SchemaContext::default() };
-        let program = Program { schema, ..build_program(shard, ProgramKind::ApplySchema, collections, 1) };
+        let is_retry = version == previous.get_failed_version() && self.schema.failure.is_none();
+        let failed_reply = self.schema.failed_reply.as_ref().filter(|_| is_retry);
+        let probe = failed_reply.map(|reply| Bytes::from(hearthdb_query::build_schema_probe(collections, reply)));
+        let input = probe.as_ref().unwrap_or(collections);
+        let program = Program { schema, ..build_program(shard, ProgramKind::ApplySchema, input, 1) };
         let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         if !output.keeps_writes {
             writes = WriteSet::default();
         }
-        if !output.failed && version > self.schema.ttl_version {
+        if self.schema.failure.is_none() && !(probe.is_some() && output.failed) {
+            self.schema.failed_reply = output.failed.then(|| output.reply.clone());
+        }
+        if !output.failed && probe.is_none() && version > self.schema.ttl_version {
             (self.schema.ttl_version, self.should_resume) = (version, true);
         }
         let next_collections = if output.is_unfinished {
@@ -219,6 +238,9 @@ impl ServingCopy {
             self.schema.failure = Some(Failure::from_reply(&output.reply));
             Some(hearthdb_query::build_validators_only_schema(collections).into())
         } else {
+            if let Some(failure) = self.schema.failure.as_mut().filter(|_| output.failed) {
+                failure.message = format!("{MISSING_VALIDATORS_PREFIX}{}", Failure::from_reply(&output.reply).message);
+            }
             None
         };
         if let Some(collections) = next_collections {
@@ -245,6 +267,7 @@ impl ServingCopy {
             return Ok(());
         }
         writes.insert(Bytes::from_static(SCHEMA_STATE_KEY), Some(encode_value(&state)));
+        self.executor.validator_error = state.build_validator_error();
         self.schema.state = Some(state);
         self.schema.stage = Stage::Proposed(self.propose_writes(shard, writes));
         Ok(())
@@ -254,6 +277,7 @@ impl ServingCopy {
         if self.schema.state.is_none() {
             let value = read_or_prefetch(&self.get_applied_view(shard), |view, mode| view.get(SCHEMA_STATE_KEY, mode))?;
             let state: SchemaState = decode_value(value);
+            self.executor.validator_error = state.build_validator_error();
             self.schema.ttl_version = state.version;
             self.schema.newest_version = self.schema.newest_version.max(state.get_failed_version());
             self.schema.state = Some(state);
