@@ -134,19 +134,39 @@ def test_use_the_numeric_types_of_mongodb_in_diagnostics(cluster: Cluster) -> No
     assert {type(value) for value in int32_values} == {int}
 
 
-def test_withhold_long_statement_after_its_leader_dies(cluster: Cluster) -> None:
+def kill_operation_leader(cluster: Cluster, client: Client, operation: Document) -> str:
+    """Returns the name of the killed store."""
+    shards = client.admin.command("describeRegion", "us-east")["shards"]
+    [leader] = [str(shard["leader"]) for shard in shards if shard["id"] == operation["shard"]]
+    cluster.kill_nodes(leader)
+    return leader
+
+
+def test_withhold_long_statement_only_after_two_leaders_die() -> None:
+    with run_cluster(["us-east"], ["--fronts=1", "--stores=5"]) as cluster, ThreadPoolExecutor(1) as executor:
+        database = create_slow_database(cluster)
+        read = executor.submit(database.entries.find_one, SLOW_FILTER)
+        for _ in range(2):
+            operation = wait_for_operation(database.client, database, secs_running={"$gte": 3})
+            kill_operation_leader(cluster, database.client, operation)
+        with expect_error(11601, "not sent to another leader"):
+            read.result()
+        with expect_error(11601, "identical statement"):
+            database.entries.find_one(SLOW_FILTER)
+
+
+def test_withhold_large_statement_after_its_leader_dies(cluster: Cluster) -> None:
     database = create_slow_database(cluster)
     client = cluster.connect_client(front_index=0)
     entries = client[database.name].entries
+    group = {"_id": "$_id", "count": {"$first": "$count"}, "texts": {"$push": "x" * 3500}}
+    pipeline: list[Document] = [{"$group": group}, {"$match": SLOW_FILTER}]
     with ThreadPoolExecutor(1) as executor:
-        read = executor.submit(entries.find_one, SLOW_FILTER)
-        shard_id = wait_for_operation(client, database, secs_running={"$gte": 3})["shard"]
-        shards = client.admin.command("describeRegion", "us-east")["shards"]
-        [leader] = [shard["leader"] for shard in shards if shard["id"] == shard_id]
-        cluster.kill_nodes(leader)
+        read = executor.submit(entries.aggregate, pipeline)
+        leader = kill_operation_leader(cluster, client, wait_for_operation(client, database, secs_running={"$gte": 3}))
         with expect_error(11601, "not sent to another leader"):
             read.result()
     with expect_error(11601, "identical statement"):
-        entries.find_one(SLOW_FILTER)
+        entries.aggregate(pipeline)
     assert entries.find_one() is not None
     cluster.restart_node(leader)

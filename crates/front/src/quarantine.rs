@@ -4,7 +4,7 @@
 //!
 //! | Evidence | Lost leaders that convict it |
 //! | --- | --- |
-//! | The leader reported the statement as long-running | 1 |
+//! | The leader reported that the statement hangs or holds much memory | 1 |
 //! | An identical statement was convicted, and none has been executed since | 1 that crashed |
 //! | None: any request can be in flight when a machine fails | 2 of one shard that crashed |
 //!

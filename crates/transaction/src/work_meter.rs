@@ -17,21 +17,18 @@ const MIN_CPU_SHARE_DIVISOR: u32 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TimeLimitExceeded;
 
-/// Tells other threads how long a job has run, without its waits for a CPU. It keeps growing while the job hangs.
+/// Tells other threads how long a job has run since it last reported progress, without its waits for a CPU.
 #[derive(Default)]
 pub(crate) struct RunTime {
-    /// The run time at the latest yield.
-    completed_us: AtomicU64,
-    /// When the job got its CPU after that. 0 while it waits.
+    /// When the job got its CPU after its latest yield. 0 while it waits.
     resumed_at_us: AtomicU64,
 }
 
 impl RunTime {
     pub fn compute_duration(&self, now: Instant) -> Duration {
-        let completed = Duration::from_micros(self.completed_us.load(Ordering::Relaxed));
         match self.resumed_at_us.load(Ordering::Relaxed) {
-            0 => completed,
-            resumed_at_us => completed + (now - Instant::from_micros(resumed_at_us)),
+            0 => Duration::ZERO,
+            resumed_at_us => now - Instant::from_micros(resumed_at_us),
         }
     }
 
@@ -39,9 +36,8 @@ impl RunTime {
         self.resumed_at_us.store(now.as_micros(), Ordering::Relaxed);
     }
 
-    fn record_pause(&self, cpu_time: Duration) {
+    fn record_pause(&self) {
         self.resumed_at_us.store(0, Ordering::Relaxed);
-        self.completed_us.store(cpu_time.as_micros() as u64, Ordering::Relaxed);
     }
 }
 
@@ -59,7 +55,7 @@ impl JobMeter {
     }
 
     fn yield_cpu(&self, clock: WorkClock, now: Instant) {
-        self.run_time.record_pause(self.compute_cpu_time(clock));
+        self.run_time.record_pause();
         self.is_starved.set(self.is_starved.get() || !hearthdb_base::yield_cpu());
         let resumed_at = (clock.get_time)();
         self.run_time.record_resume(resumed_at);
@@ -158,6 +154,6 @@ impl WorkMeter {
 
 impl Drop for JobMeter {
     fn drop(&mut self) {
-        self.run_time.record_pause(Duration::ZERO);
+        self.run_time.record_pause();
     }
 }

@@ -1,7 +1,7 @@
 //! Registers facts about sessions, as `hearthdb_protocol::session_registry` describes.
 //!
-//! A front normally uses the stores of its own region. While a majority of those is silent it also asks the other regions, so
-//! that it can still serve their databases.
+//! While a majority of a directory's voters is silent, a majority of its region's stores stands in for it. For the front's
+//! own region so do the other directories, so that the front can still serve their databases.
 
 use super::FrontWorker;
 use super::continuation::Continuation;
@@ -10,13 +10,13 @@ use hearthdb_protocol::message::{CallId, Message};
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::SessionRecord;
 use hearthdb_protocol::worker::Context;
-use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use smallvec::{SmallVec, smallvec};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const FIRST_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(250);
-const LOCAL_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
+const DIRECTORY_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
 
 struct Registration {
     region: RegionId,
@@ -32,7 +32,8 @@ struct Registration {
 #[derive(Default)]
 pub struct RegistryClient {
     registrations: BTreeMap<CallId, Registration>,
-    is_local_majority_silent: bool,
+    /// The regions whose directory has no answering majority.
+    silent_regions: BTreeSet<RegionId>,
 }
 
 impl RegistryClient {
@@ -84,10 +85,11 @@ impl FrontWorker {
         let Some(mut registration) = self.registry.registrations.remove(&call) else { return };
         registration.record.merge_record(record);
         registration.responders.push(store);
-        for region in self.list_registry_regions(registration.region) {
-            let voters = self.router.list_voters(context, ShardId::for_directory(region));
-            if 2 * voters.iter().filter(|voter| registration.responders.contains(voter)).count() > voters.len() {
-                self.registry.is_local_majority_silent &= region != self.shared.settings.region;
+        for (index, group) in self.list_registry_groups(context, registration.region).iter().enumerate() {
+            if 2 * group.iter().filter(|node| registration.responders.contains(node)).count() > group.len() {
+                if index == 0 {
+                    self.registry.silent_regions.remove(&registration.region);
+                }
                 return (registration.resume)(self, context, Some(registration.record));
             }
         }
@@ -97,8 +99,9 @@ impl FrontWorker {
     pub(super) fn resend_registrations(&mut self, context: &mut dyn Context) {
         let is_due = |_: &CallId, registration: &mut Registration| registration.resend_time <= self.now;
         for (call, registration) in self.registry.registrations.extract_if(.., is_due).collect::<Vec<_>>() {
-            self.registry.is_local_majority_silent |= registration.region == self.shared.settings.region
-                && self.now - registration.start_time >= LOCAL_MAJORITY_TIMEOUT;
+            if self.now - registration.start_time >= DIRECTORY_MAJORITY_TIMEOUT {
+                self.registry.silent_regions.insert(registration.region);
+            }
             self.send_registration(context, call, registration);
         }
     }
@@ -111,21 +114,42 @@ impl FrontWorker {
             return (registration.resume)(self, context, None);
         }
         let message = Message::RegisterSession { call, record: registration.record.clone() };
-        for shard in self.list_registry_regions(registration.region).into_iter().map(ShardId::for_directory) {
-            let voters = self.router.list_voters(context, shard);
-            for node in voters.into_iter().filter(|voter| !registration.responders.contains(voter)) {
-                context.send_message(Address { node, worker: shard.worker }, &message);
-            }
+        let mut nodes =
+            NodeList::from_iter(self.list_registry_groups(context, registration.region).into_iter().flatten());
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in nodes.into_iter().filter(|node| !registration.responders.contains(node)) {
+            context.send_message(Address { node, worker: 0 }, &message);
         }
         let delay = (self.now - registration.start_time).clamp(FIRST_RESEND_DELAY, MAX_RESEND_DELAY);
         registration.resend_time = registration.deadline.min(self.now + delay);
         self.registry.registrations.insert(call, registration);
     }
 
-    /// Returns `first_region`, and the regions that may stand in for it.
-    fn list_registry_regions(&self, first_region: RegionId) -> SmallVec<[RegionId; 4]> {
-        let needs_others = self.registry.is_local_majority_silent && first_region == self.shared.settings.region;
-        let regions = self.router.get_topology().regions.iter().map(|region| region.id);
-        std::iter::once(first_region).chain(regions.filter(|region| needs_others && *region != first_region)).collect()
+    /// Returns the groups of stores of which a majority can answer for `region`, its directory's voters first.
+    fn list_registry_groups(&mut self, context: &mut dyn Context, region: RegionId) -> SmallVec<[NodeList; 1]> {
+        let mut groups = smallvec![self.list_directory_voters(context, region)];
+        if !self.registry.silent_regions.contains(&region) {
+            return groups;
+        }
+        let topology = self.router.get_topology();
+        groups.extend(
+            topology.get_region(region).map(|region| region.stores.iter().map(|store| store.get_id()).collect()),
+        );
+        if region == self.shared.settings.region {
+            let other_regions =
+                Vec::from_iter(topology.regions.iter().map(|other| other.id).filter(|id| *id != region));
+            groups.extend(other_regions.into_iter().map(|other| self.list_directory_voters(context, other)));
+        }
+        groups
+    }
+
+    fn list_directory_voters(&mut self, context: &mut dyn Context, region: RegionId) -> NodeList {
+        let shard = ShardId::for_directory(region);
+        // The router's list is current only for the directory that this front polls.
+        match self.router.get_region_map(region).and_then(|map| map.get_shard(shard)) {
+            Some(record) if region != self.shared.settings.region && !record.voters.is_empty() => record.voters.clone(),
+            _ => self.router.list_voters(context, shard),
+        }
     }
 }
