@@ -2,6 +2,8 @@
 
 import pytest
 from bson import Int64
+from pymongo.client_session import ClientSession
+from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
 from control import PASSWORD, create_user, expect_error, generate_session_id, send_command
@@ -168,3 +170,19 @@ def test_staged_name_reaches_nothing_after_the_switch(cluster: Cluster, region: 
     with expect_error(26):
         send_command(staged, {"find": "entries"} | continued_fields)
     assert root[name].entries.distinct("_id") == [0, 1, 2]
+
+
+def test_rerun_of_any_object_mapper_must_repeat_its_writes(cluster: Cluster, database: Database) -> None:
+    entries = cluster.connect_client(driver=DriverInfo("mapper"))[database.name].entries
+    entries.insert_many([{"_id": 1, "count": 0}, {"_id": 2}])
+    unsaved_changes = [{"status": "published"}]
+
+    def publish_entry(session: ClientSession) -> None:
+        entries.find_one_and_update({"_id": 1}, {"$inc": {"count": 1}}, session=session)
+        if unsaved_changes:
+            entries.find_one_and_update({"_id": 2}, {"$set": unsaved_changes.pop()}, session=session)
+            entries.update_one({"_id": 1}, {"$set": {"count": 10}})
+
+    with entries.database.client.start_session() as session, expect_error(112, "omits a write"):
+        session.with_transaction(publish_entry)
+    assert entries.distinct("count") == [10]

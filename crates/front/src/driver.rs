@@ -5,13 +5,43 @@ use bson::raw::RawDocument;
 /// The clients whose API borrows a session exclusively for each request.
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
+/// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
+const STATELESS_LIBRARY_NAMES: [&str; 12] = [
+    "c",
+    "async",
+    "Motor",
+    "mongosh",
+    "sync",
+    "reactive-streams",
+    "legacy",
+    "kotlin",
+    "kotlin-sync",
+    "scala",
+    "spring-boot",
+    "spring-data",
+];
+
+/// A library that may remember which changes of a document it has saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectMapper {
+    Mongoose,
+    Other,
+}
+
+impl ObjectMapper {
+    fn from_driver_name(name: &str) -> Option<Self> {
+        let library = name.split('|').skip(1).find(|library| !STATELESS_LIBRARY_NAMES.contains(library))?;
+        Some(if library == "Mongoose" { Self::Mongoose } else { Self::Other })
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DriverProperties {
     /// A session never has two requests in flight, so a transaction's first statement has no siblings.
     pub is_sequential: bool,
     pub resends_after_reauthentication: bool,
     /// The rerun of a transaction may omit writes, as `DocumentWrites` explains.
-    pub is_mongoose: bool,
+    pub mapper: Option<ObjectMapper>,
     /// Concurrent writes of one session can have the same `txnNumber`.
     pub reuses_numbers: bool,
 }
@@ -24,7 +54,7 @@ impl DriverProperties {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
             reuses_numbers: name.starts_with("nodejs"),
-            is_mongoose: name.split('|').any(|part| part == "Mongoose"),
+            mapper: ObjectMapper::from_driver_name(name),
         })
     }
 }

@@ -64,9 +64,9 @@ impl Failure {
         self.labels.contains(&TRANSIENT_TRANSACTION_ERROR)
     }
 
-    /// Keeps Mongoose from running the callback of an aborted transaction again.
+    /// Keeps the driver of an object mapper from running the callback of an aborted transaction again.
     pub fn forbid_rerun(mut self) -> Self {
-        self.error.message += "; nothing was written, and there is no automatic retry, in which Mongoose could omit \
+        self.error.message += "; nothing was written, and there is no automatic retry, in which an object mapper could omit \
                                writes: load the documents again, and repeat the transaction";
         self.with_labels(&[])
     }

@@ -1,10 +1,11 @@
-//! Detects the rerun of a Mongoose transaction that omits writes of the aborted attempt.
+//! Detects the rerun of an object mapper's transaction that omits writes of the aborted attempt.
 //!
-//! Mongoose marks a document as saved or deleted when its statement succeeds. If the document outlives the callback, the
-//! rerun's `save`, `bulkSave` or `deleteOne` omits that write. Such writes are inserts, and updates and deletions by
-//! `_id`. Their values may differ in the rerun, and so may the `_id` of a new document.
+//! A mapper marks a document as saved or deleted when its statement succeeds. If the document outlives the callback, the
+//! rerun omits that write. Such writes are inserts, and updates and deletions by `_id`. Their values may differ in the
+//! rerun, and so may the `_id` of a new document.
 
 use crate::command::MAX_WRITE_BATCH_SIZE;
+use crate::driver::ObjectMapper;
 use hearthdb_document::{Document, Value};
 use hearthdb_protocol::session_registry::SessionFact;
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,7 +52,7 @@ impl DocumentWrites {
     }
 
     /// Records a statement that has succeeded.
-    pub fn record_statement(&mut self, command: &[u8]) {
+    pub fn record_statement(&mut self, command: &[u8], mapper: ObjectMapper) {
         let command = Document::new(command);
         let name = command.get_first_name();
         let collection = command.get(name).as_str().unwrap_or_default().as_bytes();
@@ -62,13 +63,15 @@ impl DocumentWrites {
             _ => None,
         };
         let entries = entries.into_iter().flat_map(Document::iter_values).take(MAX_WRITE_BATCH_SIZE);
-        let tracked_count =
-            entries.filter_map(Value::as_document).filter(|entry| self.record_entry(name, collection, *entry)).count();
-        // A `save` without changes reads its document. `bulkSave` and `deleteOne` send nothing.
-        self.has_repeated_statement |= tracked_count == 0 || (tracked_count == 1 && name != b"delete");
+        let is_own_entry = mapper == ObjectMapper::Other && name.eq_ignore_ascii_case(b"findAndModify");
+        let entries = entries.filter_map(Value::as_document).chain(is_own_entry.then_some(command));
+        let tracked_count = entries.filter(|entry| self.record_entry(name, collection, *entry)).count();
+        // Mongoose's `save` reads a document that has no changes. Its `bulkSave` and `deleteOne` send nothing.
+        self.has_repeated_statement |=
+            tracked_count == 0 || (mapper == ObjectMapper::Mongoose && tracked_count == 1 && name != b"delete");
     }
 
-    /// Returns whether a document of Mongoose may have caused `entry`.
+    /// Returns whether a mapper's document may have caused `entry`.
     fn record_entry(&mut self, command_name: &[u8], collection: &[u8], entry: Document<'_>) -> bool {
         if command_name == b"insert" {
             if self.inserted_documents.len() < MAX_TRACKED_COUNT {
@@ -77,14 +80,20 @@ impl DocumentWrites {
             self.add_write(&[collection]);
             return true;
         }
-        let Some(id) = entry.get("q").as_document().and_then(find_id) else { return false };
+        let Some(id) = entry.get("q").replace_missing(entry.get("query")).as_document().and_then(find_id) else {
+            return false;
+        };
         if self.has_untracked_writes || self.inserted_documents.contains(&compute_hash(&[collection, id])) {
             return true;
         }
-        if command_name == b"delete" {
+        if command_name == b"delete" || entry.get("remove").is_truthy() {
             self.add_write(&[collection, id]);
         }
-        let update = entry.get("u").as_document().filter(|update| update.starts_with_operator());
+        let update = entry
+            .get("u")
+            .replace_missing(entry.get("update"))
+            .as_document()
+            .filter(|update| update.starts_with_operator());
         let operands = update.into_iter().flat_map(Document::iter_values).filter_map(Value::as_document);
         let document_hash = compute_hash(&[collection, id]).to_le_bytes();
         for (path, _) in operands.flat_map(Document::iter).take(MAX_TRACKED_COUNT + 1) {

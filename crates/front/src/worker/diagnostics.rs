@@ -19,13 +19,14 @@ use hearthdb_protocol::worker::Context;
 use std::sync::atomic::Ordering;
 
 /// The MongoDB release whose behaviour clients may expect.
-const COMPATIBLE_VERSION: &str = "7.0.0";
+/// MongoDB's tools send `bypassEmptyTsReplacement` only to a recent patch release.
+const COMPATIBLE_VERSION: &str = "7.0.34";
 
 impl FrontWorker {
     pub(super) fn run_build_info(&mut self, _: &mut dyn Context, _: &ClientRequest, _: &Command<'_>) -> ReplyFields {
         Ok(rawdoc! {
             "version": COMPATIBLE_VERSION,
-            "versionArray": [7, 0, 0, 0],
+            "versionArray": [7, 0, 34, 0],
             "hearthdbVersion": env!("CARGO_PKG_VERSION"),
             "modules": [],
             "bits": usize::BITS as i32,

@@ -160,11 +160,11 @@ impl FrontWorker {
             match operation.find_store_transaction(route, state) {
                 Some(store) => {
                     handle = Some((store.handle, store.id.session));
-                    if let Some(statement) =
-                        operation.action.get_statement().filter(|_| operation.request.driver.is_mongoose)
+                    if let Some((statement, mapper)) =
+                        operation.action.get_statement().zip(operation.request.driver.mapper)
                     {
                         self.sessions.update_attempt(user, number, |attempt| {
-                            attempt.writes.record_statement(&statement.command)
+                            attempt.writes.record_statement(&statement.command, mapper)
                         });
                     }
                     self.sessions.finish_statement(user, number, Some(store))?;

@@ -190,7 +190,7 @@ impl FrontWorker {
         if let Some((user, transaction)) = request.transaction {
             self.sessions.abort_transaction(user, transaction);
         }
-        let failed_commit = request.commit_number.filter(|_| request.driver.is_mongoose && failure.is_transient());
+        let failed_commit = request.commit_number.filter(|_| request.driver.mapper.is_some() && failure.is_transient());
         match (user, request.transaction.map(|(_, number)| number).or(failed_commit)) {
             (Some(user), Some(number)) if !request.driver.is_sequential => {
                 self.register_abort(context, *request, &user, number, failure);

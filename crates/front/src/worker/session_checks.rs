@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - A transaction does not commit after another front has answered one of its statements.
-//! - The rerun of a Mongoose transaction knows the writes of the aborted attempts, or the driver starts none.
+//! - The rerun of an object mapper's transaction knows the writes of the aborted attempts, or the driver starts none.
 //! - All attempts of a retryable write reach one database, even if its name passes to another.
 //! - Two equal, concurrent writes with one `txnNumber`, of which the store runs one, are not both acknowledged.
 
@@ -178,7 +178,7 @@ impl FrontWorker {
         number: SessionNumber,
         failure: Failure,
     ) {
-        let needs_requirements = request.driver.is_mongoose && failure.is_transient();
+        let needs_requirements = request.driver.mapper.is_some() && failure.is_transient();
         let (owner, split_count, requirements) = self
             .sessions
             .update_attempt(user.id, number, |attempt| {

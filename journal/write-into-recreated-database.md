@@ -1,0 +1,13 @@
+# A write ran again in the next database of its name
+
+- **Found by** model-run tests of regions and of request histories.
+- **Symptom.** After a lost reply, a front's resend or a driver's retry ran in a recreated or restored database, or
+  created a dropped one again.
+- **Cause.** A write was routed by name, and its outcome record had gone with the old database.
+- **Fix.** A delivery without an answer binds the write to that database. Each attempt of a retryable write registers
+  its database in the session registry first. A write or commit that may have been applied to a dropped database gets 6.
+- **Test.** `crates/front/tests/front/outdated_requests.rs`, `tests/test_session_identity.py`.
+- **Cost.** One more local round trip for each retryable write.
+- **Failed attempt.** Counting every resend as unanswered failed first writes whose cached route and leader were both
+  stale. A store now says when it has refused a request on arrival.
+- **Not covered.** A retry through a front of another region, or after the registry has forgotten the session.
