@@ -44,6 +44,10 @@ pub enum Message {
         call: CallId,
         leader: Option<NodeId>,
     },
+    /// Precedes a `NotLeader` if this delivery of the request has not reached a service, and so has no effect.
+    NotAccepted {
+        call: CallId,
+    },
     Probe(Probe),
     /// Repeats the probed `shards`, so that the sender keeps no state per probe.
     ProbeReply {

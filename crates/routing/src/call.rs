@@ -34,8 +34,10 @@ pub struct Completion<T> {
     pub token: T,
     /// A response is already confirmed.
     pub result: Result<Response, CallError>,
-    /// The request was sent more than once, so a delivery other than the answered one may have taken effect.
+    /// The request was sent more than once.
     pub was_resent: bool,
+    /// A leader may have accepted a delivery other than the answered one.
+    pub has_unanswered_delivery: bool,
     /// The leaders that crashed while they held the request, or were replaced while they ran it for long.
     pub lost_leader_count: u8,
     /// The call failed because `lost_leader_count` reached the value of `Router::limit_leader_losses`.
@@ -69,6 +71,10 @@ pub(crate) struct Call<T> {
     pub is_suspect: bool,
     pub max_lost_leader_count: Option<u8>,
     pub is_withheld: bool,
+    /// A leader may have accepted the last delivery.
+    pub is_accepted: bool,
+    /// The same for an earlier delivery.
+    was_accepted: bool,
     /// When the call first found its suspect recipient replaced.
     replacement_time: Option<Instant>,
     lost_leader_count: u8,
@@ -91,6 +97,8 @@ impl<T> Call<T> {
             is_suspect: false,
             max_lost_leader_count: None,
             is_withheld: false,
+            is_accepted: false,
+            was_accepted: false,
             replacement_time: None,
             lost_leader_count: 0,
             send_count: 0,
@@ -103,6 +111,7 @@ impl<T> Call<T> {
         self.recipient = Some(node);
         (self.unconfirmed, self.replacement_time) = (None, None);
         self.send_count += 1;
+        self.was_accepted |= std::mem::replace(&mut self.is_accepted, true);
         self.last_send_time = now;
         self.update_holder_term(route);
     }
@@ -173,6 +182,7 @@ impl<T> Call<T> {
         Completion {
             call,
             token: self.token,
+            has_unanswered_delivery: self.was_accepted || (self.is_accepted && result.is_err()),
             result,
             was_resent: self.send_count > 1,
             lost_leader_count: self.lost_leader_count,

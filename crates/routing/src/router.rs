@@ -172,6 +172,9 @@ impl<T> Router<T> {
             Message::Response { call, response, claim, queue_delay_us } => {
                 self.handle_response(context, from.node, call, response, claim, queue_delay_us)
             }
+            Message::NotAccepted { call } => {
+                self.calls.entry(call).and_modify(|call| call.is_accepted &= call.recipient != Some(from.node));
+            }
             Message::NotLeader { call, leader } => self.handle_not_leader(context, from.node, call, leader),
             Message::ProbeReply { shards, reply } => self.handle_probe_reply(context, from.node, &shards, reply),
             Message::MapReply { region, delta } => {

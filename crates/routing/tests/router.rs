@@ -449,3 +449,18 @@ fn find_a_leader_that_neither_the_map_nor_a_listed_node_names() {
     fixture.deliver_answer("c", probe_id, 9, "c", true);
     fixture.assert_recipients(call, &["a", "c"]);
 }
+
+#[test]
+fn count_no_delivery_that_was_refused_on_arrival_as_unanswered() {
+    for is_refused in [false, true] {
+        let mut fixture = Fixture::new();
+        let call = fixture.start_call(false);
+        if is_refused {
+            fixture.deliver_message("a", Message::NotAccepted { call });
+        }
+        fixture.deliver_message("a", Message::NotLeader { call, leader: Some(NodeId::from_name("b")) });
+        let response = Response::Contention(Vec::new());
+        fixture.deliver_message("b", Message::Response { call, response, claim: None, queue_delay_us: 0 });
+        assert_eq!(fixture.router.poll_completion().unwrap().has_unanswered_delivery, !is_refused);
+    }
+}

@@ -7,7 +7,7 @@ use hearthdb_base::{Instant, ShardId};
 use hearthdb_catalog::{CatalogService, DirectoryService};
 use hearthdb_placement::PlacementService;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::message::Request;
+use hearthdb_protocol::message::{Message, Request};
 use hearthdb_protocol::service::{Caller, LeaderContext, ShardService};
 use hearthdb_protocol::worker::Context;
 use hearthdb_transaction::{DataService, OverriddenDataService, WorkerResources};
@@ -138,6 +138,7 @@ impl Leaders {
         } else if host.is_leader(shard) && self.held_requests.len() < MAX_HELD_REQUEST_COUNT {
             self.held_requests.push((shard, caller, request));
         } else {
+            context.send_message(caller.address, &Message::NotAccepted { call: caller.call });
             host.send_not_leader(context, shard, caller);
         }
     }

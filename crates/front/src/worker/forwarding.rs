@@ -147,6 +147,7 @@ impl Operation {
 pub struct CallOutcome {
     pub result: Result<Response, CallError>,
     pub was_resent: bool,
+    pub has_unanswered_delivery: bool,
     pub lost_leader_count: u8,
     pub was_withheld: bool,
 }
@@ -359,7 +360,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
-        CallOutcome { result, was_resent, lost_leader_count, was_withheld }: CallOutcome,
+        CallOutcome { result, was_resent, has_unanswered_delivery, lost_leader_count, was_withheld }: CallOutcome,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let result = result.map(|response| match response {
@@ -376,7 +377,6 @@ impl FrontWorker {
             (Err(CallError::NotSent), _)
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
-        let has_unanswered_delivery = was_resent || matches!(result, Err(CallError::OutcomeUnknown));
         if (has_unanswered_delivery || matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))))
             && matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. })
         {

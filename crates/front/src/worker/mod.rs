@@ -188,6 +188,7 @@ impl FrontWorker {
                         let outcome = CallOutcome {
                             result: completion.result,
                             was_resent: completion.was_resent,
+                            has_unanswered_delivery: completion.has_unanswered_delivery,
                             lost_leader_count: completion.lost_leader_count,
                             was_withheld: completion.was_withheld,
                         };

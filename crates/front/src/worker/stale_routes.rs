@@ -1,6 +1,7 @@
 //! Detects cached routes that no store corrects: those whose old home is silent, and those of staged names.
 
 use super::forwarding::Operation;
+use super::reply::ClientRequest;
 use super::{CallOwner, FrontWorker};
 use hearthdb_catalog::RefreshReason;
 use hearthdb_protocol::catalog::Route;
@@ -9,6 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SLOW_OPERATION_AGE: Duration = Duration::from_millis(100);
+/// A write waits this long for the home of a dropped database, whose answer would show that it was not applied.
+const DROPPED_HOME_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl FrontWorker {
     /// Asks the directory about the databases of the slow operations, and ends the calls to homes that they have left.
@@ -23,12 +26,19 @@ impl FrontWorker {
         for ((name, ..), route) in routes {
             let ticket = self.directory.refresh_route(&name, &route, RefreshReason::Unreachable);
             self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, _, result| {
-                if result.is_ok_and(|new_route| new_route.is_none_or(|new_route| new_route.is_newer_than(&route))) {
-                    worker.router.expire_matching_calls(|owner| {
-                        matches!(owner, CallOwner::Operation(operation)
-                            if operation.route.as_ref() == Some(&route) && operation.database_name == name)
-                    });
+                let Ok(new_route) = result else { return };
+                if new_route.as_ref().is_some_and(|new_route| !new_route.is_newer_than(&route)) {
+                    return;
                 }
+                let has_moved = new_route.is_some_and(|new_route| new_route.database == route.database);
+                worker.router.expire_matching_calls(|owner| {
+                    let CallOwner::Operation(operation) = owner else { return false };
+                    let ClientRequest { kind, arrival_time, .. } = operation.request;
+                    (operation.route.as_ref(), &operation.database_name) == (Some(&route), &name)
+                        && (has_moved
+                            || !kind.has_durable_effect()
+                            || worker.now - arrival_time >= DROPPED_HOME_TIMEOUT)
+                });
             });
         }
     }
