@@ -132,3 +132,28 @@ pub fn list_restored_collections(header: &DatabaseHeader, includes_all_indexes: 
     }
     collections
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compare_a_header_of_format_version_2_with_its_schema() {
+        let ttl_index = rawdoc! {"key": {"at": 1}, "name": "at_1", "expireAfterSeconds": 60};
+        let unique_index = rawdoc! {"key": {"day": 1}, "name": "day_1", "unique": true};
+        let header = rawdoc! {
+            "name": "user_1", "region": "us-east", "schema": {"name": "journal", "collections": {}},
+            "collections": [{"name": "entries", "options": {"validator": {"a": 1}}, "indexes": [unique_index.clone()]}],
+            "own_collections": [{"name": "entries", "options": {}, "indexes": []}],
+        };
+        let header: DatabaseHeader = bson::deserialize_from_slice(header.as_bytes()).unwrap();
+        for (declaration, expected_mismatch) in [
+            (rawdoc! {"validator": {"a": 1}, "indexes": [{"key": {"day": 1.0}, "unique": 1}, {"key": {"b": 1}}]}, None),
+            (rawdoc! {"validator": {"a": 1}}, Some(SchemaMismatch::Definitions)),
+            (rawdoc! {"indexes": [unique_index.clone()]}, Some(SchemaMismatch::Definitions)),
+            (rawdoc! {"validator": {"a": 1}, "indexes": [unique_index, ttl_index]}, Some(SchemaMismatch::Documents)),
+        ] {
+            assert_eq!(find_schema_mismatch(&header, &rawdoc! {"entries": declaration}), expected_mismatch);
+        }
+    }
+}
