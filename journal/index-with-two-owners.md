@@ -1,0 +1,13 @@
+# An index of both a schema and createIndexes
+
+- **Found by:** A model-run test of regions, and a model-run review.
+- **Symptom:** A version could never change an index that `createIndexes` had made before the schema declared it. In the
+  other order, a version without the index dropped a unique index that `createIndexes` had acknowledged.
+- **Cause:** Adoption treated the first as the application's, while `dropIndexes` treated it as the schema's. A repeated
+  `createIndexes` recorded nothing.
+- **Fix:** A version may change any index that the previous one declared. A repeated `createIndexes` makes the
+  application an owner too, except of a TTL index: an application that creates its indexes at every start would
+  otherwise keep a removed TTL deleting.
+- **Tests:** The first two tests of `test_schema_ownership.py`.
+- **Cost:** The first repetition writes the definitions. Such an index needs `dropIndexes` after its declaration is
+  gone.
