@@ -11,6 +11,9 @@
   release stored does not count as that step.
 - **Tests:** `tests/test_schema_ttl.py`, and in `crates/transaction/tests/leader/ttl.rs` the tests of an unconfirmed
   schema and of a version that builds an index. Upgrades from both releases were run by a script outside CI.
-- **Cost:** An idle database with due documents makes two or three calls to its directory, and deletes nothing while
-  that has no proof. A longer TTL shows in `listIndexes` before the rest of its version. A request still confirms the
-  version that its front knew, which may be up to 8 s old on a front that is cut off.
+- **Failed attempt:** Trusting a request's version alone still deleted the documents after its front had been paused. A
+  request that finds due documents now asks the directory first, and its version counts only if that names no newer one
+  within 200 ms.
+- **Cost:** Two or three calls to the directory before a deletion, at most ten times a second per database. An idle
+  database deletes nothing while the directory has no proof. A longer TTL shows in `listIndexes` before the rest of its
+  version. A region that is cut off cannot learn a version, so its requests confirm the old one for up to 8 s.

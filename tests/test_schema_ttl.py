@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from pymongo import WriteConcern
 
 from control import expect_error
 from harness import Client, Cluster, Database, Document, generate_name, run_cluster, wait_until
@@ -84,3 +85,19 @@ def test_coll_mod_cannot_change_an_index_of_the_schema(cluster: Cluster) -> None
     database.command("collMod", "entries", index={"name": "retention", "expireAfterSeconds": HOUR_S})
     with expect_error(13, "staged"):
         database.command("restoreCollection", "entries", options={}, indexes=[])
+
+
+def test_request_with_an_outdated_version_deletes_nothing() -> None:
+    with run_cluster(["us-east"]) as cluster:
+        client, schema = cluster.connect_client(front_index=0), generate_name("schema")
+        apply_indexes(client, schema, build_ttl_index(HOUR_S))
+        client.admin.command("createDatabase", "user_1", region="us-east", schema=schema)
+        entries = cluster.connect_client(front_index=1).user_1.entries
+        entries.insert_one(build_entry(HOUR_S - 5))
+        front = cluster.list_nodes("front")[1].name
+        cluster.pause_node(front)
+        entries.with_options(write_concern=WriteConcern(w=0)).insert_one({})
+        apply_indexes(client, schema, build_ttl_index(YEAR_S))
+        time.sleep(5)
+        cluster.resume_node(front)
+        assert entries.count_documents({"created_at": {"$exists": True}}) == 1

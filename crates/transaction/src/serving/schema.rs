@@ -154,11 +154,14 @@ impl ServingCopy {
     }
 
     pub fn handle_schema_response(&mut self, shard: &mut Shard<'_>, response: Option<Response>) {
-        let Some((schema, time_ms)) = self.schema.lookup.handle_response(shard, response) else { return };
+        let result = self.schema.lookup.handle_response(shard, response);
+        self.should_resume |= self.schema.lookup.get_call().is_none();
+        let Some((schema, time_ms)) = result else { return };
         self.schema.newest_version = self.schema.newest_version.max(schema.version);
         self.confirm_schema_ttls(time_ms);
         // The task loads the stored state, and does nothing else if that has this version.
-        let is_retry_due = self.schema.started_at.is_none_or(|time| shard.now - time >= RETRY_INTERVAL);
+        let has_failed = self.schema.state.as_ref().is_some_and(|state| schema.version <= state.get_failed_version());
+        let is_retry_due = !has_failed || self.schema.started_at.is_none_or(|time| shard.now - time >= RETRY_INTERVAL);
         if !self.schema.has_current_ttls() && matches!(self.schema.stage, Stage::Idle) && is_retry_due {
             self.schema.stage = Stage::Requested { version: schema.version, collections: schema.collections };
             self.schema.started_at = Some(shard.now);

@@ -4,7 +4,7 @@
 //!
 //! # Invariants
 //! - A TTL index of the schema deletes only documents that were due when its version was confirmed to be the current one,
-//!   by a request or by the directory. Without a confirmation it deletes nothing.
+//!   by the directory, or by a request that the directory does not contradict. Otherwise it deletes nothing.
 //! - It deletes nothing while a newer version is known whose longer and removed TTLs are not stored yet.
 
 use super::ServingCopy;
@@ -112,8 +112,18 @@ impl ServingCopy {
         if has_covering_step || (is_applied && !is_due) {
             return Ok(());
         }
-        if is_due && hint.version > 0 {
-            self.confirm_schema_ttls(wait.arrival_time_ms);
+        let schema_time_ms = expiry.forecast.as_ref().and_then(|forecast| forecast.schema_time_ms);
+        let mut lookup_deadline = None;
+        if hint.version > 0 && schema_time_ms.is_some_and(|time_ms| time_ms <= wait.arrival_time_ms) {
+            // The request may have been delayed, or its front paused or cut off, since a newer version was applied.
+            lookup_deadline = self.schema.lookup.require_recent_lookup(
+                shard,
+                &self.executor.settings.name,
+                progress.timer.received_at,
+            );
+            if lookup_deadline.is_none() {
+                self.confirm_schema_ttls(wait.arrival_time_ms);
+            }
         }
         if self.has_expiry_work(wait.arrival_time_ms) {
             self.executor.add_maintenance(Maintenance::Continue);
@@ -122,6 +132,7 @@ impl ServingCopy {
             return Ok(());
         }
         let deadline = wait.deadline.min(*self.expiry.backlog_started_at.get_or_insert(shard.now) + MAX_EXPIRY_WAIT);
+        let deadline = lookup_deadline.unwrap_or(deadline).min(deadline);
         if shard.now < deadline { Err(Blocked::WaitUntil(deadline)) } else { Ok(()) }
     }
 

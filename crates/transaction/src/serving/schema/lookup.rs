@@ -1,10 +1,10 @@
-//! Asks the region's directory for the current version of a database's schema, when no request has announced it.
+//! Asks the region's directory for the current version of a database's schema.
 //!
 //! The route names the schema. A revocation proof then gives a position in the control feed that covers every version
 //! acknowledged before a known time, and the schema is read at or after that position. The catalog is not needed.
 
 use crate::shard::Shard;
-use hearthdb_base::ShardId;
+use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey, Schema, build_recovered_name};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use rustc_hash::FxHashMap;
@@ -12,6 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A lookup also serves the requests that arrive this long after its start.
+const MAX_RESULT_AGE: Duration = Duration::from_millis(100);
+/// Requests wait this long for a lookup, so that an outage of the directory does not become one of the database.
+const REQUEST_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_CACHED_SCHEMA_COUNT: usize = 16;
 
 /// The number of a history, and a sequence number of its control feed.
@@ -31,25 +35,43 @@ enum Step {
 }
 
 #[derive(Default)]
-pub(crate) struct SchemaLookup(Option<(CallId, Step)>);
+pub(crate) struct SchemaLookup {
+    call: Option<(CallId, Step)>,
+    started_at: Option<Instant>,
+}
 
 impl SchemaLookup {
     pub fn get_call(&self) -> Option<CallId> {
-        self.0.as_ref().map(|(call, _)| *call)
+        self.call.as_ref().map(|(call, _)| *call)
     }
 
     /// Does nothing while a lookup is running.
     pub fn start_lookup(&mut self, shard: &mut Shard<'_>, database_name: &str) {
-        if self.0.is_none() {
+        if self.call.is_none() {
+            self.started_at = Some(shard.now);
             let names = [database_name.to_owned(), build_recovered_name(database_name, shard.database)];
             let request = DirectoryRequest::Lookup { history_number: 0, keys: names.map(EntryKey::Route).into() };
             self.start_call(shard, request, Step::Route);
         }
     }
 
+    /// Starts a lookup for a request that arrived at `arrival_time`, unless a recent one has ended. Returns until when
+    /// the request must wait for it.
+    pub fn require_recent_lookup(
+        &mut self,
+        shard: &mut Shard<'_>,
+        database_name: &str,
+        arrival_time: Instant,
+    ) -> Option<Instant> {
+        if self.started_at.is_none_or(|time| time + MAX_RESULT_AGE < arrival_time) {
+            self.start_lookup(shard, database_name);
+        }
+        Some(self.started_at? + REQUEST_WAIT_TIMEOUT).filter(|deadline| self.call.is_some() && shard.now < *deadline)
+    }
+
     /// After the last step, returns the schema and a time at which it had no newer version. A failure ends the lookup.
     pub fn handle_response(&mut self, shard: &mut Shard<'_>, response: Option<Response>) -> Option<(Schema, i64)> {
-        let (_, step) = self.0.take()?;
+        let (_, step) = self.call.take()?;
         let Response::Directory(response) = response? else { return None };
         match (step, response) {
             (Step::Route, DirectoryResponse::Entries { history, entries, .. }) => {
@@ -91,6 +113,6 @@ impl SchemaLookup {
         let directory = ShardId::for_directory(shard.context.get_shard().region);
         let call = shard.context.start_call(directory, Request::Directory(request), CALL_TIMEOUT);
         shard.state.calls.insert(call, shard.database);
-        self.0 = Some((call, step));
+        self.call = Some((call, step));
     }
 }
