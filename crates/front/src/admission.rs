@@ -10,10 +10,12 @@
 //!
 //! Each waiting request belongs to a connection, so `max_connections` bounds the queues. See `journal/overload.md`.
 
+mod burst;
 mod fair_queue;
 mod rate_limiter;
 
 use crate::settings::FrontOptions;
+use burst::{BurstDetector, MAX_BURST_WAIT};
 use fair_queue::FairQueue;
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::data::SessionKey;
@@ -38,7 +40,7 @@ const HISTORY_DURATION: Duration = Duration::from_secs(2);
 const RATE_WINDOW: Duration = Duration::from_millis(250);
 /// Together, concurrent databases get at least this fraction of the rate of the sequential ones.
 const GUARANTEED_RATE_RATIO: f64 = 0.2;
-/// A request for a sequential database is refused on arrival if the queue ahead of it takes longer than this.
+/// In an overload, a request for a sequential database is refused on arrival if the queue ahead of it takes longer.
 const MAX_SEQUENTIAL_WAIT: Duration = Duration::from_millis(50);
 /// The same for a concurrent database, whose requests wait only behind each other. Its clients are typically a closed
 /// loop, so a refusal costs CPU and does not reduce the load.
@@ -96,6 +98,7 @@ impl<T> TrafficClass<T> {
 struct ShardControl<T> {
     sequential: TrafficClass<T>,
     concurrent: TrafficClass<T>,
+    bursts: BurstDetector,
     leader_delay: Duration,
     leader_delay_expires_at: Instant,
 }
@@ -118,7 +121,7 @@ pub struct AdmissionControl<T> {
     update_time: Instant,
     rate_window_start: Instant,
     sequential_arrival_count: u32,
-    /// Per second, in the previous `RATE_WINDOW`. Excludes refused requests.
+    /// Per second, in the previous `RATE_WINDOW`. A request counts once it is admitted.
     sequential_rate: f64,
 }
 
@@ -181,7 +184,11 @@ impl<T> AdmissionControl<T> {
                         || class.queue.get_wait_duration(database, now) >= MAX_CONCURRENT_WAIT
                 } else {
                     let capacity = class.limiter.get_rate().unwrap_or(f64::MAX) * MAX_SEQUENTIAL_WAIT.as_secs_f64();
-                    class.queue.get_request_count() >= MIN_QUEUE_CAPACITY.max(capacity as usize)
+                    !control.bursts.accept_request(
+                        now,
+                        class.queue.get_request_count(),
+                        MIN_QUEUE_CAPACITY.max(capacity as usize),
+                    )
                 };
                 if !class.has_waiters() && class.limiter.take_token() {
                     Decision::Admitted(request)
@@ -193,7 +200,7 @@ impl<T> AdmissionControl<T> {
                 }
             }
         };
-        self.sequential_arrival_count += u32::from(!is_concurrent);
+        self.sequential_arrival_count += u32::from(!is_concurrent && matches!(decision, Decision::Admitted(_)));
         decision
     }
 
@@ -221,7 +228,9 @@ impl<T> AdmissionControl<T> {
             (control.leader_delay, control.leader_delay_expires_at) = (leader_delay, leader_delay_expires_at);
         } else if leader_delay.max(self.worker_delay) > self.fairness_target && !self.overload_target.is_zero() {
             let (sequential, concurrent) = (TrafficClass::new(now), TrafficClass::new(now));
-            self.shards.insert(shard, ShardControl { sequential, concurrent, leader_delay, leader_delay_expires_at });
+            let bursts = BurstDetector::default();
+            self.shards
+                .insert(shard, ShardControl { sequential, concurrent, bursts, leader_delay, leader_delay_expires_at });
         }
     }
 
@@ -249,7 +258,7 @@ impl<T> AdmissionControl<T> {
             self.shards.values().map(|control| control.concurrent.queue.get_database_count()).sum();
         let guaranteed_database_rate = GUARANTEED_RATE_RATIO * self.sequential_rate / database_count.max(1) as f64;
         self.shards.retain(|_, control| {
-            let ShardControl { sequential, concurrent, leader_delay, leader_delay_expires_at } = control;
+            let ShardControl { sequential, concurrent, leader_delay, leader_delay_expires_at, .. } = control;
             let delay = match now < *leader_delay_expires_at {
                 _ if self.in_flight_count < MIN_IN_FLIGHT_COUNT => Duration::ZERO,
                 true => worker_delay.max(*leader_delay),
@@ -260,7 +269,9 @@ impl<T> AdmissionControl<T> {
             let sequential_delay =
                 if self.active_database_count < MIN_IN_FLIGHT_COUNT { Duration::ZERO } else { delay };
             sequential.limiter.update_rate(now, sequential_delay, self.overload_target, demand);
+            let previous_count = admitted_requests.len();
             sequential.admit_waiters(&mut admitted_requests);
+            self.sequential_arrival_count += (admitted_requests.len() - previous_count) as u32;
 
             let weight = concurrent.queue.get_database_count();
             let guaranteed_rate = guaranteed_database_rate * weight as f64;
@@ -278,7 +289,7 @@ impl<T> AdmissionControl<T> {
         self.conflicts.retain(|_, time| now - *time < HISTORY_DURATION);
         let mut expired_requests = Vec::new();
         for ShardControl { sequential, concurrent, .. } in self.shards.values_mut() {
-            sequential.queue.remove_expired(now, MAX_SEQUENTIAL_WAIT * TIMEOUT_MULTIPLE, &mut expired_requests);
+            sequential.queue.remove_expired(now, MAX_BURST_WAIT * TIMEOUT_MULTIPLE, &mut expired_requests);
             concurrent.queue.remove_expired(now, MAX_CONCURRENT_WAIT * TIMEOUT_MULTIPLE, &mut expired_requests);
         }
         expired_requests

@@ -233,3 +233,13 @@ fn admit_sequential_databases_while_one_tenant_makes_the_leader_slow() {
         control.record_completion(now, SHARD, database, Duration::from_millis(20));
     }
 }
+
+#[test]
+fn queue_a_short_burst_without_refusals() {
+    let mut model = Model::new(LOOPBACK);
+    for load_percent in [50, 140, 140, 50, 50, 50] {
+        let report = model.run_second(CAPACITY * load_percent / 100);
+        assert_eq!((report.immediate_refusal_count, report.expired_count), (0, 0), "{report:?}");
+    }
+    assert_eq!(model.control.get_waiting_count(), 0);
+}
