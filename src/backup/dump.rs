@@ -1,10 +1,10 @@
 //! `backup`: selects the databases, and writes them with their schemas, and for `--all` the users, to an archive.
 
+use super::DEFAULT_CONCURRENCY;
 use super::archive::ArchiveWriter;
 use super::schemas::SchemaReader;
 use super::snapshot::{Dump, MAX_LARGE_DATABASE_COUNT, read_database};
 use super::users::dump_users;
-use super::{DEFAULT_CONCURRENCY, DatabaseHeader};
 use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_reply};
 use crate::remote::{Connection, MAX_PAGE_SIZE, has_cause, remove_null_fields};
@@ -88,7 +88,7 @@ pub async fn write_backup(connection: &Connection, args: BackupArgs) -> anyhow::
     print_reply(summary, connection.prints_json)
 }
 
-/// Returns the `name`, `region` and `schema` of each selected database, and their number if it is known.
+/// Returns a document with the `name` of each selected database, and their number if it is known.
 async fn select_databases<'a>(
     connection: &'a Connection,
     args: &'a BackupArgs,
@@ -117,36 +117,19 @@ struct Dumper<'a> {
 impl Dumper<'_> {
     /// Returns `None` for a listed database that has been dropped since. If a restore or a create has given its name to
     /// another database, that one is read instead.
-    async fn dump_unless_dropped(&self, mut description: Document) -> anyhow::Result<Option<Dump>> {
+    async fn dump_unless_dropped(&self, description: Document) -> anyhow::Result<Option<Dump>> {
         let (name, mut replacement_count) = (description.get_str("name")?.to_owned(), 0);
         loop {
-            let error = match self.dump_database(&name, &description).await {
+            let error = match read_database(self.connection, &name, self.schemas, &self.large_permits).await {
                 Ok(dump) => return Ok(Some(dump)),
                 Err(error) => error,
             };
             let was_dropped = has_cause(&error, &[ErrorCode::NamespaceNotFound]);
             match self.connection.find_database(&name).await {
                 Ok(None) if self.skips_dropped_databases => return Ok(None),
-                Ok(Some(replacement)) if was_dropped && replacement_count < MAX_REPLACEMENT_COUNT => {
-                    description = replacement;
-                    replacement_count += 1;
-                }
+                Ok(Some(_)) if was_dropped && replacement_count < MAX_REPLACEMENT_COUNT => replacement_count += 1,
                 _ => return Err(error.context(format!("cannot back up database {name:?}"))),
             }
         }
-    }
-
-    async fn dump_database(&self, name: &str, description: &Document) -> anyhow::Result<Dump> {
-        let schema = description.get_str("schema").ok().map(|schema_name| (self.schemas, schema_name));
-        let region = description.get_str("region")?.to_owned();
-        let header = DatabaseHeader {
-            name: name.to_owned(),
-            region,
-            schema: None,
-            collections: Vec::new(),
-            own_collections: Vec::new(),
-            latest_timestamp: None,
-        };
-        read_database(&self.connection.client, header, schema, &self.large_permits).await
     }
 }

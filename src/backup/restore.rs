@@ -54,7 +54,8 @@ enum FillOrder {
     SchemaFirst,
     /// All indexes of the backup, then the documents. The schema follows after the switch.
     IndexesFirst,
-    /// As `IndexesFirst`, but each index is built separately after the documents, which is slower.
+    /// As `IndexesFirst`, but each index is built separately after the documents, which is slower. The indexes
+    /// may then exceed the size limit, as those of a schema may.
     IndexesLast,
 }
 
@@ -309,6 +310,7 @@ impl Restorer<'_> {
                 FillOrder::SchemaFirst | FillOrder::IndexesFirst if has_cause(&error, &DOCUMENT_SIZE_ERRORS) => {
                     FillOrder::IndexesLast
                 }
+                FillOrder::IndexesFirst if has_cause(&error, &[ErrorCode::OutOfDiskSpace]) => FillOrder::IndexesLast,
                 _ => return Err(error),
             };
             schema_error = schema_error.or(header.schema.map(|_| error.to_string()));

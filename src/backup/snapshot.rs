@@ -3,11 +3,11 @@
 use super::archive::{EntryKind, EntryWriter};
 use super::schemas::SchemaReader;
 use super::{CollectionDefinition, DatabaseHeader};
-use crate::remote::has_error_code;
+use crate::remote::{Connection, has_error_code};
 use anyhow::Context;
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use hearthdb_client::reply::{build_get_more, parse_cursor_batch};
-use hearthdb_client::{Client, Error, Session, retry_request};
+use hearthdb_client::{Error, Session, retry_request};
 use hearthdb_document::ErrorCode;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -22,14 +22,15 @@ pub struct Dump {
     pub document_count: i64,
 }
 
-/// Fills in the definitions of `header`, given the name of the database's schema. A large database needs one of `large_permits`.
+/// A large database needs one of `large_permits`.
 pub async fn read_database(
-    client: &Client,
-    mut header: DatabaseHeader,
-    schema: Option<(&SchemaReader<'_>, &str)>,
+    connection: &Connection,
+    name: &str,
+    schemas: &SchemaReader<'_>,
     large_permits: &Semaphore,
 ) -> anyhow::Result<Dump> {
-    let mut reader = SnapshotReader { session: client.start_session(), schema, large_permits, large_permit: None };
+    let session = connection.client.start_session();
+    let mut reader = SnapshotReader { connection, session, schemas, large_permits, large_permit: None };
     // A move or a failover aborts the transaction, and the next attempt starts a new entry.
     let is_retryable = |error: &anyhow::Error| {
         error.downcast_ref::<Error>().is_some_and(|error| {
@@ -37,7 +38,7 @@ pub async fn read_database(
         })
     };
     let result = loop {
-        match retry_request(is_retryable, async || reader.run_transaction(&mut header).await).await.transpose() {
+        match retry_request(is_retryable, async || reader.run_transaction(name).await).await.transpose() {
             Some(result) => break result,
             // The wait may exceed the idle timeout of a transaction, so none is open during it.
             None => reader.large_permit = Some(large_permits.acquire().await?),
@@ -48,17 +49,18 @@ pub async fn read_database(
 }
 
 struct SnapshotReader<'a> {
+    connection: &'a Connection,
     session: Session,
-    schema: Option<(&'a SchemaReader<'a>, &'a str)>,
+    schemas: &'a SchemaReader<'a>,
     large_permits: &'a Semaphore,
     large_permit: Option<SemaphorePermit<'a>>,
 }
 
 impl SnapshotReader<'_> {
     /// Returns `None` if the database is large and no permit is available.
-    async fn run_transaction(&mut self, header: &mut DatabaseHeader) -> anyhow::Result<Option<Dump>> {
+    async fn run_transaction(&mut self, name: &str) -> anyhow::Result<Option<Dump>> {
         self.session.start_transaction();
-        let result = self.read_snapshot(header).await;
+        let result = self.read_snapshot(name).await;
         match result {
             Ok(Some(_)) => self.session.commit_transaction().await?,
             _ => self.session.abort_transaction().await,
@@ -66,14 +68,24 @@ impl SnapshotReader<'_> {
         result
     }
 
-    async fn read_snapshot(&mut self, header: &mut DatabaseHeader) -> anyhow::Result<Option<Dump>> {
-        header.collections = read_collection_definitions(&mut self.session, &header.name, false).await?;
-        let reply = self.session.run_statement(&header.name, &rawdoc! {"getLatestTimestamp": 1}).await?;
-        header.latest_timestamp = Some(reply.get_timestamp("timestamp")?).filter(|timestamp| timestamp.time > 0);
-        if let Some((schemas, schema_name)) = self.schema {
-            header.schema = Some(schemas.read_current_schema(schema_name).await?);
-            header.own_collections = read_collection_definitions(&mut self.session, &header.name, true).await?;
+    async fn read_header(&mut self, name: &str) -> anyhow::Result<DatabaseHeader> {
+        // Unlike other first statements, this one never creates a missing database.
+        let reply = self.session.run_statement(name, &rawdoc! {"getLatestTimestamp": 1}).await?;
+        let latest_timestamp = Some(reply.get_timestamp("timestamp")?).filter(|timestamp| timestamp.time > 0);
+        // If this describes a later database of the same name, the transaction's next statement fails.
+        let description = self.connection.run_idempotent_command(bson::doc! {"describeDatabase": name}).await?;
+        let (mut schema, mut own_collections) = (None, Vec::new());
+        if let Ok(schema_name) = description.get_str("schema") {
+            schema = Some(self.schemas.read_current_schema(schema_name).await?);
+            own_collections = read_collection_definitions(&mut self.session, name, true).await?;
         }
+        let collections = read_collection_definitions(&mut self.session, name, false).await?;
+        let (name, region) = (name.to_owned(), description.get_str("region")?.to_owned());
+        Ok(DatabaseHeader { name, region, schema, collections, own_collections, latest_timestamp })
+    }
+
+    async fn read_snapshot(&mut self, name: &str) -> anyhow::Result<Option<Dump>> {
+        let header = &self.read_header(name).await?;
         let mut dump = Dump { entry: EntryWriter::new(EntryKind::Database, &header.name), document_count: 0 };
         let mut write_record =
             |record: &RawDocument| dump.entry.write_record(record).context("cannot write a temporary file");

@@ -35,6 +35,8 @@ pub struct CommandProperties {
     pub runs_in_steps: bool,
     /// It may store a document, to which a validator applies.
     pub stores_documents: bool,
+    /// It restores indexes, with which a schema may have taken the database past its size limit.
+    pub ignores_size_limit: bool,
 }
 
 /// Reads only the command's name.
@@ -44,6 +46,7 @@ pub fn get_command_properties(command: &[u8]) -> CommandProperties {
     CommandProperties {
         continues_cursor: name == b"getMore",
         is_idempotent: matches!(name, b"create" | b"createIndexes" | b"restoreCollection"),
+        ignores_size_limit: name == b"restoreCollection",
         stores_documents: matches!(name, b"insert" | b"update" | b"findAndModify" | b"findandmodify"),
         runs_in_steps: matches!(name, b"createIndexes" | b"compact" | b"restoreCollection"),
     }
