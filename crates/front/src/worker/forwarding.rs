@@ -41,6 +41,8 @@ pub struct Operation {
     /// The cursor of a `getMore`.
     pub continued_cursor_id: Option<i64>,
     pub adds_data: bool,
+    /// A missing database is an error even for a user with `autoCreateRegion`.
+    pub requires_database: bool,
     /// A `Recover` on behalf of `abortTransaction`.
     pub is_abort: bool,
     /// Set if a database that was created later under the same name must not receive the operation.
@@ -86,6 +88,7 @@ impl Operation {
             action,
             continued_cursor_id: None,
             adds_data: false,
+            requires_database: false,
             is_abort: false,
             required_database: None,
             was_sent: false,
@@ -241,7 +244,7 @@ impl FrontWorker {
 
     fn handle_missing_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
         let name = operation.database_name.to_string();
-        let Some(region) = operation.user.auto_create_region.clone() else {
+        let Some(region) = operation.user.auto_create_region.clone().filter(|_| !operation.requires_database) else {
             let message = format!("the database '{name}' does not exist; create it with createDatabase");
             return self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
         };

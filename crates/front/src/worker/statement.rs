@@ -212,6 +212,7 @@ impl FrontWorker {
         };
         let mut operation = Operation::new(request, user, database_name, action, &generic);
         operation.continued_cursor_id = continued_cursor_id;
+        operation.requires_database = name == "getLatestTimestamp";
         operation.adds_data = class != CommandClass::Read && adds_data(name);
         match route {
             Some(route) => self.send_operation(context, operation, route),

@@ -91,7 +91,8 @@ impl ServingCopy {
         if output.requests_erasure && self.captured_changes.is_some() {
             return Err(Blocked::Wait);
         }
-        let Some(admission) = self.check_capacity(shard, &writes) else {
+        let is_exempt = properties.ignores_size_limit && !self.is_rejected_for_full_disk(shard, &writes);
+        let Some(admission) = is_exempt.then_some(Ok(())).or_else(|| self.check_capacity(shard, &writes)) else {
             return Err(self.request_exact_size(shard, progress));
         };
         if let Err(error) = admission.and_then(|()| self.check_reply_capacity(shard, output.reply.len())) {
