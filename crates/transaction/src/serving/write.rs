@@ -82,9 +82,13 @@ impl ServingCopy {
             ..build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id)
         };
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
-        // Applications repeat these at every start, and they are idempotent. Any other command gets a record even if
-        // it wrote nothing, so that a delayed duplicate cannot write later.
-        if writes.is_empty() && properties.is_idempotent {
+        // A command gets a record even if it wrote nothing, so that a delayed duplicate cannot write later. A full disk
+        // takes none, but must not fail the commands that applications repeat at every start.
+        if writes.is_empty()
+            && properties.is_idempotent
+            && shard.context.get_write_pressure() == WritePressure::DiskFull
+        {
+            shard.resources.rejected_writes.borrow_mut().add_write(id);
             return Ok(HandlerResult::RespondWhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
         }
         // The target of a running move would keep the rows that its copy already has.

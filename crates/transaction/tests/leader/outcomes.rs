@@ -155,3 +155,20 @@ fn repeat_the_reply_until_the_session_timeout() {
         neighbour.run_write(shard, &build_increment(0));
     }
 }
+
+#[test]
+fn never_run_the_duplicate_of_a_write_that_changed_nothing() {
+    let create_index = doc! {"createIndexes": "habits", "indexes": [{"key": {"title": 1}, "name": "title"}]};
+    let drop_index = doc! {"dropIndexes": "habits", "index": "title"};
+    for pressure in [WritePressure::None, WritePressure::DiskFull] {
+        let (shard, mut other_session) = (&mut create_habits(Limits::default(), 1), Session::new(2));
+        other_session.run_write(shard, &create_index);
+        let write = Session::new(1).build_write(&create_index, Default::default());
+        shard.context.pressure = pressure;
+        assert_eq!(get_error_code(&shard.run_operation(write.clone())), None);
+        shard.context.pressure = WritePressure::None;
+        assert_eq!(get_error_code(&other_session.run_write(shard, &drop_index)), None);
+        shard.run_operation(write);
+        assert_eq!(get_error_code(&other_session.run_write(shard, &drop_index)), Some(27));
+    }
+}

@@ -3,18 +3,25 @@
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::{Document, doc};
-use hearthdb_protocol::data::{DataResponse, SchemaHint};
+use hearthdb_protocol::data::{DataOperation, DataResponse, SchemaHint};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::Response;
 use std::time::Duration;
 
 fn write_with_unique_title(shard: &mut TestShard, session: &mut Session, command: &Document) -> Option<i32> {
-    let mut response = shard.run_operation(session.build_write(command, SchemaHint { version: 1, collections: None }));
+    run_with_unique_title(shard, |schema| session.build_write(command, schema))
+}
+
+fn run_with_unique_title(
+    shard: &mut TestShard,
+    mut build_operation: impl FnMut(SchemaHint) -> DataOperation,
+) -> Option<i32> {
+    let mut response = shard.run_operation(build_operation(SchemaHint { version: 1, collections: None }));
     if matches!(response, DataResponse::SchemaRequired) {
         let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title", "unique": true}]}};
         let schema = SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()) };
-        response = shard.run_operation(session.build_write(command, schema));
+        response = shard.run_operation(build_operation(schema));
     }
     get_error_code(&response)
 }
@@ -57,10 +64,11 @@ fn retry_a_violated_version_without_a_commit() {
         session
             .run_write(shard, &build_insert((first_id..first_id + 100).map(|id| doc! {"_id": id, "title": id % 999})));
     }
-    let repeated_create = doc! {"create": "habits"};
-    let mut use_for_six_seconds = |shard: &mut TestShard| {
+    let build_point_read =
+        |schema| DataOperation::Read { statement: build_statement(&build_find(doc! {"_id": 1})), schema };
+    let use_for_six_seconds = |shard: &mut TestShard| {
         for _ in 0..6 {
-            assert_eq!(write_with_unique_title(shard, session, &repeated_create), None);
+            assert_eq!(run_with_unique_title(shard, build_point_read), None);
             shard.advance_time(Duration::from_secs(1));
         }
     };
