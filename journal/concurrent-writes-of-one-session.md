@@ -3,11 +3,13 @@
 - **Found by** a model-run test of the drivers.
 - **Symptom.** `Promise.all` of two writes with one session, outside a transaction: both succeeded, and one was stored.
 - **Cause.** The Node.js driver gives both the same `txnNumber`, and the store replayed the first reply.
-- **Fix.** An outcome record (version 2) has a hash of its command, and another command gets 117. An equal command
-  differs from a retry only in that the first one's connection stays open. A front registers that 200 ms after a reply
-  to that driver, and a second attempt that arrived before then gets 6.
+- **Fix.** An outcome record (version 2) has a hash of its command, and another command gets 6. An equal command differs
+  from a retry only in that the first one's connection stays open. For Node.js and asynchronous Python, a front
+  registers a disconnect or error at once, and an open connection after 2 s. A second attempt within that time waits for
+  either, and gets 6 if the connection stayed open.
 - **Test.** `tests/test_session_identity.py`, `tests/node/sessions.test.js`.
-- **Cost.** An immediate retry by the Node.js driver takes 400 ms longer, and reports an unknown outcome if the first
-  front has not seen the disconnect.
-- **Not covered.** An equal command that waits over 200 ms after the first one's reply, for example in a full connection
-  pool, is taken for a retry.
+- **Cost.** After a front's crash such a driver's retry takes 2.3 s. A prompt retry reports an unknown outcome if the
+  first front does not see the disconnect within 2 s, or if its arguments have changed.
+- **Not covered.** An equal command that arrives over 2 s after the first one's reply is taken for a retry.
+- **Failed attempt.** Refusing the other command with 117 misreported an applied write whose argument object had changed
+  before its retry. A window of 200 ms was shorter than a remote client's login.

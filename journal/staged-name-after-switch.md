@@ -5,7 +5,7 @@
   staged name or in an open transaction.
 - **Cause.** The switch keeps the database's id and home, so cached routes stayed valid.
 - **Fix.** A front confirms a staged name at the catalog before every delivery, and cancels a slow request whose name
-  has gone.
+  has gone. A leader that has seen the final name refuses the staged one and ends its transactions.
 - **Test.** `tests/test_session_identity.py`.
 - **Cost.** One round trip to the catalog for each request of a restore.
-- **Not covered.** A request that was confirmed before the switch can still arrive after it.
+- **Not covered.** A single request that the network delays until the live database has been used and then idle for 3 s.

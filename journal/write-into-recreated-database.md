@@ -9,5 +9,6 @@
 - **Test.** `crates/front/tests/front/outdated_requests.rs`, `tests/test_session_identity.py`.
 - **Cost.** One more local round trip for each retryable write.
 - **Failed attempt.** Counting every resend as unanswered failed first writes whose cached route and leader were both
-  stale. A store now says when it has refused a request on arrival.
+  stale, and so did cancelling a call to the old home early. A store now says when it has refused a request on arrival,
+  and a write waits 3 s for the old home.
 - **Not covered.** A retry through a front of another region, or after the registry has forgotten the session.

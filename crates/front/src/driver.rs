@@ -21,6 +21,9 @@ const STATELESS_LIBRARY_NAMES: [&str; 12] = [
     "spring-data",
 ];
 
+/// With this as its `driverInfo`, an application declares that its callbacks load every document that they save.
+pub const STATELESS_CALLBACKS_NAME: &str = "stateless-callbacks";
+
 /// A library that may remember which changes of a document it has saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectMapper {
@@ -30,6 +33,9 @@ pub enum ObjectMapper {
 
 impl ObjectMapper {
     fn from_driver_name(name: &str) -> Option<Self> {
+        if name.split('|').any(|library| library == STATELESS_CALLBACKS_NAME) {
+            return None;
+        }
         let library = name.split('|').skip(1).find(|library| !STATELESS_LIBRARY_NAMES.contains(library))?;
         Some(if library == "Mongoose" { Self::Mongoose } else { Self::Other })
     }
@@ -53,7 +59,7 @@ impl DriverProperties {
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
-            reuses_numbers: name.starts_with("nodejs"),
+            reuses_numbers: name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor")),
             mapper: ObjectMapper::from_driver_name(name),
         })
     }

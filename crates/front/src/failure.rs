@@ -1,5 +1,6 @@
 //! Errors together with the labels that tell a driver what it may retry. `docs/errors.md` lists them.
 
+use crate::driver::STATELESS_CALLBACKS_NAME;
 use hearthdb_document::{CommandError, ErrorCode};
 
 pub const TRANSIENT_TRANSACTION_ERROR: &str = "TransientTransactionError";
@@ -66,8 +67,11 @@ impl Failure {
 
     /// Keeps the driver of an object mapper from running the callback of an aborted transaction again.
     pub fn forbid_rerun(mut self) -> Self {
-        self.error.message += "; nothing was written, and there is no automatic retry, in which an object mapper could omit \
-                               writes: load the documents again, and repeat the transaction";
+        self.error.message += &format!(
+            "; nothing was written, and there is no automatic retry, in which an object mapper could omit writes: load \
+             the documents again and repeat the transaction, or, if every callback loads the documents that it saves, \
+             connect with driverInfo {{name: \"{STATELESS_CALLBACKS_NAME}\"}}"
+        );
         self.with_labels(&[])
     }
 

@@ -9,6 +9,7 @@
 mod document_writes;
 mod statement_queue;
 
+pub use document_writes::list_requirements;
 pub use statement_queue::{StatementQueue, Ticket, Wait, compute_poll_interval};
 
 use crate::command::{SessionId, SessionNumber};
@@ -16,7 +17,7 @@ use crate::failure::Failure;
 use crate::settings::FrontSettings;
 use crate::sharded_map::ShardedMap;
 use document_writes::DocumentWrites;
-use hearthdb_base::{Instant, RegionId};
+use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
@@ -117,6 +118,15 @@ impl Session {
     fn abort_transaction(&mut self, releases: &mut Vec<StoreTransaction>) {
         if let Some(transaction) = &mut self.transaction {
             transaction.close(Phase::Aborted, releases);
+        }
+        self.free_ended_writes();
+    }
+
+    fn free_ended_writes(&mut self) {
+        if let Some(attempt) =
+            self.attempt.as_mut().filter(|_| !self.transaction.as_ref().is_some_and(Transaction::is_open))
+        {
+            attempt.writes = DocumentWrites::default();
         }
     }
 }
@@ -326,14 +336,11 @@ impl SessionTable {
         self.update_session(user, request, |session, _| session.attempt.as_deref_mut().map(update)).ok()?
     }
 
-    /// Returns `Attempt::owner` and the database's home region, while the transaction is open.
-    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Option<RegionId>)> {
+    /// Returns `Attempt::owner` and the database's shard, while the transaction is open.
+    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Option<ShardId>)> {
         let result = self.update_session(user, request, |session, _| {
             let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_open())?;
-            Some((
-                session.attempt.as_ref()?.owner?,
-                transaction.store.as_ref().map(|store| store.route.home.shard.region),
-            ))
+            Some((session.attempt.as_ref()?.owner?, transaction.store.as_ref().map(|store| store.route.home.shard)))
         });
         result.ok()?
     }
@@ -418,7 +425,9 @@ impl SessionTable {
         self.entries.update_partition(&key, |entries| {
             let Some(session) = entries.get_mut(&key) else { return Ok(None) };
             check_number(session, request)?;
-            Ok(if session.id.number == request.number { update(session, &mut self.releases) } else { None })
+            let result = if session.id.number == request.number { update(session, &mut self.releases) } else { None };
+            session.free_ended_writes();
+            Ok(result)
         })
     }
 }

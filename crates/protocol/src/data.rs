@@ -46,6 +46,8 @@ pub struct Statement {
     pub user: UserId,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
+    /// The client named the database by its staged name.
+    pub uses_staged_name: bool,
     /// Set for a write with a `txnNumber` from the driver.
     pub retry_identity: Option<RetryIdentity>,
 }
@@ -61,7 +63,7 @@ pub struct RetryIdentity {
 
 impl Statement {
     pub fn new(command: Bytes, cursor_id: i64, user: UserId, origin: Bytes) -> Self {
-        Self { command, cursor_id, user, origin, retry_identity: None }
+        Self { command, cursor_id, user, origin, uses_staged_name: false, retry_identity: None }
     }
 }
 

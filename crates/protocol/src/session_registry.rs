@@ -16,11 +16,23 @@ pub enum SessionFact {
     Sent { attempt: u64, database: DatabaseId },
     /// The write's `attempt` has succeeded and its connection is still open, so the driver has had no cause to retry it.
     Answered { attempt: u64 },
+    /// The write's `attempt` has ended with an error or a disconnect, so the driver may retry it.
+    Failed { attempt: u64 },
+    /// A front is about to report that the transaction was aborted.
+    Aborted,
+    /// The transaction may be the rerun of the previous one, so `RequiresWrite` applies to it.
+    MayBeRerun,
+    /// The transaction has a statement that any rerun sends again.
+    HasRepeatedStatement,
+    /// The transaction has more writes than `Wrote` lists.
+    HasUntrackedWrites,
     /// The transaction of the previous `txnNumber` was aborted. `split_count` counts the consecutive transactions, up to
-    /// that one, which two fronts had started.
-    FollowsAbort { split_count: u8 },
+    /// that one, which two fronts had started. `allows_rerun` means that its writes are listed as `RequiresWrite`.
+    FollowsAbort { split_count: u8, allows_rerun: bool },
     /// The transaction must make the write with this `hash` at least `count` times.
     RequiresWrite { hash: u64, count: u32 },
+    /// The transaction has made that write.
+    Wrote { hash: u64, count: u32 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +50,14 @@ impl SessionRecord {
             self.facts.extend(other.facts);
         }
         self.facts.sort_unstable();
-        self.facts.dedup();
+        self.facts.dedup_by(|later, earlier| match (*later, *earlier) {
+            (SessionFact::Wrote { hash, .. }, SessionFact::Wrote { hash: earlier_hash, .. })
+                if hash == earlier_hash =>
+            {
+                *earlier = *later;
+                true
+            }
+            _ => later == earlier,
+        });
     }
 }

@@ -6,17 +6,19 @@ use bson::spec::ElementType;
 use hearthdb_document::{Document, MAX_COMMAND_DEPTH, validate_bson};
 
 const SESSION_FIELD_NAMES: [&[u8]; 4] = [b"lsid", b"txnNumber", b"autocommit", b"startTransaction"];
-/// Covers a session field, and the name and the length of any other.
+/// Covers a session field, and normally the name and the length of any other.
 const ELEMENT_PREFIX_BYTES: usize = 256;
+/// Bounds the work for one message. It covers twice the fields that a command may have.
+const MAX_COPIED_BYTES: usize = 2 * MAX_FIELD_COUNT * ELEMENT_PREFIX_BYTES;
 
-/// Returns the bytes of the message from `offset` on, up to `ELEMENT_PREFIX_BYTES`.
-fn copy_prefix(blocks: &[impl AsRef<[u8]>], mut offset: usize) -> Vec<u8> {
+/// Returns the bytes of the message from `offset` on, up to `max_length`.
+fn copy_prefix(blocks: &[impl AsRef<[u8]>], mut offset: usize, max_length: usize) -> Vec<u8> {
     let remainders = blocks.iter().flat_map(|block| {
         let (skipped, remainder) = block.as_ref().split_at(offset.min(block.as_ref().len()));
         offset -= skipped.len();
         remainder
     });
-    remainders.take(ELEMENT_PREFIX_BYTES).copied().collect()
+    remainders.take(max_length).copied().collect()
 }
 
 /// Returns the name and the length of the element that starts with `prefix`.
@@ -38,7 +40,10 @@ fn measure_element(prefix: &[u8]) -> Option<(&[u8], usize)> {
         String | Symbol | JavaScriptCode => 4 + read_length()?,
         Binary => 5 + read_length()?,
         DbPointer => 16 + read_length()?,
-        RegularExpression => strings.next()?.len() + strings.next()?.len() + 2,
+        RegularExpression => {
+            let length = strings.next()?.len() + strings.next()?.len() + 2;
+            strings.next().map(|_| length)?
+        }
     };
     Some((name, name.len() + 2 + value_length))
 }
@@ -47,14 +52,23 @@ fn measure_element(prefix: &[u8]) -> Option<(&[u8], usize)> {
 pub fn find_transaction_role(blocks: &[impl AsRef<[u8]>]) -> Option<TransactionRole> {
     let mut offset = HEADER_BYTES + size_of::<u32>();
     for _ in 0..MAX_SEQUENCE_COUNT {
-        let [1, length @ ..] = &copy_prefix(blocks, offset)[..] else { break };
+        let [1, length @ ..] = &copy_prefix(blocks, offset, ELEMENT_PREFIX_BYTES)[..] else { break };
         offset += 1 + read_u32(length)? as usize;
     }
     offset += 1 + size_of::<u32>();
     let mut fields = vec![0; 4];
-    for _ in 0..2 * MAX_FIELD_COUNT {
-        let prefix = copy_prefix(blocks, offset);
-        let Some((name, length)) = measure_element(&prefix) else { break };
+    let (mut copied_bytes, mut prefix_bytes) = (0, ELEMENT_PREFIX_BYTES);
+    while copied_bytes < MAX_COPIED_BYTES {
+        let prefix = copy_prefix(blocks, offset, prefix_bytes);
+        copied_bytes += prefix_bytes;
+        let Some((name, length)) = measure_element(&prefix) else {
+            if prefix.len() < prefix_bytes || prefix[0] == 0 {
+                break;
+            }
+            prefix_bytes *= 2;
+            continue;
+        };
+        prefix_bytes = ELEMENT_PREFIX_BYTES;
         if SESSION_FIELD_NAMES.contains(&name) {
             fields.extend_from_slice(prefix.get(..length)?);
         }

@@ -17,8 +17,8 @@ const MAX_TRACKED_COUNT: usize = 256;
 /// The maps count writes by their hash.
 #[derive(Default)]
 pub struct DocumentWrites {
-    /// The writes of the earlier attempts. `None` until the registry has answered.
-    required_counts: Option<BTreeMap<u64, u32>>,
+    /// The writes of the earlier attempts.
+    required_counts: BTreeMap<u64, u32>,
     counts: BTreeMap<u64, u32>,
     inserted_documents: BTreeSet<u64>,
     has_untracked_writes: bool,
@@ -48,11 +48,14 @@ impl DocumentWrites {
             SessionFact::RequiresWrite { hash, count } => Some((hash, count)),
             _ => None,
         };
-        merge_counts(self.required_counts.get_or_insert_default(), facts.iter().filter_map(get_requirement));
+        if facts.contains(&SessionFact::MayBeRerun) {
+            merge_counts(&mut self.required_counts, facts.iter().filter_map(get_requirement));
+        }
     }
 
-    /// Records a statement that has succeeded.
-    pub fn record_statement(&mut self, command: &[u8], mapper: ObjectMapper) {
+    /// Records a statement that has succeeded. Returns the transaction's facts if they have changed.
+    pub fn record_statement(&mut self, command: &[u8], mapper: ObjectMapper) -> Option<Vec<SessionFact>> {
+        let previous_facts = self.list_facts();
         let command = Document::new(command);
         let name = command.get_first_name();
         let collection = command.get(name).as_str().unwrap_or_default().as_bytes();
@@ -63,12 +66,12 @@ impl DocumentWrites {
             _ => None,
         };
         let entries = entries.into_iter().flat_map(Document::iter_values).take(MAX_WRITE_BATCH_SIZE);
+        // Mongoose saves no document with `findAndModify`.
         let is_own_entry = mapper == ObjectMapper::Other && name.eq_ignore_ascii_case(b"findAndModify");
         let entries = entries.filter_map(Value::as_document).chain(is_own_entry.then_some(command));
         let tracked_count = entries.filter(|entry| self.record_entry(name, collection, *entry)).count();
-        // Mongoose's `save` reads a document that has no changes. Its `bulkSave` and `deleteOne` send nothing.
-        self.has_repeated_statement |=
-            tracked_count == 0 || (mapper == ObjectMapper::Mongoose && tracked_count == 1 && name != b"delete");
+        self.has_repeated_statement |= tracked_count == 0;
+        Some(self.list_facts()).filter(|facts| *facts != previous_facts)
     }
 
     /// Returns whether a mapper's document may have caused `entry`.
@@ -112,17 +115,31 @@ impl DocumentWrites {
     }
 
     pub fn has_required_writes(&self) -> bool {
-        self.required_counts.iter().flatten().all(|(hash, count)| self.counts.get(hash) >= Some(count))
+        self.required_counts.iter().all(|(hash, count)| self.counts.get(hash) >= Some(count))
     }
 
-    /// Returns what the next attempt must write, or `None` if an omission could go unnoticed.
-    pub fn list_requirements(&self) -> Option<Vec<SessionFact>> {
-        let mut counts = self.required_counts.clone()?;
-        merge_counts(&mut counts, self.counts.clone());
-        let is_checkable = !self.has_untracked_writes
-            && counts.len() <= MAX_TRACKED_COUNT
-            && (self.has_repeated_statement || self.counts.is_empty());
-        is_checkable
-            .then(|| counts.into_iter().map(|(hash, count)| SessionFact::RequiresWrite { hash, count }).collect())
+    fn list_facts(&self) -> Vec<SessionFact> {
+        let facts = self.counts.iter().map(|(&hash, &count)| SessionFact::Wrote { hash, count });
+        facts
+            .chain(self.has_repeated_statement.then_some(SessionFact::HasRepeatedStatement))
+            .chain(self.has_untracked_writes.then_some(SessionFact::HasUntrackedWrites))
+            .collect()
     }
+}
+
+/// Returns what the rerun of the transaction with `facts` must write, or `None` if an omission could go unnoticed.
+pub fn list_requirements(facts: &[SessionFact]) -> Option<Vec<SessionFact>> {
+    let get_write = |fact: &SessionFact| match *fact {
+        SessionFact::Wrote { hash, count } => Some((hash, count)),
+        _ => None,
+    };
+    let mut writes = DocumentWrites::default();
+    writes.load_requirements(facts);
+    let mut counts = writes.required_counts;
+    merge_counts(&mut counts, facts.iter().filter_map(get_write));
+    let is_checkable = facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }))
+        && !facts.contains(&SessionFact::HasUntrackedWrites)
+        && counts.len() <= MAX_TRACKED_COUNT
+        && (facts.contains(&SessionFact::HasRepeatedStatement) || facts.iter().find_map(get_write).is_none());
+    is_checkable.then(|| counts.into_iter().map(|(hash, count)| SessionFact::RequiresWrite { hash, count }).collect())
 }

@@ -10,6 +10,7 @@
 use super::FrontWorker;
 use super::continuation::{RequestJob, TimerId};
 use super::control::RequestOrigin;
+use super::duplicate_writes::WriteAttempt;
 use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
 use crate::driver::DriverProperties;
@@ -57,6 +58,8 @@ pub struct Connection {
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
     pub driver: DriverProperties,
+    /// The latest request, if the registry must learn of its failure.
+    pub last_write: Option<WriteAttempt>,
     pub origin: RequestOrigin,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
@@ -123,6 +126,7 @@ impl FrontWorker {
             conversation: None,
             application_name: None,
             driver: DriverProperties::default(),
+            last_write: None,
             origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
@@ -150,6 +154,7 @@ impl FrontWorker {
     }
 
     pub(super) fn release_connection(&mut self, id: ConnectionId) {
+        self.report_failed_write(id);
         match self.connections.get_mut(&id) {
             Some(connection) if connection.request.is_some() => {
                 connection.is_closed = true;

@@ -233,6 +233,7 @@ impl FrontWorker {
         connection.request =
             Some(ActiveRequest { header, extra_fields: None, max_time_timer: None, memory_charge, job: None });
         connection.request_count += 1;
+        connection.last_write = None;
         self.metrics.requests.increment(1);
         Some(ClientRequest {
             connection: id,

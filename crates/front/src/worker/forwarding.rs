@@ -9,11 +9,12 @@
 //! - The credential is checked before every delivery.
 
 use super::continuation::Continuation;
-use super::reply::ClientRequest;
+use super::duplicate_writes::{DuplicateCheck, build_reused_number_failure};
+use super::reply::{ClientRequest, follows_transaction};
 use super::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
-use super::session_checks::DuplicateCheck;
 use super::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
 use crate::command::{GenericFields, SessionId};
+use crate::driver::ObjectMapper;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::quarantine::{Quarantine, Verdict};
@@ -53,7 +54,11 @@ pub struct Operation {
     pub may_have_applied: bool,
     /// The catalog has confirmed the staged name since the last delivery.
     pub is_name_confirmed: bool,
-    pub duplicate_check: DuplicateCheck,
+    pub duplicate_check: Option<DuplicateCheck>,
+    /// A first statement whose session object has just run a transaction.
+    pub may_be_rerun: bool,
+    /// The client's object mapper, until the statement's writes are registered.
+    pub mapper: Option<ObjectMapper>,
     /// The `owner` of a first statement, until the database's home region has it too.
     pub local_owner: Option<u64>,
     pub comment: Option<Arc<str>>,
@@ -94,7 +99,9 @@ impl Operation {
             was_sent: false,
             may_have_applied: false,
             is_name_confirmed: false,
-            duplicate_check: DuplicateCheck::None,
+            duplicate_check: None,
+            may_be_rerun: generic.read_concern.is_some_and(follows_transaction),
+            mapper: request.driver.mapper,
             local_owner: None,
             comment: generic.comment.clone(),
             first_send_time: None,
@@ -405,6 +412,11 @@ impl FrontWorker {
         let Ok(Response::Data(response)) = result else {
             return self.handle_missing_response(context, operation, route);
         };
+        if let (DataResponse::Refused { code, .. }, DataOperation::Write { id, .. }) = (&response, &operation.action)
+            && *code == ErrorCode::ConflictingOperationInProgress.get_number()
+        {
+            return self.fail_operation(context, &operation, build_reused_number_failure(*id));
+        }
         match response {
             DataResponse::Moved(home) => {
                 self.metrics.redirects.increment(1);
@@ -441,9 +453,7 @@ impl FrontWorker {
                     && matches!(operation.action, DataOperation::Write { .. })
                     && !matches!(
                         ErrorCode::from_number(code),
-                        ErrorCode::TransactionTooOld
-                            | ErrorCode::ConflictingOperationInProgress
-                            | ErrorCode::Interrupted
+                        ErrorCode::TransactionTooOld | ErrorCode::Interrupted
                     ) =>
             {
                 self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));

@@ -8,6 +8,7 @@ mod continuation;
 mod control;
 mod diagnostics;
 mod dispatch;
+mod duplicate_writes;
 mod eviction;
 mod forwarding;
 mod handshake;

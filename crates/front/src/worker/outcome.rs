@@ -2,7 +2,6 @@
 
 use super::FrontWorker;
 use super::forwarding::Operation;
-use super::session_checks::DuplicateCheck;
 use crate::command::SessionNumber;
 use crate::cursors::Cursor;
 use crate::empty_database::execute_on_empty_database;
@@ -50,21 +49,30 @@ impl FrontWorker {
                 .continuations
                 .await_proof(|worker, context| worker.finish_operation(context, operation, route, response));
         }
-        if matches!(response, DataResponse::Executed { .. }) && operation.duplicate_check != DuplicateCheck::None {
-            return self.check_duplicate_write(context, operation, |worker, context, operation| {
+        if matches!(response, DataResponse::Executed { .. })
+            && let Some(check) = operation.duplicate_check.take()
+        {
+            return self.finish_duplicate_check(context, operation, check, |worker, context, operation| {
                 worker.finish_operation(context, operation, route, response);
             });
         }
         if let (Some(owner), &DataOperation::Begin { id, .. }) = (operation.local_owner.take(), &operation.action)
             && route.home.shard.region != self.shared.settings.region
         {
-            let region = route.home.shard.region;
-            return self.register_start(context, operation, region, id, owner, |worker, context, operation, result| {
+            let shard = route.home.shard;
+            return self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| {
                 let Err(failure) = result else { return worker.finish_operation(context, operation, route, response) };
                 if let DataResponse::Executed { transaction, .. } = response {
                     worker.sessions.releases.extend(operation.find_store_transaction(&route, transaction));
                 }
                 worker.fail_operation(context, &operation, failure);
+            });
+        }
+        if let DataResponse::Executed { transaction: TransactionState::Open { .. }, .. } = response
+            && let Some(mapper) = operation.mapper.take()
+        {
+            return self.register_document_writes(context, operation, mapper, |worker, context, operation| {
+                worker.finish_operation(context, operation, route, response);
             });
         }
         let kind = operation.request.kind;
@@ -160,13 +168,6 @@ impl FrontWorker {
             match operation.find_store_transaction(route, state) {
                 Some(store) => {
                     handle = Some((store.handle, store.id.session));
-                    if let Some((statement, mapper)) =
-                        operation.action.get_statement().zip(operation.request.driver.mapper)
-                    {
-                        self.sessions.update_attempt(user, number, |attempt| {
-                            attempt.writes.record_statement(&statement.command, mapper)
-                        });
-                    }
                     self.sessions.finish_statement(user, number, Some(store))?;
                 }
                 None => self.sessions.abort_transaction(user, number),

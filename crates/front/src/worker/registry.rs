@@ -1,7 +1,7 @@
 //! Registers facts about sessions, as `hearthdb_protocol::session_registry` describes.
 //!
-//! While a majority of a directory's voters is silent, a majority of its region's stores stands in for it. For the front's
-//! own region so do the other directories, so that the front can still serve their databases.
+//! While a majority of a directory's voters is silent, a majority of its region's stores or of the request's shard stands
+//! in for it. For the front's own region so do the other directories, whose databases it can still serve.
 
 use super::FrontWorker;
 use super::continuation::Continuation;
@@ -19,7 +19,8 @@ const MAX_RESEND_DELAY: Duration = Duration::from_millis(250);
 const DIRECTORY_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
 
 struct Registration {
-    region: RegionId,
+    /// The registry is that of this shard's region.
+    shard: ShardId,
     /// The registered facts, and those of `responders`.
     record: SessionRecord,
     responders: NodeList,
@@ -51,20 +52,20 @@ impl FrontWorker {
         deadline: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
     ) {
-        self.register_in_region(context, self.shared.settings.region, record, deadline, resume);
+        self.register_in_region(context, ShardId::for_directory(self.shared.settings.region), record, deadline, resume);
     }
 
     pub(super) fn register_in_region(
         &mut self,
         context: &mut dyn Context,
-        region: RegionId,
+        shard: ShardId,
         record: SessionRecord,
         deadline: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
     ) {
         let call = CallId(context.generate_random());
         let registration = Registration {
-            region,
+            shard,
             record,
             responders: NodeList::new(),
             start_time: self.now,
@@ -85,37 +86,51 @@ impl FrontWorker {
         let Some(mut registration) = self.registry.registrations.remove(&call) else { return };
         registration.record.merge_record(record);
         registration.responders.push(store);
-        for (index, group) in self.list_registry_groups(context, registration.region).iter().enumerate() {
-            if 2 * group.iter().filter(|node| registration.responders.contains(node)).count() > group.len() {
-                if index == 0 {
-                    self.registry.silent_regions.remove(&registration.region);
-                }
-                return (registration.resume)(self, context, Some(registration.record));
-            }
+        if self.check_majority(context, &registration) {
+            return (registration.resume)(self, context, Some(registration.record));
         }
         self.registry.registrations.insert(call, registration);
+    }
+
+    /// Returns whether a majority has answered. That of the directory ends the use of the other groups.
+    fn check_majority(&mut self, context: &mut dyn Context, registration: &Registration) -> bool {
+        let index = self.list_registry_groups(context, registration.shard).iter().position(|group| {
+            2 * group.iter().filter(|node| registration.responders.contains(node)).count() > group.len()
+        });
+        if index == Some(0) {
+            self.registry.silent_regions.remove(&registration.shard.region);
+        }
+        index.is_some()
     }
 
     pub(super) fn resend_registrations(&mut self, context: &mut dyn Context) {
         let is_due = |_: &CallId, registration: &mut Registration| registration.resend_time <= self.now;
         for (call, registration) in self.registry.registrations.extract_if(.., is_due).collect::<Vec<_>>() {
             if self.now - registration.start_time >= DIRECTORY_MAJORITY_TIMEOUT {
-                self.registry.silent_regions.insert(registration.region);
+                self.registry.silent_regions.insert(registration.shard.region);
+                if self.check_majority(context, &registration) {
+                    (registration.resume)(self, context, Some(registration.record));
+                    continue;
+                }
             }
             self.send_registration(context, call, registration);
         }
     }
 
     fn send_registration(&mut self, context: &mut dyn Context, call: CallId, mut registration: Registration) {
-        let is_local = registration.region == self.shared.settings.region;
-        let mut regions =
-            self.router.get_topology().regions.iter().filter(|region| is_local || region.id == registration.region);
+        let is_local = registration.shard.region == self.shared.settings.region;
+        let mut regions = self
+            .router
+            .get_topology()
+            .regions
+            .iter()
+            .filter(|region| is_local || region.id == registration.shard.region);
         if self.now >= registration.deadline || !regions.any(|region| self.router.is_region_reachable(region.id)) {
             return (registration.resume)(self, context, None);
         }
         let message = Message::RegisterSession { call, record: registration.record.clone() };
         let mut nodes =
-            NodeList::from_iter(self.list_registry_groups(context, registration.region).into_iter().flatten());
+            NodeList::from_iter(self.list_registry_groups(context, registration.shard).into_iter().flatten());
         nodes.sort_unstable();
         nodes.dedup();
         for node in nodes.into_iter().filter(|node| !registration.responders.contains(node)) {
@@ -126,12 +141,14 @@ impl FrontWorker {
         self.registry.registrations.insert(call, registration);
     }
 
-    /// Returns the groups of stores of which a majority can answer for `region`, its directory's voters first.
-    fn list_registry_groups(&mut self, context: &mut dyn Context, region: RegionId) -> SmallVec<[NodeList; 1]> {
+    /// Returns the groups of stores of which a majority can answer for the region of `shard`, its directory's voters first.
+    fn list_registry_groups(&mut self, context: &mut dyn Context, shard: ShardId) -> SmallVec<[NodeList; 1]> {
+        let region = shard.region;
         let mut groups = smallvec![self.list_directory_voters(context, region)];
         if !self.registry.silent_regions.contains(&region) {
             return groups;
         }
+        groups.push(self.router.list_voters(context, shard));
         let topology = self.router.get_topology();
         groups.extend(
             topology.get_region(region).map(|region| region.stores.iter().map(|store| store.get_id()).collect()),

@@ -3,13 +3,13 @@
 use super::connection::{Connection, Login};
 use super::reply_memory::UnsentReply;
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
-use crate::command::SessionNumber;
+use crate::command::{SessionNumber, append_element_header};
 use crate::driver::DriverProperties;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::wire::{ReplyFormat, ReplyHeader, get_elements};
-use bson::raw::{RawDocumentBuf, cstr};
-use bson::spec::BinarySubtype;
+use bson::raw::{RawDocument, RawDocumentBuf, cstr};
+use bson::spec::{BinarySubtype, ElementType};
 use bson::{Binary, Timestamp, rawdoc};
 use bytes::Bytes;
 use hearthdb_base::Instant;
@@ -23,6 +23,8 @@ const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
 /// The reply to a write reports its true outcome for this long after the request was authorized, even if the credential
 /// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
 const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+/// Marks the `operationTime` of a reply in a transaction.
+const TRANSACTION_TIME_INCREMENT: u32 = 2;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// Identifies a request that awaits its reply.
@@ -41,22 +43,23 @@ pub struct ClientRequest {
 
 pub struct ReplyEncoder {
     buffer: Vec<u8>,
-    /// `operationTime` and `$clusterTime`. Drivers expect them; the values that they send back are ignored.
+    /// `$clusterTime`, which drivers expect. The value that they send back is ignored.
     time_fields: RawDocumentBuf,
+    unix_time_s: u32,
 }
 
 impl ReplyEncoder {
     pub fn new(unix_time_ms: i64) -> Self {
-        let mut encoder = Self { buffer: Vec::new(), time_fields: RawDocumentBuf::new() };
+        let mut encoder = Self { buffer: Vec::new(), time_fields: RawDocumentBuf::new(), unix_time_s: 0 };
         encoder.set_cluster_time(unix_time_ms);
         encoder
     }
 
     pub fn set_cluster_time(&mut self, unix_time_ms: i64) {
-        let time = Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 };
+        self.unix_time_s = (unix_time_ms / 1000) as u32;
+        let time = Timestamp { time: self.unix_time_s, increment: TRANSACTION_TIME_INCREMENT };
         let signature = rawdoc! { "hash": build_binary([0; 20]), "keyId": 0_i64 };
-        self.time_fields =
-            rawdoc! { "$clusterTime": { "clusterTime": time, "signature": signature }, "operationTime": time };
+        self.time_fields = rawdoc! { "$clusterTime": { "clusterTime": time, "signature": signature } };
     }
 
     pub fn send_document(
@@ -95,6 +98,12 @@ impl ReplyEncoder {
 
 pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
     Binary { subtype: BinarySubtype::Generic, bytes: bytes.into() }
+}
+
+/// Returns whether the session object that sent `read_concern` was last used in a transaction. Drivers pool an `lsid`,
+/// but each session object sends back only the latest `operationTime` that it has received itself.
+pub fn follows_transaction(read_concern: &RawDocument) -> bool {
+    read_concern.get_timestamp("afterClusterTime").is_ok_and(|time| time.increment == TRANSACTION_TIME_INCREMENT)
 }
 
 pub fn build_revoked_failure() -> Failure {
@@ -148,8 +157,12 @@ impl FrontWorker {
             && !connection.is_closed
         {
             connection.recent_reply_bytes += document.len();
+            let increment = if request.kind.is_in_transaction() { TRANSACTION_TIME_INCREMENT } else { 1 };
+            let operation_time = [increment, self.reply_encoder.unix_time_s].map(u32::to_le_bytes);
             let append_elements = |output: &mut Vec<u8>| {
                 append_elements(output);
+                append_element_header(output, ElementType::Timestamp, "operationTime");
+                output.extend_from_slice(operation_time.as_flattened());
                 if let Some(fields) = active.extra_fields.as_ref().filter(|_| is_success(document)) {
                     output.extend_from_slice(get_elements(fields.as_bytes()));
                 }
@@ -215,6 +228,7 @@ impl FrontWorker {
             return;
         }
         self.metrics.record_failure(code);
+        self.report_failed_write(request.connection);
         self.send_reply(context, request, &failure.build_reply(), |_| {});
         if should_close {
             self.close_connection(context, request.connection, "revoked");

@@ -4,16 +4,17 @@
 //! - A transaction does not commit after another front has answered one of its statements.
 //! - The rerun of an object mapper's transaction knows the writes of the aborted attempts, or the driver starts none.
 //! - All attempts of a retryable write reach one database, even if its name passes to another.
-//! - Two equal, concurrent writes with one `txnNumber`, of which the store runs one, are not both acknowledged.
 
 use super::FrontWorker;
 use super::continuation::split_continuation;
+use super::duplicate_writes::WriteAttempt;
 use super::forwarding::Operation;
 use super::reply::ClientRequest;
 use crate::command::{Command, SessionNumber};
-use crate::failure::{Failure, RequestKind};
-use crate::sessions::{Attempt, derive_transaction_id, derive_write_id};
-use hearthdb_base::{DatabaseId, RegionId};
+use crate::driver::ObjectMapper;
+use crate::failure::Failure;
+use crate::sessions::{Attempt, derive_transaction_id, derive_write_id, list_requirements};
+use hearthdb_base::{DatabaseId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::User;
 use hearthdb_protocol::data::{DataOperation, TransactionId};
@@ -27,29 +28,11 @@ const MAX_SPLIT_COUNT: u8 = 5;
 /// An error reply waits this long for the registration of its transaction's abort.
 const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
-/// A driver closes a connection before it retries that connection's write, and a front sees that within this time.
-const DISCONNECT_DELAY: Duration = Duration::from_millis(200);
-
-/// What a write of a driver that `reuses_numbers` must still do once it has succeeded.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum DuplicateCheck {
-    None,
-    /// Register `Answered`.
-    Announce {
-        id: TransactionId,
-        attempt: u64,
-    },
-    /// Also wait for the `Answered` of a recent attempt, which would show that this one is not its retry.
-    Compare {
-        id: TransactionId,
-        attempt: u64,
-    },
-}
 
 /// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
 fn judge_start(attempt: &mut Attempt, id: TransactionId, owner: u64, record: &SessionRecord) -> Result<(), Failure> {
     let get_split_count = |fact: &SessionFact| {
-        if let SessionFact::FollowsAbort { split_count } = fact { Some(*split_count) } else { None }
+        if let SessionFact::FollowsAbort { split_count, .. } = fact { Some(*split_count) } else { None }
     };
     let split_count = record.facts.iter().filter_map(get_split_count).max();
     attempt.owner = None;
@@ -76,12 +59,9 @@ fn judge_start(attempt: &mut Attempt, id: TransactionId, owner: u64, record: &Se
 }
 
 fn is_sole_owner(id: TransactionId, own: u64, record: &SessionRecord) -> bool {
-    record.id == id && !record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { owner } if *owner != own))
-}
-
-fn has_other_answer(record: &SessionRecord, id: TransactionId, own: u64) -> bool {
     record.id == id
-        && record.facts.iter().any(|fact| matches!(fact, SessionFact::Answered { attempt } if *attempt != own))
+        && !record.facts.contains(&SessionFact::Aborted)
+        && !record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { owner } if *owner != own))
 }
 
 impl FrontWorker {
@@ -96,27 +76,29 @@ impl FrontWorker {
         else {
             return resume(self, context, operation);
         };
-        let (region, owner) = (self.shared.settings.region, *operation.local_owner.insert(context.generate_random()));
-        self.register_start(context, operation, region, id, owner, |worker, context, operation, result| match result {
+        let shard = ShardId::for_directory(self.shared.settings.region);
+        let owner = *operation.local_owner.insert(context.generate_random());
+        self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| match result {
             Ok(()) => resume(worker, context, operation),
             Err(failure) => worker.fail_operation(context, &operation, failure),
         });
     }
 
-    /// Registers in `region` that the first statement `operation` has started the transaction `id`.
+    /// Registers in the region of `shard` that the first statement `operation` has started the transaction `id`.
     pub(super) fn register_start(
         &mut self,
         context: &mut dyn Context,
         operation: Box<Operation>,
-        region: RegionId,
+        shard: ShardId,
         id: TransactionId,
         owner: u64,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>, Result<(), Failure>) + 'static,
     ) {
-        let record = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
+        let mut record = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
+        record.facts.extend(operation.may_be_rerun.then_some(SessionFact::MayBeRerun));
         self.register_in_region(
             context,
-            region,
+            shard,
             record,
             self.get_deadline(&operation),
             move |worker, context, record| {
@@ -130,6 +112,37 @@ impl FrontWorker {
         );
     }
 
+    /// Registers the writes of an object mapper's successful statement. Aborts the transaction if another front has
+    /// reported its abort without knowing them, so that `resume` fails the statement.
+    pub(super) fn register_document_writes(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        mapper: ObjectMapper,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
+    ) {
+        let (Some((user, number)), Some(statement)) = (operation.request.transaction, operation.action.get_statement())
+        else {
+            return resume(self, context, operation);
+        };
+        let facts = self
+            .sessions
+            .update_attempt(user, number, |attempt| attempt.writes.record_statement(&statement.command, mapper));
+        let Some(facts) = facts.flatten() else { return resume(self, context, operation) };
+        let id = derive_transaction_id(&operation.user.name, number);
+        self.register_session(
+            context,
+            SessionRecord { id, facts },
+            self.get_deadline(&operation),
+            move |worker, context, record| {
+                if record.is_none_or(|record| record.id != id || record.facts.contains(&SessionFact::Aborted)) {
+                    worker.sessions.abort_transaction(user, number);
+                }
+                resume(worker, context, operation);
+            },
+        );
+    }
+
     /// Runs `commitTransaction`, after aborting the transaction if another front has seen one of its statements.
     pub(super) fn start_commit(
         &mut self,
@@ -139,16 +152,16 @@ impl FrontWorker {
         command: Command<'_>,
     ) -> Result<(), Failure> {
         let number = command.role.get_transaction();
-        let Some((number, (owner, home_region))) =
+        let Some((number, (owner, home))) =
             number.and_then(|number| Some((number, self.sessions.get_open_owner(user.id, number)?)))
         else {
             return self.end_transaction(context, request, user, command, true, None);
         };
         let (id, command) = (derive_transaction_id(&user.name, number), command.detach());
         let own_region = self.shared.settings.region;
-        let regions =
-            Vec::from_iter(home_region.filter(|region| *region != own_region).into_iter().chain([own_region]));
-        let parts = split_continuation(regions.len(), move |worker, context, records: Vec<Option<SessionRecord>>| {
+        let remote_home = home.filter(|shard| shard.region != own_region);
+        let shards = Vec::from_iter(remote_home.into_iter().chain([ShardId::for_directory(own_region)]));
+        let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Option<SessionRecord>>| {
             let is_split =
                 |record: SessionRecord| record.id.number <= id.number + 1 && !is_sole_owner(id, owner, &record);
             if records.into_iter().any(|record| record.is_none_or(is_split)) {
@@ -162,9 +175,9 @@ impl FrontWorker {
             });
             result.unwrap_or_else(|failure| worker.send_failure(context, &request, failure));
         });
-        for (region, part) in regions.into_iter().zip(parts) {
+        for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::new() };
-            self.register_in_region(context, region, record, self.get_request_deadline(&request), part);
+            self.register_in_region(context, shard, record, self.get_request_deadline(&request), part);
         }
         Ok(())
     }
@@ -178,26 +191,48 @@ impl FrontWorker {
         number: SessionNumber,
         failure: Failure,
     ) {
-        let needs_requirements = request.driver.mapper.is_some() && failure.is_transient();
-        let (owner, split_count, requirements) = self
+        let (owner, split_count) = self
             .sessions
-            .update_attempt(user.id, number, |attempt| {
-                let requirements = needs_requirements.then(|| attempt.writes.list_requirements()).flatten();
-                (attempt.owner, attempt.split_count, requirements)
-            })
+            .update_attempt(user.id, number, |attempt| (attempt.owner, attempt.split_count))
             .unwrap_or_default();
+        let needs_requirements = request.driver.mapper.is_some() && failure.is_transient();
         // No other front can commit a transaction that this one has registered.
         if owner.is_some() && !needs_requirements {
             return self.send_error_reply(context, &request, failure);
         }
-        let has_requirements = requirements.is_some();
-        let facts = requirements.into_iter().flatten().chain([SessionFact::FollowsAbort { split_count }]).collect();
-        let id = derive_transaction_id(&user.name, SessionNumber { number: number.number + 1, ..number });
-        let deadline = self.now + ABORT_REGISTRATION_TIMEOUT;
-        self.register_session(context, SessionRecord { id, facts }, deadline, move |worker, context, record| {
-            let is_rerun_safe = !needs_requirements || (has_requirements && record.is_some());
-            worker.send_error_reply(context, &request, if is_rerun_safe { failure } else { failure.forbid_rerun() });
-        });
+        let (id, deadline) = (derive_transaction_id(&user.name, number), self.now + ABORT_REGISTRATION_TIMEOUT);
+        let next_id = TransactionId { number: id.number + 1, ..id };
+        let register_next = move |worker: &mut Self, context: &mut dyn Context, record: Option<SessionRecord>| {
+            let requirements =
+                record.filter(|record| record.id == id).and_then(|record| list_requirements(&record.facts));
+            let mut facts = vec![SessionFact::FollowsAbort { split_count, allows_rerun: requirements.is_some() }];
+            facts.extend(requirements.into_iter().flatten());
+            worker.register_session(
+                context,
+                SessionRecord { id: next_id, facts },
+                deadline,
+                move |worker, context, record| {
+                    let mut facts =
+                        record.into_iter().filter(|record| record.id == next_id).flat_map(|record| record.facts);
+                    let is_rerun_safe = !needs_requirements
+                        || facts.any(|fact| matches!(fact, SessionFact::FollowsAbort { allows_rerun: true, .. }));
+                    worker.send_error_reply(
+                        context,
+                        &request,
+                        if is_rerun_safe { failure } else { failure.forbid_rerun() },
+                    );
+                },
+            );
+        };
+        match needs_requirements {
+            true => self.register_session(
+                context,
+                SessionRecord { id, facts: vec![SessionFact::Aborted] },
+                deadline,
+                register_next,
+            ),
+            false => register_next(self, context, None),
+        }
     }
 
     /// Registers that a retryable write is about to reach `database`, or that its name has none. Tells `resume` whether
@@ -224,60 +259,8 @@ impl FrontWorker {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
                         && build_fact(attempt).is_none_or(|fact| record.facts.binary_search(&fact).is_err()))
                 });
-            if operation.request.driver.reuses_numbers {
-                let has_recent_attempt = !has_other_answer(&record, id, own_attempt)
-                    && record
-                        .facts
-                        .iter()
-                        .any(|fact| matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt));
-                operation.duplicate_check = match has_recent_attempt {
-                    true => DuplicateCheck::Compare { id, attempt: own_attempt },
-                    false => DuplicateCheck::Announce { id, attempt: own_attempt },
-                };
-            }
+            worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
             resume(worker, context, operation, was_sent_elsewhere);
-        });
-    }
-
-    /// Calls `resume` unless the reply that `operation` has received may be that of an equal, concurrent write.
-    pub(super) fn check_duplicate_write(
-        &mut self,
-        context: &mut dyn Context,
-        mut operation: Box<Operation>,
-        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
-    ) {
-        let check = std::mem::replace(&mut operation.duplicate_check, DuplicateCheck::None);
-        let request = operation.request;
-        let (DuplicateCheck::Announce { id, attempt } | DuplicateCheck::Compare { id, attempt }, true) =
-            (check, self.is_client_waiting(&request))
-        else {
-            return resume(self, context, operation);
-        };
-        self.continuations.await_time(self.now + DISCONNECT_DELAY, move |worker, context| {
-            if worker.connections.get(&request.connection).is_some_and(|connection| !connection.is_closed)
-                && !context.has_pending_disconnect(request.connection)
-            {
-                let record = SessionRecord { id, facts: vec![SessionFact::Answered { attempt }] };
-                worker.register_session(context, record, worker.now + DISCONNECT_DELAY, |_, _, _| {});
-            }
-        });
-        if matches!(check, DuplicateCheck::Announce { .. }) {
-            return resume(self, context, operation);
-        }
-        self.continuations.await_time(self.now + 2 * DISCONNECT_DELAY, move |worker, context| {
-            let (record, deadline) = (SessionRecord { id, facts: Vec::new() }, worker.get_deadline(&operation));
-            worker.register_session(context, record, deadline, move |worker, context, record| match record {
-                None => worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE),
-                // A session that waits for this retry takes no later number.
-                Some(record) if record.id != id || has_other_answer(&record, id, attempt) => {
-                    let cause = format!(
-                        "equal writes have txnNumber {}, and one of them was applied; a session takes one write at a time",
-                        id.number
-                    );
-                    worker.fail_operation(context, &operation, Failure::for_lost_reply(RequestKind::Write, &cause));
-                }
-                Some(_) => resume(worker, context, operation),
-            });
         });
     }
 }

@@ -16,7 +16,7 @@ use crate::sessions::{
 };
 use bson::raw::RawDocumentBuf;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Role, User, UserId};
+use hearthdb_protocol::catalog::{Role, STAGED_NAME_PREFIX, User, UserId};
 use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
 use hearthdb_protocol::worker::Context;
 use hearthdb_query::{CommandClass, classify_command};
@@ -180,6 +180,7 @@ impl FrontWorker {
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
         // A send queue or a wait can hold the command after its request has timed out.
         if let Some(charge) =
             self.find_connection(&request).and_then(|connection| connection.request.as_mut()?.memory_charge.take())

@@ -90,6 +90,9 @@ fn refuse_data_commands_but_not_logins_without_proof() {
     let connection = front.connect_user("alice");
     assert_failure(&front.run_command(connection, build_insert()), 133, &["NoWritesPerformed"]);
     front.send_command(connection, doc! { "hello": 1, "$db": "admin" });
-    front.advance_time(300);
+    // `send_command` has taken 30 ms of the delay of 300 ms.
+    front.advance_time(269);
+    assert_eq!(front.poll_reply(connection), None);
+    front.advance_time(1);
     assert_success(&front.poll_reply(connection).unwrap());
 }

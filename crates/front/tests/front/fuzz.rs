@@ -103,12 +103,22 @@ fn fuzz_scram_messages() {
 
 #[test]
 fn fuzz_recovery_tokens() {
+    run_token_target("v2");
+}
+
+/// A token of version 2 starts with one of version 1.
+#[test]
+fn fuzz_version_1_recovery_tokens() {
+    run_token_target("v1");
+}
+
+fn run_token_target(field_name: &str) {
     let (mut front, connection) = start_front();
     let reply = front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
     let seed = reply.get_document("recoveryToken").unwrap().get_binary_generic("v2").unwrap().clone();
     let mut transaction_numbers = 2..;
     run_target([seed], |token| {
-        let fields = doc! { "recoveryToken": { "v2": build_binary(token) } };
+        let fields = doc! { "recoveryToken": { field_name: build_binary(token) } };
         front.send_command(connection, add_fields(build_commit(transaction_numbers.next().unwrap()), fields));
         while !front.store_calls.is_empty() {
             front.answer_call(hearthdb_protocol::data::DataResponse::Committed);

@@ -57,6 +57,8 @@ pub(crate) struct ServingCopy {
     /// The writes that a running move has not sent yet.
     captured_changes: Option<CapturedChanges>,
     is_frozen: bool,
+    /// A statement has arrived under the database's final name, so any staged name has expired.
+    is_live: bool,
     write_priority: write_priority::WritePriority,
     pub unsent_replies: UnsentReplies,
     size: capacity::DatabaseSize,
@@ -118,6 +120,7 @@ impl ServingCopy {
             unapplied_step: None,
             captured_changes: None,
             is_frozen: false,
+            is_live: false,
             write_priority: Default::default(),
             unsent_replies: UnsentReplies::default(),
             size: Default::default(),
@@ -195,6 +198,17 @@ impl ServingCopy {
         operation: &DataOperation,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
+        match operation.get_statement().map(|statement| (statement.uses_staged_name, self.is_live)) {
+            Some((true, true)) => return Ok(HandlerResult::Respond(DataResponse::NotHere, Validity::Permanent)),
+            Some((false, false)) => {
+                self.is_live = true;
+                // These began under a staged name, and their commits may be on the way.
+                for (id, handle) in Vec::from_iter(self.list_transactions().map(|(id, open)| (id, open.handle))) {
+                    self.close_transaction(id, handle);
+                }
+            }
+            _ => {}
+        }
         if let Some(hint) = get_schema_hint(operation).filter(|_| progress.finished.is_none()) {
             // A transaction or cursor that started now would be lost to the move or the leader transfer.
             if self.is_frozen || shard.state.is_draining {

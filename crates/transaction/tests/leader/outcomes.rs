@@ -172,3 +172,21 @@ fn never_run_the_duplicate_of_a_write_that_changed_nothing() {
         assert_eq!(get_error_code(&other_session.run_write(shard, &drop_index)), Some(27));
     }
 }
+
+#[test]
+fn refuse_delayed_requests_of_a_staged_name_once_the_database_is_live() {
+    let shard = &mut crate::harness::TestShard::with_database(Limits::default());
+    let use_staged_name = |mut operation| {
+        if let DataOperation::Begin { statement, .. } | DataOperation::Write { statement, .. } = &mut operation {
+            statement.uses_staged_name = true;
+        }
+        operation
+    };
+    let mut session = Session::new(1);
+    let response = shard.run_operation(use_staged_name(session.build_begin(&build_insert([doc! {"_id": 1}]))));
+    session.accept_response(response);
+    Session::new(2).run_write(shard, &build_insert([doc! {"_id": 0, "count": 5}]));
+    let deletion = use_staged_name(Session::new(3).build_write(&build_delete(doc! {}), Default::default()));
+    assert!(matches!(shard.run_operation(deletion), DataResponse::NotHere));
+    assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 5));
+}

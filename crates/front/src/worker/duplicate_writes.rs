@@ -1,0 +1,138 @@
+//! Tells the retry of a write from an equal, concurrent write to which a driver has given the same `txnNumber`.
+//!
+//! A store runs one of them and replays its reply. A driver retries only after an error or after closing the connection,
+//! so each attempt registers which way it has ended, and a later one waits for that before it is acknowledged.
+
+use super::FrontWorker;
+use super::forwarding::Operation;
+use crate::failure::{Failure, RequestKind};
+use hearthdb_base::Instant;
+use hearthdb_protocol::data::TransactionId;
+use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
+use hearthdb_protocol::worker::{ConnectionId, Context};
+use std::time::Duration;
+
+/// A write counts as answered if its connection stays open for this long. An attempt that arrives later is a retry.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A front that has registered nothing this long after `DISCONNECT_TIMEOUT` has failed.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy)]
+pub struct WriteAttempt {
+    pub id: TransactionId,
+    pub attempt: u64,
+}
+
+pub struct DuplicateCheck {
+    write: WriteAttempt,
+    has_recent_attempt: bool,
+}
+
+impl WriteAttempt {
+    fn has_other_answer(self, record: &SessionRecord) -> bool {
+        record.facts.iter().any(|fact| matches!(*fact, SessionFact::Answered { attempt } if attempt != self.attempt))
+    }
+
+    fn have_others_failed(self, record: &SessionRecord) -> bool {
+        !record.facts.iter().any(|fact| {
+            matches!(*fact, SessionFact::Sent { attempt, .. }
+                if attempt != self.attempt && record.facts.binary_search(&SessionFact::Failed { attempt }).is_err())
+        })
+    }
+}
+
+impl FrontWorker {
+    /// `record` is the registry's answer to the `Sent` of `write`.
+    pub(super) fn start_duplicate_check(
+        &mut self,
+        operation: &mut Operation,
+        write: WriteAttempt,
+        record: &SessionRecord,
+    ) {
+        let request = operation.request;
+        let Some(connection) = self.find_connection(&request).filter(|_| request.driver.reuses_numbers) else { return };
+        connection.last_write = Some(write);
+        if connection.is_closed {
+            return self.report_failed_write(request.connection);
+        }
+        let has_recent_attempt =
+            record.id == write.id && !write.has_other_answer(record) && !write.have_others_failed(record);
+        operation.duplicate_check = Some(DuplicateCheck { write, has_recent_attempt });
+    }
+
+    /// Called when the connection's latest request has failed, or the connection has closed.
+    pub(super) fn report_failed_write(&mut self, connection: ConnectionId) {
+        if let Some(write) = self.connections.get_mut(&connection).and_then(|connection| connection.last_write.take()) {
+            self.continuations.await_time(self.now, move |worker, context| {
+                worker.announce_fact(context, write.id, SessionFact::Failed { attempt: write.attempt });
+            });
+        }
+    }
+
+    /// Calls `resume` unless the reply that `operation` has received may be that of an equal, concurrent write.
+    pub(super) fn finish_duplicate_check(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        DuplicateCheck { write, has_recent_attempt }: DuplicateCheck,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
+    ) {
+        let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
+        self.continuations.await_time(answer_time, move |worker, context| {
+            if worker.connections.get(&connection).is_some_and(|connection| !connection.is_closed)
+                && !context.has_pending_disconnect(connection)
+            {
+                worker.announce_fact(context, write.id, SessionFact::Answered { attempt: write.attempt });
+            }
+        });
+        match has_recent_attempt {
+            true => self.await_other_attempts(context, operation, write, answer_time + REGISTRATION_TIMEOUT, resume),
+            false => resume(self, context, operation),
+        }
+    }
+
+    fn await_other_attempts(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        write: WriteAttempt,
+        end_time: Instant,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
+    ) {
+        let (record, deadline) = (SessionRecord { id: write.id, facts: Vec::new() }, self.get_deadline(&operation));
+        self.register_session(context, record, deadline, move |worker, context, record| {
+            // A session that waits for a retry takes no later number.
+            match record.filter(|record| record.id == write.id && !write.has_other_answer(record)) {
+                None => worker.fail_operation(context, &operation, build_reused_number_failure(write.id)),
+                Some(record) if write.have_others_failed(&record) || worker.now >= end_time => {
+                    resume(worker, context, operation);
+                }
+                Some(_) => {
+                    worker.continuations.await_time(worker.now + POLL_INTERVAL, move |worker, context| {
+                        worker.await_other_attempts(context, operation, write, end_time, resume);
+                    });
+                }
+            }
+        });
+    }
+
+    fn announce_fact(&mut self, context: &mut dyn Context, id: TransactionId, fact: SessionFact) {
+        self.register_session(
+            context,
+            SessionRecord { id, facts: vec![fact] },
+            self.now + DISCONNECT_TIMEOUT,
+            |_, _, _| {},
+        );
+    }
+}
+
+/// The outcome is unknown, because the other write may be an earlier attempt of this one.
+pub fn build_reused_number_failure(id: TransactionId) -> Failure {
+    let cause = format!(
+        "txnNumber {} belongs to another write too: the session has sent two writes at once, or this write's arguments \
+         changed before its retry",
+        id.number
+    );
+    Failure::for_lost_reply(RequestKind::Write, &cause)
+}
