@@ -157,6 +157,11 @@ impl<T> Router<T> {
         }
     }
 
+    /// Returns the tokens of the calls in flight.
+    pub fn iterate_tokens(&self) -> impl Iterator<Item = &T> {
+        self.calls.values().map(|call| &call.token)
+    }
+
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         self.completions.pop_front()
     }
@@ -172,6 +177,7 @@ impl<T> Router<T> {
             Message::MapReply { region, delta } => {
                 self.update_region_map(context, region, *delta);
                 let region_index = self.resolve_region(region);
+                self.regions[region_index].restore_map_addresses(context);
                 self.regions[region_index].record_answer();
             }
             Message::Store(StoreMessage::Topology(topology)) => self.update_topology(context, &topology),
@@ -214,6 +220,7 @@ impl<T> Router<T> {
             self.next_region_check_time = now + REGION_CHECK_INTERVAL;
             self.exchange_topology(context, now);
             for region in self.regions.iter_mut().filter(|region| self.topology.get_region(region.id).is_some()) {
+                region.alternate_addresses(context, &self.topology);
                 region.check_reachability(context, now);
             }
         }

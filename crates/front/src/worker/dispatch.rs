@@ -31,6 +31,9 @@ const MAX_SHORT_JOB_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_LOCAL_COMMAND_BYTES: usize = 512 << 10;
 /// The same for a control command of a user who administers no other users. A schema has up to 1 MiB.
 const MAX_TENANT_CONTROL_COMMAND_BYTES: usize = 2 << 20;
+/// Drivers select fronts by the round trip of `hello`, so they avoid one that cannot serve unless they have no other. An
+/// error would make them drop their connections, and wait for a front instead of reporting the outage.
+const UNAVAILABLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(300);
 
 /// The fields of a successful reply, other than `ok`.
 pub type ReplyFields = Result<RawDocumentBuf, CommandError>;
@@ -216,6 +219,7 @@ impl FrontWorker {
             kind: RequestKind::Read,
             driver: connection.driver,
             transaction: None,
+            commit_number: None,
         })
     }
 
@@ -244,8 +248,12 @@ impl FrontWorker {
         should_check_fail_point: bool,
     ) {
         let refusal_record = self.prepare_refusal_record(&request, &command);
+        let is_login = matches!(command.name, "saslStart" | "saslContinue");
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
             refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+            let may_follow_write = is_login
+                || (request.kind == RequestKind::RetryableWrite && failure.error.code == ErrorCode::Unauthorized);
+            let failure = if may_follow_write { failure.mark_as_unwritten() } else { failure };
             self.send_failure(context, &request, failure);
         }
     }
@@ -281,7 +289,14 @@ impl FrontWorker {
         match handler {
             Handler::Public(run_command) => {
                 let fields = run_command(self, context, request, &command)?;
-                self.send_success(context, request, fields);
+                if is_hello(name) && request.serial > 1 && !self.directory.has_revocation_proof(self.now) {
+                    let request = *request;
+                    self.continuations.await_time(self.now + UNAVAILABLE_HEARTBEAT_DELAY, move |worker, context| {
+                        worker.send_success(context, &request, fields);
+                    });
+                } else {
+                    self.send_success(context, request, fields);
+                }
                 Ok(())
             }
             Handler::SaslStart => self.run_sasl_start(context, *request, &command),
@@ -296,6 +311,9 @@ impl FrontWorker {
         mut command: Command<'_>,
         handler: AuthenticatedHandler,
     ) -> Result<(), Failure> {
+        if let AuthenticatedHandler::EndTransaction { is_commit: true } = handler {
+            request.commit_number = command.role.get_transaction();
+        }
         let user = self.get_authenticated_user(request, command.name)?;
         if self.defer_until_shutdown(request, &command) {
             let refusal_record = self.prepare_refusal_record(request, &command);
@@ -327,7 +345,10 @@ impl FrontWorker {
             }
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return self.end_transaction(context, *request, user, command, is_commit, None);
+                return match is_commit {
+                    true => self.start_commit(context, *request, user, command),
+                    false => self.end_transaction(context, *request, user, command, false, None),
+                };
             }
             AuthenticatedHandler::Activity(start_command) => {
                 require_admin_database(command.database, command.name)?;
@@ -354,9 +375,14 @@ impl FrontWorker {
     }
 
     fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
-        match self.find_connection(request).map(|connection| &connection.login) {
-            Some(Login::Active(user)) => Ok(user.clone()),
-            Some(Login::Revoked) => Err(build_revoked_failure()),
+        match self.find_connection(request).map(|connection| (&connection.login, connection.revoked_user)) {
+            Some((Login::Active(user), _)) => Ok(user.clone()),
+            Some((Login::Revoked, user)) => Err(match user.zip(request.commit_number) {
+                Some((user, number)) if self.sessions.may_have_committed(user, number) => {
+                    Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)
+                }
+                _ => build_revoked_failure(),
+            }),
             _ => Err(Failure::new(ErrorCode::Unauthorized, format!("Command {command_name} requires authentication"))),
         }
     }
