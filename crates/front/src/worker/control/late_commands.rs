@@ -26,7 +26,7 @@ const CHECKED_COMMANDS: [&str; 8] = [
     "dropUser",
 ];
 /// The drivers that repeat a command after `ReauthenticationRequired` with SCRAM, and their first versions that do.
-const RESENDING_DRIVERS: [(&str, [u32; 2]); 2] = [("PyMongo", [4, 4]), ("nodejs", [6, 0])];
+const RESENDING_DRIVERS: [(&str, [u32; 2]); 3] = [("PyMongo", [4, 4]), ("nodejs", [6, 0]), ("hearthdb-client", [0, 0])];
 /// As long as the catalog keeps a reserved position.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
