@@ -67,7 +67,7 @@ impl Catalog {
         if self.read_route(context, name)?.is_some() {
             let database = self.read_existing_database(context, name)?;
             self.confirm_home(context, &database)?;
-            return self.repeat_create(name, database.route, region, schema);
+            return self.repeat_create(context, name, database.route, region, schema);
         }
         let route = self.allocate_route(context, region, schema)?;
         self.state.metadata.database_count += 1;
@@ -107,11 +107,18 @@ impl Catalog {
     pub(super) fn start_creation(&mut self, name: &str, route: Route) -> Outcome {
         let sequence = self.state.publish_entry(EntryKey::Route(name.to_owned()), Some(Entry::Route(route.clone())));
         let task = self.tasks.start_task(&mut self.state, name, route.database, route.home, Step::Create);
-        let conditions = [Condition::TaskFinished(task), Condition::InMajority(sequence)];
+        let conditions = [Condition::TaskFinished(task), Condition::InDirectory(route.home.shard.region, sequence)];
         Outcome::new(self.build_database_reply(name, route), conditions)
     }
 
-    fn repeat_create(&self, name: &str, route: Route, region: RegionId, schema: Option<&str>) -> CommandResult {
+    fn repeat_create(
+        &self,
+        context: &dyn LeaderContext,
+        name: &str,
+        route: Route,
+        region: RegionId,
+        schema: Option<&str>,
+    ) -> CommandResult {
         let description = describe_database(&self.state.metadata.topology, name, route, None);
         let message = format!("database {name:?} already exists in region {:?}", description.region);
         if description.route.home.shard.region != region {
@@ -122,8 +129,9 @@ impl Catalog {
             let suffix = current_schema.map_or("without a schema".to_owned(), |name| format!("with schema {name:?}"));
             return refuse_command(ErrorCode::NamespaceExists, format!("{message} {suffix}"));
         }
-        let condition = Condition::InMajority(self.state.get_last_sequence(Feed::Names));
-        Ok(Outcome::new(Reply::Database(Box::new(description)), [condition]))
+        let condition = Condition::InDirectory(region, self.state.get_last_sequence(Feed::Names));
+        let is_reachable = self.regions.is_reachable(region, context.get_time());
+        Ok(Outcome::new(Reply::Database(Box::new(description)), is_reachable.then_some(condition)))
     }
 
     pub(super) fn drop_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {

@@ -217,9 +217,8 @@ impl Catalog {
     fn advance_waiter(&mut self, context: &mut dyn LeaderContext, waiter: Waiter) {
         let is_unmet = |condition: &&Condition| match **condition {
             Condition::TaskFinished(id) => self.tasks.get_task(id).is_some(),
-            Condition::InDirectory(_, sequence) | Condition::InMajority(sequence) => {
-                self.regions.get_majority_names_sequence() < sequence
-            }
+            Condition::InDirectory(region, sequence) => self.regions.get_available_names_sequence(region) < sequence,
+            Condition::InMajority(sequence) => self.regions.get_majority_names_sequence() < sequence,
             Condition::ControlAcknowledged(sequence) => self.regions.get_acknowledged_control_sequence() < sequence,
             Condition::CommitApplied(number) => self.state.get_applied_commit_number() < number,
             Condition::MoveEnded { .. } => true,
@@ -270,11 +269,11 @@ impl Catalog {
             topology.regions[index].stores = stores;
             self.state.publish_topology(topology);
         }
-        let sequence = self.regions.get_majority_names_sequence();
         for home in &self.state.applied_metadata.topology.clone().regions {
+            let sequence = self.regions.get_available_names_sequence(home.id);
             self.release_waiters(context, |sequence| Condition::InDirectory(home.id, sequence), sequence);
         }
-        self.release_waiters(context, Condition::InMajority, sequence);
+        self.release_waiters(context, Condition::InMajority, self.regions.get_majority_names_sequence());
         self.acknowledge_control_changes(context);
     }
 
@@ -297,7 +296,8 @@ impl Catalog {
             let reason = match condition {
                 _ if now - waiter.arrival_time < MAX_REQUEST_WAIT => return false,
                 Condition::TaskFinished(id) => self.tasks.describe_wait(id),
-                Condition::InDirectory(..) | Condition::InMajority(_) | Condition::ControlAcknowledged(_) => {
+                Condition::InDirectory(..) => "waiting for a regional directory".into(),
+                Condition::InMajority(_) | Condition::ControlAcknowledged(_) => {
                     "waiting for a majority of the regions".into()
                 }
                 Condition::CommitApplied(_) => "waiting for a majority of the catalog's replicas".into(),

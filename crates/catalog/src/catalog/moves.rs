@@ -178,7 +178,12 @@ impl Catalog {
         database: &mut Database,
         cause: &Refusal,
     ) {
-        let message = format!("{}: the move of database {:?} was rolled back", cause.message, database.name);
+        let region = database.moves.first().map_or("", |running_move| self.get_region_name(running_move.to_region));
+        let reason = match ErrorCode::from_number(cause.code) {
+            ErrorCode::FailedToSatisfyReadPreference => format!("region {region:?} is unreachable or accepts no data"),
+            _ => format!("the copy to region {region:?} has failed"),
+        };
+        let message = format!("{reason} ({}): the move of database {:?} was rolled back", cause.message, database.name);
         let cause = Refusal { code: cause.code, message };
         for waiting_move in database.moves.clone().into_iter().filter(|other| other.should_wait) {
             self.cancel_moves(context, database, Some(waiting_move.id), &cause);

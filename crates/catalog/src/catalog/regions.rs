@@ -117,6 +117,11 @@ impl Regions {
         self.links.get(&region).map(|link| link.sequences).unwrap_or_default()
     }
 
+    /// Returns how much of the names feed `region` holds, or can obtain from any majority of the regions.
+    pub fn get_available_names_sequence(&self, region: RegionId) -> u64 {
+        self.get_sequences(region).names.max(self.majority_names_sequence)
+    }
+
     pub fn get_majority_names_sequence(&self) -> u64 {
         self.majority_names_sequence
     }

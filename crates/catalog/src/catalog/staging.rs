@@ -82,10 +82,7 @@ impl Catalog {
         let final_name = staged_name.final_name;
         let live_route = self.read_route(context, final_name)?;
         if let Some(route) = live_route.clone().filter(|route| route.database == staged_name.database) {
-            return Ok(Outcome::new(
-                self.build_database_reply(final_name, route),
-                [Condition::InMajority(self.state.get_last_sequence(Feed::Names))],
-            ));
+            return Ok(Outcome::new(self.build_database_reply(final_name, route), []));
         }
         if !self.staging_leases.contains_key(name) {
             return refuse_missing_database(staged_name);
@@ -128,9 +125,10 @@ impl Catalog {
     /// Gives `route` the final name of the staged database `name`. Returns the condition for the command's reply.
     pub(super) fn switch_route(&mut self, name: &str, route: Route) -> Condition {
         let staged_name = StagedName::parse(name).expect("the switch has validated the name");
+        let region = route.home.shard.region;
         self.delete_staged_routes(staged_name);
         self.state.publish_entry(EntryKey::Route(staged_name.final_name.to_owned()), Some(Entry::Route(route)));
-        Condition::InMajority(self.state.get_last_sequence(Feed::Names))
+        Condition::InDirectory(region, self.state.get_last_sequence(Feed::Names))
     }
 
     pub(super) fn delete_staged_routes(&mut self, staged_name: StagedName<'_>) {

@@ -14,10 +14,10 @@ use std::ops::RangeInclusive;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     TaskFinished(TaskId),
-    /// Occurs only in outcomes that an earlier release stored, and is treated as `InMajority`.
+    /// The names feed up to this sequence number is in the region's directory, or in a majority of the directories.
+    /// Either way the region can obtain it without the catalog; the majority avoids waiting for a snapshot load.
     InDirectory(RegionId, u64),
-    /// The names feed up to this sequence number is in a majority of the directories. So every region can obtain it
-    /// without the catalog, and a catalog that loses it recovers it.
+    /// The names feed up to this sequence number is in a majority of the directories. A recovering catalog finds it there.
     InMajority(u64),
     /// The control feed is acknowledged up to this sequence number.
     ControlAcknowledged(u64),

@@ -162,16 +162,14 @@ fn a_drop_that_only_the_control_feed_lost_does_not_remove_the_next_user_of_its_n
 }
 
 #[test]
-fn a_name_is_acknowledged_only_once_a_majority_of_the_regions_holds_it() {
-    for command in [build_create("journal", 3), build_create_user("app", 1)] {
-        let mut cluster = Cluster::new(3, 5);
-        cluster.isolated_regions.extend([0, 3]);
-        execute_commands(&mut cluster, 3, [command.clone(), command]);
-        assert_eq!(cluster.get_front(3).commands.len(), 2);
-        cluster.isolated_regions.clear();
-        cluster.run_for_ms(3000);
-        assert!(cluster.get_front(3).commands.is_empty());
-    }
+fn a_user_is_acknowledged_only_once_a_majority_of_the_regions_holds_it() {
+    let mut cluster = Cluster::new(3, 5);
+    cluster.isolated_regions.extend([0, 3]);
+    execute_commands(&mut cluster, 3, [build_create_user("app", 1), build_create_user("app", 1)]);
+    assert_eq!(cluster.get_front(3).commands.len(), 2);
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(3000);
+    assert!(cluster.get_front(3).commands.is_empty());
 }
 
 #[test]

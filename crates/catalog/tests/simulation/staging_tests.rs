@@ -1,13 +1,12 @@
 //! Staged databases, and their switch to the final name.
 
 use crate::cluster::Cluster;
-use crate::lost_change_tests::execute_commands;
 use crate::recovery_tests::stop_catalog;
 use crate::requests::{build_create, build_drop, build_move};
 use hearthdb_base::ShardId;
 use hearthdb_catalog::{DirectoryEvent, RefreshReason};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{Command, DatabaseDescription, Reply, StagedName, StagingRequest};
+use hearthdb_protocol::catalog::{Command, DatabaseDescription, Reply, StagingRequest};
 use rand::Rng;
 
 fn build_stage(name: &str, should_replace: bool) -> Command {
@@ -118,15 +117,11 @@ fn a_switch_that_only_an_unreachable_directory_holds_is_repeated() {
         cluster.run_for_ms(1000);
         let surviving_index = cluster.get_applied_index(ShardId::CATALOG);
         cluster.isolated_regions.extend([0, 3]);
-        let staged_name = early_staged.map(|staged| staged.name).unwrap_or_else(|| {
-            let live = cluster.resolve_route(3, "journal").unwrap().unwrap();
-            execute_commands(&mut cluster, 3, [build_stage("journal", true)]);
-            let database = *cluster.data_shards.databases.keys().last().unwrap();
-            let replaced = Some((live.database, live.home.shard.region));
-            StagedName { database, replaced, final_name: "journal", omits_schema: false }.to_string()
+        let staged = early_staged.unwrap_or_else(|| {
+            let Ok(Reply::Database(staged)) = cluster.run_command(3, build_stage("journal", true)) else { panic!() };
+            *staged
         });
-        let staged_route = cluster.resolve_route(3, &staged_name).unwrap().unwrap();
-        execute_commands(&mut cluster, 3, [Command::CommitStagedDatabase { staged_name }]);
+        cluster.run_command(3, build_commit(&staged)).unwrap();
         stop_catalog(&mut cluster);
         cluster.isolated_regions.remove(&0);
         cluster.roll_back(ShardId::CATALOG, surviving_index);
@@ -135,6 +130,6 @@ fn a_switch_that_only_an_unreachable_directory_holds_is_repeated() {
         cluster.isolated_regions.clear();
         cluster.run_for_ms(70_000);
         let [live] = &cluster.check_converged()[..] else { panic!("expected one database") };
-        assert_eq!((&*live.name, &live.route), ("journal", &staged_route));
+        assert_eq!((&*live.name, &live.route), ("journal", &staged.route));
     }
 }
