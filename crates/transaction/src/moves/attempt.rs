@@ -27,11 +27,12 @@ const PART_BYTES: usize = 256 << 10;
 const MAX_PARTS_IN_FLIGHT: usize = 16;
 /// Limits the rate of all moves from one worker to one region to this much per round trip.
 const MAX_WORKER_BYTES_IN_FLIGHT: usize = 6 << 20;
-/// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send.
+/// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send, unless that shrinks.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_BYTES: usize = 16 << 20;
-/// An attempt fails if its unsent changes have not shrunk by `MIN_PROGRESS_BYTES` for this long.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An attempt fails if its unsent changes exceed `MAX_SEAL_BYTES` and have not shrunk for this long.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The changes have shrunk if they are smaller by this much, or by a tenth.
 const MIN_PROGRESS_BYTES: usize = 1 << 20;
 /// An attempt fails if its unsent changes grow beyond this.
 const MAX_CHANGE_BYTES: usize = 256 << 20;
@@ -69,7 +70,7 @@ enum Phase {
     },
     Changes {
         started_at: Instant,
-        /// The size of the unsent changes when they last shrank by `MIN_PROGRESS_BYTES`, and when that was.
+        /// The size of the unsent changes when they last shrank, and when that was.
         last_progress: (usize, Instant),
     },
     Frozen {
@@ -200,12 +201,14 @@ impl Attempt {
             Phase::Changes { .. } if !self.unconfirmed_parts.is_empty() => {}
             &mut Phase::Changes { started_at, ref mut last_progress } => {
                 let change_bytes = copy.get_captured_changes().get_size_bytes();
-                if change_bytes + MIN_PROGRESS_BYTES <= last_progress.0 {
+                let has_shrunk = change_bytes + MIN_PROGRESS_BYTES.min(last_progress.0 / 10) <= last_progress.0;
+                if has_shrunk {
                     *last_progress = (change_bytes, shard.now);
                 } else if change_bytes > MAX_SEAL_BYTES && shard.now - last_progress.1 >= CONVERGENCE_TIMEOUT {
                     return Err(AttemptFailure::NoConvergence);
                 }
-                self.send_changes(shard, copy, started_at);
+                let is_catching_up = has_shrunk || shard.now - started_at < CATCH_UP_TIMEOUT;
+                self.send_changes(shard, copy, if is_catching_up { PART_BYTES } else { MAX_SEAL_BYTES });
             }
             Phase::Frozen { .. } if self.unconfirmed_parts.is_empty() => return Ok(AttemptStatus::Prepared),
             Phase::Frozen { deadline } if shard.now >= *deadline => {
@@ -221,8 +224,7 @@ impl Attempt {
 
     /// Sends the captured changes in rounds. Writes freeze only after the target has confirmed every earlier part, so
     /// an unreachable target never pauses them.
-    fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy, started_at: Instant) {
-        let max_seal_bytes = if shard.now - started_at < CATCH_UP_TIMEOUT { PART_BYTES } else { MAX_SEAL_BYTES };
+    fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy, max_seal_bytes: usize) {
         let changes = copy.get_captured_changes();
         let change_bytes = changes.get_size_bytes();
         if change_bytes > max_seal_bytes {

@@ -59,6 +59,21 @@ fn report_changes_that_never_shrink() {
 }
 
 #[test]
+fn send_the_changes_of_a_slow_copy_before_writes_freeze() {
+    let source = &mut create_habits(Limits::default(), 1);
+    start_move(source, &TestShard::new(2, Limits::default()), 1);
+    Session::new(1).run_write(source, &build_insert((1..30).map(|id| doc! {"_id": id, "text": "x".repeat(100_000)})));
+    source.advance_time(Duration::from_secs(3));
+    for is_seal_expected in [false, true] {
+        for (call, _) in std::mem::take(&mut source.context.calls) {
+            deliver_response(source, (call, Response::Transfer(TransferResponse::Stored)));
+        }
+        let Some((_, Request::Transfer(request))) = source.context.calls.back() else { panic!("no part was sent") };
+        assert_eq!(request.part.seal.is_some(), is_seal_expected);
+    }
+}
+
+#[test]
 fn send_to_one_region_while_another_confirms_nothing() {
     let source = &mut create_habits(Limits::default(), 1);
     let text: String = SmallRng::seed_from_u64(1).sample_iter(Alphanumeric).take(8 << 20).map(char::from).collect();
