@@ -42,10 +42,10 @@ def test_driver_prefers_a_front_that_is_not_cut_off(cluster: Cluster) -> None:
 
 def test_command_line_fails_if_its_front_stops_answering(cluster: Cluster) -> None:
     front, admin = cluster.list_nodes("front")[0], cluster.connect_client(front_index=0).admin
-    blocking = {"failCommands": ["listDatabases"], "blockConnection": True, "blockTimeMS": 600_000}
+    blocking = {"failCommands": ["dropUser"], "blockConnection": True, "blockTimeMS": 600_000}
     admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data=blocking)
     user_info = cluster.get_uri().rpartition("@")[0]
-    command = [str(BINARY_PATH), "list-databases", "--uri", f"{user_info}@{front.address}/?connectTimeoutMS=2000"]
+    command = [str(BINARY_PATH), "drop-user", "missing", "--uri", f"{user_info}@{front.address}/?connectTimeoutMS=2000"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
             # A front that answers `hello` may take any time for a command.
