@@ -9,6 +9,7 @@ mod credentials;
 mod demo;
 mod exit_code;
 mod input;
+mod log_writer;
 mod node;
 mod output;
 mod remote;

@@ -1,17 +1,20 @@
 //! The `front`, `store` and `catalog` commands, which run one node in this process.
 
 use crate::config::{ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, require_value};
+use crate::log_writer::LogWriter;
 use crate::workers::{create_front_factory, create_store_factory};
 use anyhow::ensure;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::TlsContext;
 use hearthdb_runtime::{Node, NodeOptions, WorkerFactory, listen_for_shutdown_signal};
+use rustix::fs::{FileType, fstat};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::backtrace::Backtrace;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU8;
 use std::path::PathBuf;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 const DEFAULT_CLIENT_PORT: u16 = 27017;
 const MIN_SECRET_LENGTH: usize = 16;
@@ -105,7 +108,7 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     let lost_nodes = args.recovery.lost_nodes.clone();
     let source = args.into_source();
     let config = source.load_config()?;
-    install_logging(&config);
+    install_logging(&config)?;
     hearthdb_runtime::install_metrics_recorder();
     let (options, factory) = prepare_node(&config, role, lost_nodes).map_err(|error| source.locate_error(error))?;
     tracing::info!(
@@ -120,8 +123,13 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
 }
 
 /// Also makes a panic on any thread end the process, because the node's state may be inconsistent after it.
-fn install_logging(config: &NodeConfig) {
-    let builder = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+fn install_logging(config: &NodeConfig) -> std::io::Result<()> {
+    let is_file = fstat(std::io::stderr()).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_file());
+    let writer = match is_file {
+        true => BoxMakeWriter::new(std::io::stderr),
+        false => BoxMakeWriter::new(LogWriter::start_thread(std::io::stderr())?),
+    };
+    let builder = tracing_subscriber::fmt().with_writer(writer).log_internal_errors(false);
     let builder = builder.with_max_level(tracing::Level::from(config.log_level));
     match config.log_format {
         LogFormat::Json => builder.json().flatten_event(true).init(),
@@ -135,6 +143,7 @@ fn install_logging(config: &NodeConfig) {
         tracing::error!(thread = std::thread::current().name(), backtrace = %Backtrace::force_capture(), "{panic}");
         std::process::exit(PANIC_EXIT_CODE);
     }));
+    Ok(())
 }
 
 fn prepare_node(
@@ -150,13 +159,20 @@ fn prepare_node(
     let factory = match role {
         NodeRole::Front => create_front_factory(config, membership),
         NodeRole::Store | NodeRole::Catalog => {
+            config
+                .storage
+                .validate(options.worker_count.get().into())
+                .map_err(|(key, problem)| KeyError::new(key, problem))?;
+            if config.raft_log.max_segment_bytes == Some(0) {
+                return Err(KeyError::new("raft_log.max_segment_bytes", "must be positive"));
+            }
             create_store_factory(config, membership, options.worker_count, lost_nodes)?
         }
     };
     Ok((options, factory))
 }
 
-fn build_options(config: &NodeConfig, Membership { node, .. }: &Membership) -> Result<NodeOptions, KeyError> {
+fn build_options(config: &NodeConfig, Membership { node, topology, .. }: &Membership) -> Result<NodeOptions, KeyError> {
     let listen_address = config.listen.map_or_else(|| get_default_listen_address(node), Ok)?;
     let default_metrics_address = (Ipv4Addr::LOCALHOST, listen_address.port().wrapping_add(1)).into();
     let metrics_address = config.metrics_listen.unwrap_or(default_metrics_address);
@@ -167,6 +183,8 @@ fn build_options(config: &NodeConfig, Membership { node, .. }: &Membership) -> R
         }
     }
     let thread_count = config.threads.unwrap_or_else(get_cpu_count);
+    let listed_nodes = topology.regions.iter().flat_map(|region| &region.stores).chain(&topology.catalog_nodes);
+    let listed_nodes = listed_nodes.filter(|listed| !config.peer_addresses.contains_key(&listed.name));
     Ok(NodeOptions {
         descriptor: node.clone(),
         worker_count: if node.role == NodeRole::Catalog { NonZeroU8::MIN } else { thread_count },
@@ -174,6 +192,7 @@ fn build_options(config: &NodeConfig, Membership { node, .. }: &Membership) -> R
         max_client_connections: config.front.max_connections,
         metrics_address,
         peer_address_overrides: config.peer_addresses.clone(),
+        fallback_peer_addresses: listed_nodes.map(|listed| (listed.get_id(), listed.peer_address.clone())).collect(),
         cluster_id: config.cluster_id.clone(),
         cluster_secret: load_cluster_secret(config)?,
         tls: config.tls.as_ref().map(TlsContext::load).transpose().map_err(|error| KeyError::new("tls", error))?,

@@ -28,6 +28,12 @@ pub struct ConfigError {
     problem: String,
 }
 
+impl ConfigError {
+    pub fn for_file(path: &Path, problem: impl Display) -> Self {
+        Self { origin: format!("cannot read {}", path.display()), problem: format!("{problem:#}") }
+    }
+}
+
 /// `KEY=VALUE`, where `KEY` may be dotted. A `VALUE` that is not valid TOML is a string.
 #[derive(Clone, Debug)]
 pub struct Override {

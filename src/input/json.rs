@@ -10,7 +10,7 @@ use std::path::Path;
 pub fn read_json_document(path: &Path) -> anyhow::Result<Document> {
     read_text_file(path)
         .and_then(|text| parse_document(&text))
-        .with_context(|| format!("cannot read {}", path.display()))
+        .map_err(|error| crate::config::ConfigError::for_file(path, error).into())
 }
 
 fn parse_document(text: &str) -> anyhow::Result<Document> {

@@ -93,6 +93,7 @@ fn start_node(
         listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
         metrics_address: (Ipv4Addr::LOCALHOST, 0).into(),
         max_client_connections: GENERATOR_THREAD_COUNT as usize * CONNECTIONS_PER_THREAD,
+        fallback_peer_addresses: Default::default(),
         cluster_id: None,
         cluster_secret: secret.clone(),
         peer_address_overrides: Default::default(),

@@ -8,9 +8,10 @@ use crate::peers::LinkKey;
 use crate::stream::Stream;
 use crate::tls::TlsContext;
 use anyhow::Context;
+use hearthdb_base::NodeId;
 use rustls::pki_types::ServerName;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
@@ -31,6 +32,8 @@ pub struct Connector {
     pub authenticator: Authenticator,
     pub tls: Option<TlsContext>,
     pub address_overrides: BTreeMap<String, String>,
+    /// The address that each node last announced, or else its configured one.
+    pub fallback_addresses: Mutex<BTreeMap<NodeId, String>>,
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub control_runtime: tokio::runtime::Handle,
 }
@@ -44,8 +47,12 @@ impl Connector {
             if failure_count > 0 {
                 sleep((RETRY_DELAY_STEP * failure_count).min(MAX_RETRY_DELAY)).await;
             }
-            let attempt = timeout(ATTEMPT_TIMEOUT, connector.open_connection(source_worker, link, &address));
-            let command = match attempt.await.context("the handshake timed out").flatten() {
+            let mut result = connector.try_address(source_worker, link, &address).await;
+            let fallback = connector.lock_fallback_addresses().get(&link.address.node).cloned();
+            if let Some(fallback) = fallback.filter(|fallback| result.is_err() && *fallback != address) {
+                result = connector.try_address(source_worker, link, &fallback).await.or(result);
+            }
+            let command = match result {
                 Ok((remote, stream)) => Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true },
                 Err(error) => {
                     metrics::counter!("hearthdb_peer_connect_failures_total").increment(1);
@@ -62,6 +69,16 @@ impl Connector {
             };
             connector.inboxes[usize::from(source_worker)].send_command(command);
         });
+    }
+
+    fn lock_fallback_addresses(&self) -> MutexGuard<'_, BTreeMap<NodeId, String>> {
+        self.fallback_addresses.lock().expect("no code panics while it holds the addresses")
+    }
+
+    async fn try_address(&self, worker: u8, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
+        timeout(ATTEMPT_TIMEOUT, self.open_connection(worker, link, address))
+            .await
+            .context("the handshake timed out")?
     }
 
     async fn open_connection(&self, worker: u8, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
@@ -85,6 +102,9 @@ impl Connector {
             async move {
                 let (remote, stream) = connector.accept_connection(socket).await?;
                 drop(permit);
+                if !remote.peer_address.is_empty() && !connector.address_overrides.contains_key(&remote.node.name) {
+                    connector.lock_fallback_addresses().insert(remote.get_source().node, remote.peer_address.clone());
+                }
                 let inbox = &connector.inboxes[usize::from(remote.get_destination().worker)];
                 inbox.send_command(Command::AddPeer { stream, remote: Box::new(remote), is_outbound: false });
                 Ok(())

@@ -45,6 +45,8 @@ pub struct Hello {
     destination: Address,
     challenge: [u8; 32],
     cluster_id: Option<String>,
+    /// Where the sender accepts nodes. Empty for a front.
+    pub peer_address: String,
 }
 
 impl Hello {
@@ -80,6 +82,7 @@ impl Hello {
 pub struct Authenticator {
     pub identity: NodeIdentity,
     pub cluster_id: Option<String>,
+    pub peer_address: String,
     pub secret: Secret,
 }
 
@@ -116,7 +119,15 @@ impl Authenticator {
 
     fn build_hello(&self, worker: u8, destination: Address, channel: Channel) -> Hello {
         let (node, cluster_id) = (self.identity.clone(), self.cluster_id.clone());
-        Hello { node, channel, worker, destination, challenge: rand::random(), cluster_id }
+        Hello {
+            node,
+            channel,
+            worker,
+            destination,
+            challenge: rand::random(),
+            cluster_id,
+            peer_address: self.peer_address.clone(),
+        }
     }
 
     fn build_mac(&self, label: &str, initiator: &Hello, acceptor: &Hello) -> anyhow::Result<Hmac<Sha256>> {
@@ -160,7 +171,7 @@ mod tests {
 
     fn create_authenticator(name: &str, secret: &Secret) -> Authenticator {
         let identity = NodeIdentity { name: name.into(), region: "us-east".into(), start_id: 1, worker_count: 2 };
-        Authenticator { identity, cluster_id: None, secret: secret.clone() }
+        Authenticator { identity, cluster_id: None, peer_address: String::new(), secret: secret.clone() }
     }
 
     /// Connects node `a` to node `b`, and returns both results, the initiator's first.

@@ -17,7 +17,7 @@ use crate::secret::Secret;
 use crate::settings::RuntimeSettings;
 use crate::tls::TlsContext;
 use anyhow::Context as _;
-use hearthdb_base::{Address, JobId};
+use hearthdb_base::{Address, JobId, NodeId};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::{Context, Worker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -54,6 +54,8 @@ pub struct NodeOptions {
     pub metrics_address: SocketAddr,
     /// Maps node names to the `host:port` to use instead of the one that the cluster has recorded.
     pub peer_address_overrides: BTreeMap<String, String>,
+    /// The configured `host:port` of each node, which is tried when the recorded one fails.
+    pub fallback_peer_addresses: BTreeMap<NodeId, String>,
     /// Nodes with different values refuse each other. Only a front may have none.
     pub cluster_id: Option<String>,
     pub cluster_secret: Secret,
@@ -157,10 +159,12 @@ fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
         authenticator: Authenticator {
             identity,
             cluster_id: options.cluster_id.clone(),
+            peer_address: options.descriptor.peer_address.clone(),
             secret: options.cluster_secret.clone(),
         },
         tls: options.tls.clone(),
         address_overrides: options.peer_address_overrides.clone(),
+        fallback_addresses: options.fallback_peer_addresses.clone().into(),
         control_runtime: tokio::runtime::Handle::current(),
     })
 }

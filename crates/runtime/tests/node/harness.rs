@@ -74,6 +74,7 @@ pub fn build_options(name: &str, role: NodeRole) -> NodeOptions {
         max_client_connections: 100,
         metrics_address: any_port,
         peer_address_overrides: Default::default(),
+        fallback_peer_addresses: Default::default(),
         cluster_id: None,
         cluster_secret: CLUSTER_SECRET.clone(),
         tls: None,

@@ -10,11 +10,13 @@ use crate::command::Command;
 use crate::wire::HEADER_BYTES;
 use crate::worker::connection::Login;
 use bson::raw::{RawBsonRef, RawDocument};
-use hearthdb_document::CommandError;
+use hearthdb_base::log_status::IS_LOG_FULL;
+use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::User;
 use std::ffi::CStr;
 use std::fmt::{self, Write};
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 const LOGGED_FIELDS: [&str; 21] = [
     "address",
@@ -114,6 +116,15 @@ impl AuditRecord {
     }
 }
 
+pub fn check_log_capacity() -> Result<(), CommandError> {
+    let message = "the command was not executed, because the front's log is full: nothing reads its standard error";
+    if IS_LOG_FULL.load(Ordering::Relaxed) {
+        Err(CommandError::new(ErrorCode::OperationFailed, message))
+    } else {
+        Ok(())
+    }
+}
+
 /// Returns the name of the control command whose message starts with `prefix`, which need not be valid.
 pub fn find_control_command_name(prefix: &[u8]) -> Option<String> {
     let name = CStr::from_bytes_until_nul(prefix.get(COMMAND_NAME_OFFSET..)?).ok()?.to_str().ok()?;
@@ -128,7 +139,7 @@ impl FrontWorker {
         command: &Command<'_>,
     ) -> Option<AuditRecord> {
         find_control_handler(command.name)?;
-        Some(AuditRecord::with_limit(self.find_logged_in_user(request)?, command, MAX_REFUSED_ARGUMENTS_BYTES))
+        Some(AuditRecord::with_limit(self.find_user_to_log(request)?, command, MAX_REFUSED_ARGUMENTS_BYTES))
     }
 
     /// Logs a control command that cannot be parsed, without its database and arguments.
@@ -138,14 +149,16 @@ impl FrontWorker {
         command_name: String,
         error: &CommandError,
     ) {
-        if let Some(user) = self.find_logged_in_user(request) {
+        if let Some(user) = self.find_user_to_log(request) {
             let (database_name, arguments, item_ends) = Default::default();
             AuditRecord { user_name: user.name.clone(), command_name, database_name, arguments, item_ends }
                 .log_outcome(&Err(error.clone()));
         }
     }
 
-    fn find_logged_in_user(&self, request: &ClientRequest) -> Option<&User> {
+    /// A refusal is not logged while the log is full, because nothing would bound those records.
+    fn find_user_to_log(&self, request: &ClientRequest) -> Option<&User> {
+        check_log_capacity().ok()?;
         if let Login::Active(user) = &self.connections.get(&request.connection)?.login { Some(user) } else { None }
     }
 }

@@ -98,6 +98,7 @@ impl FrontWorker {
         command: &Command<'_>,
         start_command: ControlHandler,
     ) -> Result {
+        audit::check_log_capacity()?;
         let audit_record = AuditRecord::new(&user, command);
         let respond: Responder = Box::new(move |worker, context, result| {
             audit_record.log_outcome(&result);

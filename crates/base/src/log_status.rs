@@ -1,0 +1,6 @@
+//! The state of the process's log.
+
+use std::sync::atomic::AtomicBool;
+
+/// Set while the log queues only the audit records of commands that have already started.
+pub static IS_LOG_FULL: AtomicBool = AtomicBool::new(false);

@@ -1,0 +1,131 @@
+"""Invalid values, changed addresses and a stalled log reader."""
+
+import contextlib
+import itertools
+import re
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+from pymongo.errors import OperationFailure
+
+from control import expect_error
+from harness import BINARY_PATH, Cluster, Node, reserve_ports, run_cluster, run_hearthdb, wait_until
+from region_helpers import REGION, add_store, list_stores, run_region, wait_for_members, wait_until_ready
+
+INVALID_USAGE, OPERATION_FAILED = 2, 96
+
+
+def get_config_path(cluster: Cluster, node: Node) -> Path:
+    return cluster.directory / "config" / f"{node.name}.toml"
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "storage.memory_budget_bytes",
+        "storage.max_open_files",
+        "storage.purge_period_seconds",
+        "storage.erasure_deadline_seconds",
+        "raft_log.max_segment_bytes",
+    ],
+)
+def test_invalid_value_exits_with_2(tmp_path: Path, key: str) -> None:
+    run_hearthdb("generate-secret", tmp_path / "secret")
+    with reserve_ports() as port:
+        (tmp_path / "store.toml").write_text(f"""
+            cluster_id = "test"
+            name = "store"
+            data_dir = "data"
+            secret_file = "secret"
+            catalog_nodes = [{{name = "catalog", region = "us-east", address = "127.0.0.1:{port}"}}]
+            regions = [{{name = "us-east", stores = [{{name = "store", address = "127.0.0.1:{port + 1}"}}]}}]
+            {key} = 0
+        """)
+        command = [str(BINARY_PATH), "store", "--config", str(tmp_path / "store.toml")]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert result.returncode == INVALID_USAGE and f"key `{key}`" in result.stderr
+
+
+def test_invalid_schema_file_exits_with_2(tmp_path: Path) -> None:
+    (tmp_path / "schema.json").write_text("{")
+    with run_cluster([REGION]) as cluster:
+        arguments = ["--file", tmp_path / "schema.json", "--dir", cluster.directory]
+        result = run_hearthdb("apply-schema", "journal", *arguments, check=False)
+    assert result.returncode == INVALID_USAGE and "cannot read" in result.stderr
+
+
+def test_nodes_restart_at_new_addresses() -> None:
+    with run_cluster([REGION]) as cluster, contextlib.ExitStack() as cleanup:
+        database = cluster.create_database()
+        database.entries.insert_one({"_id": 1})
+        nodes = cluster.list_nodes()
+        peers = [node for node in nodes if node.role != "front"]
+        cluster.kill_nodes(*(node.name for node in nodes))
+        for node in nodes:
+            # The launcher's `peer_addresses` would override the recorded addresses.
+            text = re.sub(r"(?m)^\[peer_addresses\]\n(.+\n)+", "", get_config_path(cluster, node).read_text())
+            for peer in peers:
+                text = text.replace(f'"{peer.address}"', f'"{peer.address.replace("127.0.0.1", "127.0.0.2")}"')
+            get_config_path(cluster, node).write_text(text)
+            command = [str(BINARY_PATH), node.role, "--config", str(get_config_path(cluster, node))]
+            cleanup.callback(cleanup.enter_context(subprocess.Popen(command)).kill)
+        for node in nodes:
+            wait_until_ready(cluster, node.name)
+        assert cluster.connect_client()[database.name].entries.distinct("_id") == [1]
+        cluster.create_database()
+
+
+def test_front_that_lists_a_current_store_starts_without_the_catalog() -> None:
+    with run_region() as cluster:
+        database = cluster.create_database()
+        database.entries.insert_one({"_id": 1})
+        founders = list_stores(cluster)
+        members = [add_store(cluster) for _ in founders]
+        for member, founder in zip(members, founders, strict=True):
+            wait_until_ready(cluster, member)
+            database.client.admin.command("decommissionStore", founder, region=REGION)
+        wait_for_members(cluster, members)
+        front = cluster.list_nodes("front")[0]
+        cluster.kill_nodes(front.name, *founders, *(node.name for node in cluster.list_nodes("catalog")))
+
+        store = f'{{name = "{members[0]}", address = "{cluster.get_node(members[0]).address}"}}'
+        command = [str(BINARY_PATH), "front", "--config", str(get_config_path(cluster, front))]
+        with subprocess.Popen([*command, "--set", f'regions=[{{name = "{REGION}", stores = [{store}]}}]']) as process:
+            try:
+                wait_until_ready(cluster, front.name)
+                assert cluster.connect_client(front_index=0)[database.name].entries.distinct("_id") == [1]
+            finally:
+                process.kill()
+
+
+def test_front_serves_while_its_log_is_not_read() -> None:
+    with run_cluster([REGION]) as cluster:
+        front, command_count = cluster.list_nodes("front")[0], 1000
+        cluster.kill_nodes(front.name)
+        command = [str(BINARY_PATH), "front", "--config", str(get_config_path(cluster, front))]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                wait_until_ready(cluster, front.name)
+                admin = cluster.connect_client(front_index=0, socketTimeoutMS=20_000).admin
+                database = admin.client[cluster.create_database().name]
+                for _ in range(command_count):
+                    admin.command("listSchemas")
+                # Each of these is refused, and leaves a record of 1 MiB.
+                with expect_error(OPERATION_FAILED, "log is full"):
+                    for _ in range(100):
+                        with pytest.raises(OperationFailure):
+                            admin.command("createDatabases", ["x" * 250] * 4000)
+                        admin.command("listMoves")
+                assert database.entries.distinct("_id") == []
+
+                assert process.stderr is not None
+                records = (line for line in process.stderr if "listSchemas" in line)
+                assert len(list(itertools.islice(records, command_count))) == command_count
+                threading.Thread(target=process.stderr.read, daemon=True).start()
+                wait_until(
+                    lambda: admin.command("listMoves", check=False)["ok"], "the front runs control commands again"
+                )
+            finally:
+                process.kill()
