@@ -82,6 +82,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         self.write_document(Some(previous), Some(document))
     }
 
+    /// It can fail between two indexes, and the caller must then roll back its writes.
     pub fn delete_document(&self, previous: Document<'_>) -> Result<()> {
         self.write_document(Some(previous), None)
     }
@@ -91,7 +92,9 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         let document = stored.map(|stored| Document::new(stored));
         let id = document.or(previous).unwrap_or_default().get("_id");
         let mut document_key = KeyBuffer::from_slice(&primary.prefix);
-        self.statement.create_scope(&primary.collation).append_key(&mut document_key, id, false)?;
+        let environment = self.statement.environment;
+        let mut append_id = || self.statement.create_scope(&primary.collation).append_key(&mut document_key, id, false);
+        if previous.is_some() { environment.encode_stored_keys(append_id) } else { append_id() }?;
         if let Some(document) = document {
             self.check_document(document, previous)?;
             if previous.is_none() {
@@ -99,7 +102,6 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             }
         }
         let (mut removed_keys, mut added_keys) = (SmallVec::<[Bytes; 4]>::new(), SmallVec::<[Bytes; 4]>::new());
-        let environment = self.statement.environment;
         let mut memory = environment.create_reservation();
         let document_bytes = document.or(previous).unwrap_or_default().as_bytes().len();
         memory.grow(stored.map_or(0, Bytes::len))?;
@@ -113,9 +115,10 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 continue;
             }
             let key_memory = &mut environment.create_reservation();
-            let previous_keys = self.generate_keys(index, previous, &document_key, key_memory)?;
+            let previous_keys =
+                environment.encode_stored_keys(|| self.generate_keys(index, previous, &document_key, key_memory))?;
             let Some(document) = document else {
-                // A deletion has no check that could fail later, and must need less memory than the insertion did.
+                // A deletion must need less memory than the insertion did, so it does not collect the keys.
                 previous_keys
                     .iter()
                     .try_for_each(|key| self.remove_index_entry(Bytes::copy_from_slice(key), &document_key))?;
@@ -253,18 +256,47 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         ))
     }
 
-    /// Adds the entries that a new or unfinished index lacks, until `budget` is exhausted.
-    pub fn build_index(&self, index: &Index<'_>, budget: &StepBudget) -> Result<Position> {
+    /// Adds the entries that a new or unfinished index lacks, until `budget` is exhausted. After a failure,
+    /// `violating_keys` has the keys of the documents that cause it.
+    pub fn build_index(
+        &self,
+        index: &Index<'_>,
+        budget: &StepBudget,
+        violating_keys: &mut Vec<Bytes>,
+    ) -> Result<Position> {
         let start = index.build_position.unwrap_or_default();
         self.statement.keyspace.visit_rows_from(self.collection.record.id, start, budget, |document_key, document| {
-            let (document_key, document) = (Bytes::copy_from_slice(document_key), Document::new(&document));
-            let memory = &mut self.statement.environment.create_reservation();
-            self.generate_keys(index, Some(document), &document_key, memory)?.iter().try_for_each(|key| {
-                self.check_new_key(index, key, document)?;
+            self.index_document(
+                index,
+                Bytes::copy_from_slice(document_key),
+                Document::new(&document),
+                budget,
+                violating_keys,
+            )
+        })
+    }
+
+    /// Runs `build_index` for one document.
+    pub fn index_document(
+        &self,
+        index: &Index<'_>,
+        document_key: Bytes,
+        document: Document<'_>,
+        budget: &StepBudget,
+        violating_keys: &mut Vec<Bytes>,
+    ) -> Result<()> {
+        let memory = &mut self.statement.environment.create_reservation();
+        let result = self.generate_keys(index, Some(document), &document_key, memory).and_then(|keys| {
+            keys.iter().try_for_each(|key| {
+                if let Err(error) = self.check_new_key(index, key, document) {
+                    violating_keys.extend(self.statement.keyspace.get(key)?);
+                    return Err(error);
+                }
                 budget.charge_write(key.len() + document_key.len());
                 self.add_index_entry(Bytes::copy_from_slice(key), &document_key)
             })
-        })
+        });
+        result.inspect_err(|_| violating_keys.push(document_key))
     }
 }
 
