@@ -150,7 +150,7 @@ impl StagedRun {
         let footer_offset = source.length.checked_sub(FOOTER_BYTES).ok_or_else(describe_truncation)?;
         let mut footer = source.copy_range(footer_offset..source.length)?;
         let (summary_offset, raw_bytes) = (footer.get_u64_le(), footer.get_u64_le());
-        if summary_offset > footer_offset || raw_bytes / MAX_TABLE_BYTES > source.length {
+        if summary_offset > footer_offset || raw_bytes > MAX_TABLE_BYTES {
             let message = format!("impossible staged commit: summary_offset={summary_offset} raw_bytes={raw_bytes}");
             return Err(FormatError(message));
         }

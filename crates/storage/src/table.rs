@@ -11,6 +11,8 @@ pub mod chunk;
 mod filter;
 #[cfg(test)]
 mod fuzz_tests;
+#[cfg(test)]
+mod large_row_tests;
 pub mod merge;
 pub mod reader;
 
@@ -22,8 +24,9 @@ use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// Far above the largest row. A larger size counts as damage, so it causes no allocation or overflow.
-pub(crate) const MAX_TABLE_BYTES: u64 = 1 << 30;
+/// A larger size counts as damage, so that sums of sizes cannot overflow. A keyspace's descriptor is one row, and grows
+/// with the keyspace, so the bound is above what a process can hold in memory.
+pub(crate) const MAX_TABLE_BYTES: u64 = 1 << 40;
 const NO_FILE_NUMBER: u64 = u64::MAX;
 
 /// Immutable bytes that contain tables.

@@ -8,7 +8,7 @@ use super::dead_range::SegmentRange;
 use crate::codec::{compute_checksum, decode_record, verify_checksum};
 use crate::error::{Result, StorageError};
 use crate::shard_directory::{ObsoletePath, ShardDirectory};
-use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
+use crate::table::{Table, TableSource, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
 use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, OpenOptions, is_transient_error};
@@ -20,6 +20,8 @@ use std::sync::{Arc, OnceLock};
 
 /// The bytes that one checksum of the footer covers.
 pub(super) const EXTENT_BYTES: usize = 1 << 20;
+/// A longer range is compared with the file's length before its buffer is allocated, because damage may have made it up.
+const MAX_UNCHECKED_READ_BYTES: u64 = 64 << 20;
 const NAME_SUFFIX: &str = ".segment";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -169,6 +171,14 @@ impl Segment {
         })
     }
 
+    fn check_range_end(&self, end: u64, mode: ReadMode) -> Result<()> {
+        match mode {
+            ReadMode::NonBlocking => Err(StorageError::WouldBlock),
+            ReadMode::Blocking if end <= self.open_file()?.get_length()? => Ok(()),
+            ReadMode::Blocking => Err(StorageError::Damaged(format!("a range extends beyond the file: end={end}"))),
+        }
+    }
+
     fn read_into(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> Result<()> {
         if mode == ReadMode::Blocking {
             return Ok(self.open_file()?.read_exact_at(buffer, offset)?);
@@ -189,8 +199,8 @@ fn write_zeros(file: &dyn File, range: Range<u64>) -> io::Result<()> {
 impl TableSource for Segment {
     fn read_range(&self, range: Range<u64>, mode: ReadMode) -> Result<Bytes> {
         let length = range.end.saturating_sub(range.start);
-        if length > MAX_TABLE_BYTES {
-            return Err(self.describe_error(StorageError::Damaged(format!("impossible length={length}")), range.start));
+        if length > MAX_UNCHECKED_READ_BYTES {
+            self.check_range_end(range.end, mode).map_err(|error| self.describe_error(error, range.start))?;
         }
         let mut buffer = vec![0; length as usize];
         self.read_into(&mut buffer, range.start, mode).map_err(|error| self.describe_error(error, range.start))?;

@@ -6,6 +6,7 @@
 //! lengths:       per row, varint(key length) and varint(value length + 1, or 0 for a tombstone)
 //! ```
 //! The keys are adjacent, so that a search touches few cache lines and LZ4 finds their common prefixes.
+//! Only the last value of a block can be large. It may have any size, so the two offsets are stored modulo 2^32.
 
 use crate::FormatError;
 use crate::codec::{Decoder, append_checksum, describe_truncation, put_varint, verify_checksum};
@@ -103,7 +104,10 @@ fn decompress_contents(compressed: &[u8], length: usize) -> Result<Bytes, Format
 /// A decoded block of at least one row.
 pub(crate) struct Block {
     contents: Bytes,
-    /// The offset of each row's key and value, and then their ends. `TOMBSTONE_FLAG` marks the offset of a value.
+    /// Also the end of the last value.
+    keys_offset: usize,
+    /// The offset of each row's key, from `keys_offset`, and of its value, and then the end of the keys.
+    /// `TOMBSTONE_FLAG` marks the offset of a value.
     offsets: Box<[(u32, u32)]>,
 }
 
@@ -116,23 +120,28 @@ impl Block {
         };
         let (body, lengths_offset) = contents.split_last_chunk().ok_or_else(describe_truncation)?;
         let (body, keys_offset) = body.split_last_chunk().ok_or_else(describe_truncation)?;
-        let (keys_offset, lengths_offset) = (u32::from_le_bytes(*keys_offset), u32::from_le_bytes(*lengths_offset));
-        let mut lengths = Decoder::new(body.get(lengths_offset as usize..).ok_or_else(describe_truncation)?);
+        let decode_offset = |stored: &[u8; 4]| {
+            let following_bytes = (body.len() as u32).wrapping_sub(u32::from_le_bytes(*stored));
+            body.len().checked_sub(following_bytes as usize).ok_or_else(describe_truncation)
+        };
+        let (keys_offset, lengths_offset) = (decode_offset(keys_offset)?, decode_offset(lengths_offset)?);
+        let mut lengths = Decoder::new(&body[lengths_offset..]);
         let varint_count = lengths.get_remainder().iter().filter(|byte| **byte < 0x80).count();
         let mut offsets = Vec::with_capacity(varint_count / 2 + 1);
-        let (mut key_offset, mut value_offset) = (u64::from(keys_offset), 0u64);
-        while !lengths.is_empty() {
+        let (mut key_offset, mut value_offset) = (0u64, 0u64);
+        while !lengths.is_empty() && value_offset < TOMBSTONE_FLAG.into() {
             let (key_length, value_tag) = (lengths.read_varint()?, lengths.read_varint()?);
             offsets.push((key_offset as u32, value_offset as u32 | if value_tag == 0 { TOMBSTONE_FLAG } else { 0 }));
             key_offset = key_offset.saturating_add(key_length);
             value_offset = value_offset.saturating_add(value_tag.saturating_sub(1));
         }
-        let is_consistent = (key_offset, value_offset) == (lengths_offset.into(), keys_offset.into());
-        if offsets.is_empty() || !is_consistent || keys_offset >= TOMBSTONE_FLAG {
+        let keys_end = key_offset.saturating_add(keys_offset as u64);
+        let is_consistent = (keys_end, value_offset) == (lengths_offset as u64, keys_offset as u64);
+        if offsets.is_empty() || !is_consistent || !lengths.is_empty() {
             return Err(FormatError(format!("row lengths do not match the block: row_count={}", offsets.len())));
         }
-        offsets.push((lengths_offset, keys_offset));
-        Ok(Self { contents, offsets: offsets.into() })
+        offsets.push((key_offset as u32, 0));
+        Ok(Self { contents, keys_offset, offsets: offsets.into() })
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -144,14 +153,20 @@ impl Block {
     }
 
     #[inline]
+    fn get_key_offset(&self, row_index: usize) -> usize {
+        self.keys_offset + self.offsets[row_index].0 as usize
+    }
+
+    #[inline]
     fn get_key_range(&self, row_index: usize) -> Range<usize> {
-        self.offsets[row_index].0 as usize..self.offsets[row_index + 1].0 as usize
+        self.get_key_offset(row_index)..self.get_key_offset(row_index + 1)
     }
 
     #[inline]
     fn get_value_range(&self, row_index: usize) -> Option<Range<usize>> {
         let (start, end) = (self.offsets[row_index].1, self.offsets[row_index + 1].1 & !TOMBSTONE_FLAG);
-        (start & TOMBSTONE_FLAG == 0).then_some(start as usize..end as usize)
+        let end = if row_index + 1 == self.get_row_count() { self.keys_offset } else { end as usize };
+        (start & TOMBSTONE_FLAG == 0).then_some(start as usize..end)
     }
 
     #[inline]
@@ -178,7 +193,7 @@ impl Block {
     pub fn find_row(&self, key: &[u8]) -> usize {
         let (mut low, mut high) = (0, self.get_row_count());
         prefetch_memory(&*self.offsets);
-        prefetch_memory(&self.contents[self.offsets[low].0 as usize..self.offsets[high].0 as usize]);
+        prefetch_memory(&self.contents[self.get_key_offset(low)..self.get_key_offset(high)]);
         while low < high {
             let middle = low.midpoint(high);
             if self.get_key(middle) < key { low = middle + 1 } else { high = middle }

@@ -7,6 +7,10 @@ use crate::error::Result;
 use crate::resources::Sizes;
 use bytes::Bytes;
 
+/// A full table has this many times the bytes of its first and last key. The keyspace's descriptor holds those keys of
+/// every table, is kept in memory, and is written by each checkpoint of the keyspace.
+const MIN_BYTES_PER_BOUNDARY_BYTE: u64 = 16;
+
 /// Receives the tables of a run in order.
 pub(crate) trait TableOutput {
     fn write_table(&mut self, summary: TableSummary, contents: &[u8]) -> Result<()>;
@@ -60,7 +64,11 @@ pub(crate) struct RunBuilder<'a, O> {
 
 /// Returns whether a table is large enough to keep as it is. Merges combine smaller ones with their neighbours.
 pub(crate) fn is_reusable(summary: &TableSummary, sizes: &Sizes) -> bool {
-    summary.raw_bytes >= sizes.table_bytes as u64 / 4
+    summary.raw_bytes >= get_min_raw_bytes(&summary.first_key, &summary.last_key).max(sizes.table_bytes as u64) / 4
+}
+
+fn get_min_raw_bytes(first_key: &[u8], last_key: &[u8]) -> u64 {
+    (first_key.len() + last_key.len()) as u64 * MIN_BYTES_PER_BOUNDARY_BYTE
 }
 
 impl<O: TableOutput> RunBuilder<'_, O> {
@@ -110,8 +118,10 @@ impl<O: TableOutput> RunBuilder<'_, O> {
 
     /// The index has a bound of its own because a cold read loads all of it.
     fn finish_table_if_full(&mut self) -> Result<()> {
-        let is_index_full = self.buffers.index.block.get_raw_bytes() >= 2 * self.sizes.block_bytes;
-        if is_index_full || self.buffers.contents.len() >= self.sizes.table_bytes {
+        let IndexBuilder { block: index, summary, .. } = &self.buffers.index;
+        let is_index_full = index.get_raw_bytes() >= 2 * self.sizes.block_bytes;
+        let has_min_size = summary.raw_bytes >= get_min_raw_bytes(&summary.first_key, index.get_last_key());
+        if has_min_size && (is_index_full || self.buffers.contents.len() >= self.sizes.table_bytes) {
             self.finish_table()
         } else {
             Ok(())

@@ -4,6 +4,7 @@ mod damage;
 mod driver;
 mod erasure;
 mod fuzz;
+mod long_keys;
 mod model;
 mod resource_use;
 mod staging;
