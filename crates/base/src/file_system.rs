@@ -47,6 +47,8 @@ pub trait File: Send + Sync {
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Returns `false` once the file has been removed. Its writes and syncs still succeed, but no restart finds them.
+    fn is_linked(&self) -> io::Result<bool>;
 }
 
 pub fn is_disk_full_error(error: &io::Error) -> bool {

@@ -462,6 +462,10 @@ impl File for MemoryFile {
         disk.get_inode(self.inode).set_length(length);
         Ok(())
     }
+
+    fn is_linked(&self) -> io::Result<bool> {
+        Ok(self.lock_disk()?.names.values().any(|inode| *inode == self.inode))
+    }
 }
 
 impl Drop for MemoryFile {

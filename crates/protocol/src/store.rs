@@ -1,7 +1,7 @@
 //! Messages between store workers that belong neither to Raft nor to a shard's service.
 
 use crate::replication::{LogPosition, SnapshotMetadata};
-use crate::topology::Topology;
+use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
 use hearthdb_base::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,18 @@ pub enum StoreMessage {
     },
     /// A receiver that knows a newer topology answers with it.
     Topology(Box<Topology>),
+    /// An empty node asks whether `shard`, a placement shard or the catalog, exists.
+    FoundingQuery {
+        id: u64,
+        shard: ShardId,
+    },
+    FoundingReply {
+        id: u64,
+        /// The sender belongs to the shard's region, and holds data or a map of it.
+        is_founded: bool,
+        /// From a catalog node, the stores that it knows in that region.
+        stores: Vec<NodeDescriptor>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ pub struct Replication {
 }
 
 impl Replication {
-    /// Replays the log, blocking. `applied_indexes` holds the checkpoint of each shard in the storage engine.
+    /// Replays the log, blocking. `checkpoints` holds the checkpoint of each shard in the storage engine.
     ///
     /// A shard whose checkpoint the log does not continue has no replica afterwards. The caller either passes that
     /// checkpoint to `install_snapshot` or deletes the shard's data.
@@ -37,9 +37,9 @@ impl Replication {
         context: &mut dyn Context,
         config: ReplicationConfig,
         file_system: Arc<dyn FileSystem>,
-        applied_indexes: &[(ShardId, u64)],
+        checkpoints: &[(ShardId, SnapshotMetadata)],
     ) -> io::Result<Self> {
-        let (host, groups) = restore_groups(context, config, file_system, applied_indexes)?;
+        let (host, groups) = restore_groups(context, config, file_system, checkpoints)?;
         Ok(Self { heartbeat_time: host.now, host, groups, catch_up_reader: CatchUpReader::default() })
     }
 

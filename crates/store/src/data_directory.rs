@@ -3,6 +3,7 @@
 //! - `identity.0` and `identity.1` are equal and say whose data this is. Peers cannot restore them, hence two copies.
 //! - `cluster-view` caches the topology and the region's map, so that a restarted region finds stores that no
 //!   configuration lists. If it is damaged, it is fetched again.
+//! - `lost-nodes` records the `--lost-nodes` of the last start, and how far it has been carried out.
 //!
 //! A file is the little-endian CRC-32C of the rest, the little-endian `FORMAT_VERSION`, and a postcard value.
 
@@ -99,7 +100,7 @@ impl WorkerDirectory {
         Ok(DiskId(identity.disk))
     }
 
-    fn read_value<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
+    pub fn read_value<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
         let path = self.join_path(name);
         let file = self.file_system.open_file(&path, OpenOptions::default())?;
         let mut contents = vec![0; file.get_length()? as usize];
@@ -111,7 +112,7 @@ impl WorkerDirectory {
     }
 
     /// Replaces the file atomically and durably.
-    fn write_value(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+    pub fn write_value(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
         let body = postcard::to_extend(value, FORMAT_VERSION.to_le_bytes().to_vec()).map_err(io::Error::other)?;
         let contents = [&crc32c::crc32c(&body).to_le_bytes(), &body[..]].concat();
         let temporary_path = self.join_path(&format!("{name}.tmp"));

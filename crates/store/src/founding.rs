@@ -1,66 +1,151 @@
 //! Creates the first group of a region, its placement shard, or the catalog's group. Placement creates all others.
 //!
-//! A founder creates its replica only after every node of its configured topology has answered a probe without
-//! knowing a committed entry of the group. A wiped or newly configured node therefore joins the existing group instead.
+//! Empty founders do not show that the group is new, because the data may have moved to stores that no configuration
+//! lists. So a founder creates its replica only after every configured node, and every store that a majority of the
+//! catalog nodes knows in the region, has answered that it holds nothing. Otherwise it joins the existing group.
 //! A founder that is wiped during the first election creates its replica again, because that election needs it.
 
 use crate::host::Host;
-use hearthdb_base::{Address, NodeId, ShardId};
+use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_placement::select_founders;
 use hearthdb_protocol::message::Message;
-use hearthdb_protocol::probe::{Probe, ProbeReply};
 use hearthdb_protocol::region_map::NodeList;
-use hearthdb_protocol::topology::NodeDescriptor;
+use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// After a majority of the catalog nodes has answered, the others get this long. The majority may have lost its disks.
+const CATALOG_MINORITY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Founding {
     shard: ShardId,
     voters: NodeList,
-    pub probe_id: u64,
-    pub silent_nodes: Vec<NodeId>,
+    pub query_id: u64,
+    /// The nodes that may hold the group's data.
+    members: BTreeMap<NodeId, NodeDescriptor>,
+    /// Configured stores that the catalog knows at another address. Their names reach only the configured address.
+    relocated_stores: BTreeSet<String>,
+    /// Empty if the group is the catalog's.
+    catalog_nodes: Vec<NodeDescriptor>,
+    answered_nodes: BTreeSet<NodeId>,
+    catalog_majority_time: Option<Instant>,
 }
 
 impl Founding {
     /// Returns `None` unless this worker is a founder that has never known the group.
     pub fn start(context: &mut dyn Context, host: &Host) -> Option<Self> {
         let topology = &host.settings.topology;
-        let (shard, nodes, voters) = match topology.get_region(host.region) {
+        let (shard, nodes, voters, catalog_nodes) = match topology.get_region(host.region) {
             Some(region) => {
                 let voters = select_founders(&region.stores, &host.settings.placement);
-                (ShardId::for_placement(region.id), &region.stores, voters)
+                (ShardId::for_placement(region.id), &region.stores, voters, topology.catalog_nodes.clone())
             }
             None => {
                 let voters = topology.catalog_nodes.iter().map(NodeDescriptor::get_id).collect();
-                (ShardId::CATALOG, &topology.catalog_nodes, voters)
+                (ShardId::CATALOG, &topology.catalog_nodes, voters, Vec::new())
             }
         };
         let is_empty = host.replicas.is_empty() && host.orphaned_shards.is_empty() && host.get_map().version == 0;
         (is_empty && host.address.worker == shard.worker && voters.contains(&host.address.node)).then(|| Self {
             shard,
             voters,
-            probe_id: context.generate_random(),
-            silent_nodes: nodes.iter().map(NodeDescriptor::get_id).collect(),
+            query_id: context.generate_random(),
+            members: nodes.iter().map(|node| (node.get_id(), node.clone())).collect(),
+            relocated_stores: BTreeSet::new(),
+            catalog_nodes,
+            answered_nodes: BTreeSet::new(),
+            catalog_majority_time: None,
         })
     }
 
-    pub fn send_probes(&self, context: &mut dyn Context) {
-        let probe = Message::Probe(Probe { id: self.probe_id, shards: vec![self.shard] });
-        for &node in &self.silent_nodes {
-            context.send_message(Address { node, worker: self.shard.worker }, &probe);
-        }
+    fn iterate_silent_nodes(&self) -> impl Iterator<Item = &NodeDescriptor> {
+        self.members.values().chain(&self.catalog_nodes).filter(|node| !self.answered_nodes.contains(&node.get_id()))
     }
 
     /// Returns whether founding has ended, with or without a new replica.
-    pub fn handle_reply(&mut self, host: &mut Host, node: NodeId, reply: &ProbeReply) -> bool {
-        if reply.answers.iter().flatten().any(|answer| answer.has_commits) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host) -> bool {
+        let query = Message::Store(StoreMessage::FoundingQuery { id: self.query_id, shard: self.shard });
+        for node in self.iterate_silent_nodes() {
+            context.send_message(Address { node: node.get_id(), worker: self.shard.worker }, &query);
+        }
+        self.create_group_if_new(host, context.get_time())
+    }
+
+    /// Returns whether founding has ended, with or without a new replica.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        node: NodeId,
+        is_founded: bool,
+        stores: Vec<NodeDescriptor>,
+    ) -> bool {
+        if is_founded {
             tracing::info!(shard = %self.shard, "the group exists; this empty node waits for its leader");
+            host.router.add_connected_store(host.region, node);
             return true;
         }
-        self.silent_nodes.retain(|silent| *silent != node);
-        if self.silent_nodes.is_empty() {
+        self.answered_nodes.insert(node);
+        for store in stores {
+            match self.members.get(&store.get_id()) {
+                _ if store.region != host.settings.node.region || host.settings.lost_nodes.contains(&store.name) => {}
+                Some(member) if member.peer_address == store.peer_address => {}
+                Some(_) => _ = self.relocated_stores.insert(format!("{} at {}", store.name, store.peer_address)),
+                None => {
+                    context.register_peer(&store);
+                    self.members.insert(store.get_id(), store);
+                }
+            }
+        }
+        self.create_group_if_new(host, context.get_time())
+    }
+
+    /// Returns whether founding has ended.
+    fn create_group_if_new(&mut self, host: &mut Host, now: Instant) -> bool {
+        // A map shows that the region exists, even if the other founders have left it.
+        if host.get_map().version > 0 {
+            return true;
+        }
+        let silent_count = self.iterate_silent_nodes().filter(|node| self.catalog_nodes.contains(node)).count();
+        let has_catalog_answered = silent_count == 0
+            || (2 * silent_count < self.catalog_nodes.len()
+                && now - *self.catalog_majority_time.get_or_insert(now) >= CATALOG_MINORITY_TIMEOUT);
+        let is_new = has_catalog_answered
+            && self.relocated_stores.is_empty()
+            && self.members.keys().all(|node| self.answered_nodes.contains(node));
+        if is_new {
             tracing::info!(shard = %self.shard, "all configured nodes are empty; creating the group");
             host.create_group(self.shard, &self.voters);
         }
-        self.silent_nodes.is_empty()
+        is_new
     }
+
+    pub fn explain_wait(&self) -> String {
+        let names = self.iterate_silent_nodes().map(|node| &node.name).chain(&self.relocated_stores);
+        format!(
+            "the first start needs all configured nodes, and all stores that the catalog nodes know in the region: \
+             missing=[{}]",
+            Vec::from_iter(names.map(String::as_str)).join(", ")
+        )
+    }
+}
+
+pub(crate) fn answer_founding_query(context: &mut dyn Context, host: &Host, from: Address, id: u64, shard: ShardId) {
+    let (is_founded, stores) = if shard.region == host.region {
+        let mut answers = host.replicas.keys().filter_map(|shard| host.replication.get_probe_answer(*shard));
+        let has_data = answers.any(|answer| answer.has_commits) || !host.orphaned_shards.is_empty();
+        (has_data || host.get_map().version > 0, Vec::new())
+    } else if host.settings.node.role == NodeRole::Catalog {
+        let listed_stores =
+            host.router.get_topology().get_region(shard.region).into_iter().flat_map(|region| &region.stores);
+        let mapped_stores = host.router.get_region_map(shard.region).into_iter().flat_map(|map| map.stores.values());
+        let stores = mapped_stores.filter(|store| !store.record.is_decommissioned).map(|store| &store.record.node);
+        (false, listed_stores.chain(stores).cloned().collect())
+    } else {
+        // The sender numbers the regions differently.
+        return;
+    };
+    context.send_message(from, &Message::Store(StoreMessage::FoundingReply { id, is_founded, stores }));
 }

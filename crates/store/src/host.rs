@@ -42,6 +42,7 @@ pub(crate) enum JobOwner {
     Service(ServiceId),
     SnapshotExport { transfer_id: u64 },
     ViewCache,
+    LossDeclaration,
 }
 
 pub(crate) struct Replica {
@@ -98,10 +99,10 @@ impl Host {
                 checkpoints.remove(&shard);
             }
         }
-        let applied_indexes: Vec<_> =
-            checkpoints.iter().map(|(shard, checkpoint)| (*shard, checkpoint.applied_index)).collect();
+        let checkpoint_metadata: Vec<_> =
+            checkpoints.iter().map(|(shard, checkpoint)| (*shard, decode_checkpoint(checkpoint))).collect();
         let config = settings.create_replication_config(directory.join_path("log"));
-        let replication = Replication::open(context, config, file_system, &applied_indexes)?;
+        let replication = Replication::open(context, config, file_system, &checkpoint_metadata)?;
         let mut host = Self {
             settings,
             address: context.get_address(),
@@ -117,10 +118,9 @@ impl Host {
         };
         host.check_stored_region(host.orphaned_shards.iter().copied().chain(host.replication.list_shards()))?;
         // A checkpoint that the log does not continue, after log corruption or a crash during an import, restarts the log.
-        for (shard, checkpoint) in &checkpoints {
-            if let Some(mut metadata) = decode_snapshot_metadata(&checkpoint.metadata) {
-                metadata.position.index = checkpoint.applied_index;
-                host.replication.install_snapshot(*shard, metadata);
+        for (shard, metadata) in checkpoint_metadata {
+            if !metadata.membership.voters.is_empty() {
+                host.replication.install_snapshot(shard, metadata);
             }
         }
         for shard in host.replication.list_shards() {
@@ -250,6 +250,13 @@ impl Host {
 
 pub(crate) fn create_checkpoint(metadata: &SnapshotMetadata) -> Checkpoint {
     Checkpoint { applied_index: metadata.position.index, metadata: encode_snapshot_metadata(metadata).into() }
+}
+
+/// The membership is empty if the checkpoint records none.
+fn decode_checkpoint(checkpoint: &Checkpoint) -> SnapshotMetadata {
+    let mut metadata = decode_snapshot_metadata(&checkpoint.metadata).unwrap_or_default();
+    metadata.position.index = checkpoint.applied_index;
+    metadata
 }
 
 fn find_own_region(settings: &StoreSettings) -> Result<RegionId, String> {

@@ -2,6 +2,7 @@
 //!
 //! The override can lose commits, so it applies as narrowly as possible: only shortly after the start that was given
 //! `lost_nodes`, and only to groups that have one of those nodes as a voter and cannot elect a leader by the usual rule.
+//! `LossDeclaration` limits it to once per group.
 //!
 //! # Invariants
 //! - A replica may override only while no other node reports a later end of the shard's log, or the same end and a
@@ -36,11 +37,17 @@ pub(crate) struct QuorumOverride {
 }
 
 impl QuorumOverride {
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, uptime: Duration) {
+    pub fn handle_tick(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        pending_shards: Vec<ShardId>,
+        uptime: Duration,
+    ) {
         let now = context.get_time();
-        if !host.settings.lost_nodes.is_empty() && ACTIVE_UPTIME.contains(&uptime) {
+        if ACTIVE_UPTIME.contains(&uptime) {
             let declared_nodes: Vec<_> = host.settings.lost_nodes.iter().map(|name| NodeId::from_name(name)).collect();
-            for &shard in host.replicas.keys() {
+            for shard in pending_shards {
                 self.start_survey(shard, &declared_nodes, now, ACTIVE_UPTIME.end - uptime);
             }
         }

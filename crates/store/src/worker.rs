@@ -4,11 +4,12 @@ mod maintenance;
 
 use crate::applier::{Applier, Role};
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
-use crate::founding::Founding;
+use crate::founding::{Founding, answer_founding_query};
 use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use crate::leader::send_response;
 use crate::leaders::Leaders;
+use crate::loss_declaration::LossDeclaration;
 use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
@@ -42,9 +43,12 @@ pub struct StoreWorker {
     handover: Handover,
     rebuild_arbiter: RebuildArbiter,
     quorum_override: QuorumOverride,
+    declaration: LossDeclaration,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
     view_cache: ViewCache,
+    /// On a catalog node, the last version that it has sent to the others.
+    shared_topology_version: u64,
     gauges: WorkerGauges,
     status: WorkerStatus,
     shutdown: Option<Shutdown>,
@@ -65,6 +69,7 @@ impl StoreWorker {
         let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
         let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
         let mut host = Host::open(context, settings, file_system, &directory)?;
+        let declaration = LossDeclaration::load(&host, directory.clone())?;
         let view_cache = ViewCache::load(context, &mut host, directory)?;
         let now = context.get_time();
         Ok(Self {
@@ -75,9 +80,11 @@ impl StoreWorker {
             handover: Handover::default(),
             rebuild_arbiter: RebuildArbiter::default(),
             quorum_override: QuorumOverride::default(),
+            declaration,
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             view_cache,
+            shared_topology_version: 0,
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
             shutdown: None,
@@ -104,9 +111,6 @@ impl StoreWorker {
             Message::Probe(Probe { id, shards }) => {
                 let answers = shards.iter().map(|shard| host.replication.get_probe_answer(*shard)).collect();
                 context.send_message(from, &Message::ProbeReply { shards, reply: ProbeReply { id, answers } });
-            }
-            Message::ProbeReply { reply, .. } if self.founding.as_ref().is_some_and(|own| own.probe_id == reply.id) => {
-                self.founding.take_if(|founding| founding.handle_reply(host, from.node, &reply));
             }
             Message::Replication(message) => {
                 // After a restart, the placement shard may be led by a store that is newer than the cached map.
@@ -167,6 +171,12 @@ impl StoreWorker {
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)
             }
+            StoreMessage::FoundingQuery { id, shard } => answer_founding_query(context, host, from, id, shard),
+            StoreMessage::FoundingReply { id, is_founded, stores } => {
+                self.founding.take_if(|founding| {
+                    founding.query_id == id && founding.handle_reply(context, host, from.node, is_founded, stores)
+                });
+            }
             StoreMessage::Topology(topology) if topology.version < host.router.get_topology().version => {
                 send_topology(context, host, from);
             }
@@ -193,6 +203,7 @@ impl StoreWorker {
             Some(JobOwner::SnapshotExport { transfer_id }) => {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
+            Some(JobOwner::LossDeclaration) => self.declaration.handle_job(output, context.get_time()),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }
     }

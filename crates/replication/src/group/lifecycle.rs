@@ -19,23 +19,28 @@ const CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Group {
     /// Returns `None` if the log has no state record of the group.
-    pub fn restore_from_log(host: &mut Host, stored: StoredGroup) -> Option<Self> {
-        let is_complete = stored.is_complete();
+    pub fn restore_from_log(host: &mut Host, mut stored: StoredGroup) -> Option<Self> {
+        let was_discarded = stored.restore_discarded_entries();
+        let (is_complete, applied_index) = (stored.is_complete(), stored.checkpoint.position.index);
         let (state_frame, state) = stored.state?;
         let mut group = Self::new(host, state.shard);
         (group.term, group.has_voted, group.removal) = (state.term, state.has_voted, state.removal);
         (group.state_frame, group.last_frame) = (state_frame, state_frame);
         if state.has_data && is_complete {
             group.entries = stored.entries;
-            group.reset_indexes(stored.applied_index);
-            group.commit_index = stored.commit_index.clamp(stored.applied_index, group.durable_index);
+            group.reset_indexes(applied_index);
+            group.commit_index = stored.commit_index.clamp(applied_index, group.durable_index);
             group.start_recovery(host);
             group.announce_commit(host);
+            if was_discarded {
+                group.write_state(host);
+            }
         } else {
             group.entries = EntryLog::new(SnapshotMetadata { membership: state.base.membership, ..Default::default() });
+            group.has_discarded_entries = stored.entries.get_last_index() > stored.entries.get_base_index();
             if state.has_data {
                 tracing::warn!(
-                    shard = %state.shard, applied_index = stored.applied_index,
+                    shard = %state.shard, applied_index,
                     base_index = stored.entries.get_base_index(), last_index = stored.entries.get_last_index(),
                     "the log does not continue the replica's data"
                 );
@@ -65,7 +70,7 @@ impl Group {
     fn reset_indexes(&mut self, applied_index: u64) {
         (self.checkpoint_index, self.applied_index, self.commit_index) = (applied_index, applied_index, applied_index);
         self.durable_index = self.entries.get_last_index();
-        self.unreadable_index = 0;
+        (self.unreadable_index, self.has_discarded_entries) = (0, false);
         self.is_commit_announced = false;
     }
 
@@ -145,7 +150,8 @@ impl Group {
     }
 
     pub fn is_replicated(&self, frame: FrameNumber) -> bool {
-        self.entries.find_last_index(frame) <= self.replicated_index.max(self.entries.get_base_index())
+        !self.has_discarded_entries
+            && self.entries.find_last_index(frame) <= self.replicated_index.max(self.entries.get_base_index())
     }
 
     /// Returns whether a follower is receiving a snapshot or old entries from this leader.

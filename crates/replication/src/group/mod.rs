@@ -20,6 +20,7 @@ mod sender;
 mod status;
 
 pub use entry_log::EntryLog;
+pub use quorum_override::is_separated_by_override;
 pub use sender::CatchUpState;
 
 use crate::host::Host;
@@ -64,6 +65,8 @@ pub struct Group {
     replicated_index: u64,
     /// The entries up to here failed to be read from the disk.
     unreadable_index: u64,
+    /// The replica has no data, but the log has entries that a later start may be able to use.
+    has_discarded_entries: bool,
     /// The frames of the newest record and of the newest state record. 0 if there is none.
     last_frame: FrameNumber,
     state_frame: FrameNumber,
@@ -95,6 +98,7 @@ impl Group {
             checkpoint_index: 0,
             replicated_index: 0,
             unreadable_index: 0,
+            has_discarded_entries: false,
             last_frame: 0,
             state_frame: 0,
             campaign_time: host.now,

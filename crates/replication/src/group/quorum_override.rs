@@ -27,7 +27,7 @@ pub(super) struct OverridePermission {
     pub expiry_time: Instant,
 }
 
-fn is_separated_by_override(earlier_term: u64, later_term: u64) -> bool {
+pub fn is_separated_by_override(earlier_term: u64, later_term: u64) -> bool {
     later_term >= earlier_term + MIN_TERM_JUMP / 2
 }
 

@@ -3,6 +3,7 @@
 //! # Invariants
 //! - One write is in flight at a time. The records appended meanwhile form the next frame.
 //! - A sync is never repeated alone, because the kernel may have dropped the data: the whole frame is written again.
+//! - A frame in a removed file is not durable. The repeated write first restores every removed segment.
 //! - A segment is released only when the records that replace its contents are durable.
 //! - A segment that holds entry data is closed within a seventh of `max_log_age`, and expires within `max_log_age`.
 
@@ -84,9 +85,14 @@ enum WriteState {
     Failed(Vec<Record>),
 }
 
-type WriteResult = Result<u64, (io::Error, Vec<Record>)>;
+struct WriteOutput {
+    result: Result<u64, (io::Error, Vec<Record>)>,
+    /// After a repeated write, the current file of each segment, with its used bytes.
+    checked_files: Vec<(SegmentFile, u64)>,
+}
 
 pub struct SharedLog {
+    directory: LogDirectory,
     /// Never empty. The last segment receives the writes.
     segments: VecDeque<Segment>,
     /// Truncated segments, each with the frame that must be durable before its release.
@@ -126,7 +132,11 @@ impl SharedLog {
         let mut segments = replayed.segments;
         let (now, rotation_interval, mut rotation_time) = (context.get_time(), get_rotation_interval(config), None);
         for (segment, unix_time_ms) in segments.iter_mut().zip(replayed.data_unix_times_ms) {
-            let age = unix_time_ms.map(|time| Duration::from_millis(context.get_unix_time_ms().abs_diff(time)));
+            // A clock that has gone back hides the age, so the segment counts as expired.
+            let age = unix_time_ms.map(|time| {
+                u64::try_from(context.get_unix_time_ms().saturating_sub(time))
+                    .map_or(Duration::MAX, Duration::from_millis)
+            });
             // After a long outage, the peers get one interval to fetch the entries that they lack.
             segment.file.expiry_time =
                 age.map(|age| now + config.max_log_age.saturating_sub(age).max(rotation_interval));
@@ -137,9 +147,10 @@ impl SharedLog {
             segments.push_back(Segment::new(file, 1));
         }
         let active = &segments[segments.len() - 1];
-        let mut pool = SegmentPool::new(directory, generate_name(context, active.file.name.number + 1));
+        let mut pool = SegmentPool::new(directory.clone(), generate_name(context, active.file.name.number + 1));
         segments.range(..segments.len() - 1).for_each(|segment| segment.erase_tail(&mut pool));
         Ok(Self {
+            directory,
             retired: VecDeque::new(),
             pool,
             rotation_time,
@@ -225,12 +236,15 @@ impl SharedLog {
     pub fn start_jobs(&mut self, context: &mut dyn Context, config: &ReplicationConfig, now: Instant) {
         if self.is_write_due(now) && self.failure.is_none() {
             match std::mem::replace(&mut self.write_state, WriteState::Idle) {
-                WriteState::Failed(records) => self.start_write(context, records),
+                WriteState::Failed(records) => {
+                    let files = self.segments.iter().map(|segment| (segment.file.clone(), segment.get_used_bytes()));
+                    self.start_write(context, records, files.collect());
+                }
                 // An idle log starts its next segment with an empty frame.
                 _ if self.pending_records.is_empty() && !(self.is_rotation_due(now) && self.pool.has_spare()) => {}
                 _ => {
                     let records = self.close_frame(context, config, now);
-                    self.start_write(context, records);
+                    self.start_write(context, records, Vec::new());
                 }
             }
         }
@@ -283,11 +297,22 @@ impl SharedLog {
         std::mem::replace(&mut self.pending_records, next_records)
     }
 
-    fn start_write(&mut self, context: &mut dyn Context, records: Vec<Record>) {
+    fn start_write(
+        &mut self,
+        context: &mut dyn Context,
+        records: Vec<Record>,
+        mut checked_files: Vec<(SegmentFile, u64)>,
+    ) {
         let active = self.get_active_segment();
         let (file, offset, frame) = (active.file.clone(), active.get_used_bytes(), active.get_end_frame());
-        let write_frame =
-            move || -> WriteResult { file.write_frame(offset, frame, &records).map_err(|error| (error, records)) };
+        let directory = self.directory.clone();
+        let write_frame = move || {
+            let result = (checked_files.iter_mut())
+                .try_for_each(|(file, used_bytes)| directory.restore_removed_segment(file, *used_bytes));
+            let file = checked_files.last().map_or(&file, |(file, _)| file);
+            let result = result.and_then(|()| file.write_frame(offset, frame, &records));
+            WriteOutput { result: result.map_err(|error| (error, records)), checked_files }
+        };
         self.write_state = WriteState::Running(context.spawn_job(Job::new(JobClass::Log, write_frame)));
     }
 
@@ -295,7 +320,12 @@ impl SharedLog {
         if self.pool.owns_job(job) {
             return self.pool.handle_job(context, now, output);
         }
-        match *output.downcast::<WriteResult>().expect("the output of a log write") {
+        let WriteOutput { result, checked_files } = *output.downcast().expect("the output of a log write");
+        // Truncation may have retired the oldest segments meanwhile. None is added during a write.
+        for (segment, (file, _)) in self.segments.iter_mut().rev().zip(checked_files.into_iter().rev()) {
+            segment.file = file;
+        }
+        match result {
             Ok(frame_bytes) => self.finish_write(now, frame_bytes),
             Err((error, records)) => {
                 if !self.is_disk_full {

@@ -96,7 +96,7 @@ impl SegmentPool {
             let has_stale_tail = self.stale_tails.iter().any(|(file, _)| file.name == segment.name);
             let (directory, name) = (self.directory.clone(), self.next_name);
             self.spawn_job(context, Operation::Release, move || match has_room && has_full_size && !has_stale_tail {
-                true => directory.recycle_segment(segment, name).map(Some),
+                true => directory.recycle_segment(segment, name),
                 false => directory.remove_segment(segment.name).map(|()| None),
             });
         } else if let Some(bytes) = required_bytes.filter(|_| self.spares.is_empty()) {

@@ -89,6 +89,29 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
 }
 
 impl ReplayedLog {
+    /// Calls `visit_record` for the records of every intact frame after the end of the log.
+    pub fn visit_later_records(
+        &self,
+        directory: &LogDirectory,
+        mut visit_record: impl FnMut(Record),
+    ) -> io::Result<()> {
+        let tail = self.segments.back().map(|segment| (segment.file.name, segment.get_used_bytes()));
+        for (name, start) in tail.into_iter().chain(self.unused_names.iter().map(|name| (*name, 0))) {
+            let file = directory.open_segment(name)?;
+            let buffer = file.read_bytes(start..file.capacity_bytes)?;
+            let frames = (0..buffer.len()).step_by(DIRECT_IO_ALIGNMENT).filter_map(|offset| {
+                FrameHeader::decode_header(name.salt, &buffer[offset..])?.decode_records(&buffer[offset..])
+            });
+            frames.flat_map(|(records, _)| records).for_each(&mut visit_record);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the log has frames, but not its first one.
+    pub fn is_truncated(&self) -> bool {
+        self.segments.front().is_some_and(|segment| segment.first_frame > 1)
+    }
+
     /// Makes the replayed frames durable, and removes those after the end so that no later replay reaches them.
     pub(super) fn remove_tail(&mut self, directory: &LogDirectory) -> io::Result<()> {
         self.unused_names.iter().rev().try_for_each(|&name| directory.remove_segment(name))?;

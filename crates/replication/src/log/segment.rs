@@ -31,12 +31,16 @@ pub struct SegmentFile {
 }
 
 impl SegmentFile {
-    /// Writes and syncs one frame, and returns its length.
+    /// Writes and syncs one frame, and returns its length. Fails if the file has been removed.
     pub fn write_frame(&self, offset: u64, number: FrameNumber, records: &[Record]) -> io::Result<u64> {
         let frame = encode_frame(self.name.salt, number, records);
         self.file.write_all_at(&frame, offset)?;
         if !is_planted(PlantedBug::NoFsync) {
             self.file.sync_data()?;
+        }
+        if !self.file.is_linked()? {
+            let message = format!("the segment's file has been removed: segment={}", self.name.number);
+            return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
         Ok(frame.len() as u64)
     }
@@ -125,10 +129,25 @@ impl LogDirectory {
         result.map(|()| segment)
     }
 
-    /// Renames `segment`. Like `remove_segment`, it can be repeated after a failure.
-    pub fn recycle_segment(&self, segment: SegmentFile, name: SegmentName) -> io::Result<SegmentFile> {
+    /// Renames `segment`, or returns `None` if its file has been removed. Like `remove_segment`, it can be repeated after
+    /// a failure.
+    pub fn recycle_segment(&self, segment: SegmentFile, name: SegmentName) -> io::Result<Option<SegmentFile>> {
         self.sync_name_change(self.file_system.rename_file(&self.format_path(segment.name), &self.format_path(name)))?;
-        Ok(SegmentFile { name, ..segment })
+        let is_renamed = segment.file.is_linked()? && self.list_segments()?.contains(&name);
+        Ok(is_renamed.then_some(SegmentFile { name, ..segment }))
+    }
+
+    /// If the file of `segment` has been removed, replaces it by a durable copy of its first `used_bytes`.
+    pub fn restore_removed_segment(&self, segment: &mut SegmentFile, used_bytes: u64) -> io::Result<()> {
+        if !segment.file.is_linked()? {
+            tracing::error!(path = self.format_path(segment.name), "a log segment was removed; writing it again");
+            let copy = SegmentFile { file: self.open_segment(segment.name)?.file, ..*segment };
+            copy.file.write_all_at(&segment.read_bytes(0..used_bytes)?, 0)?;
+            copy.write_zeros(used_bytes)?;
+            self.file_system.sync_directory(&self.path)?;
+            *segment = copy;
+        }
+        Ok(())
     }
 
     pub fn remove_segment(&self, name: SegmentName) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 /// Returns a cluster whose only replica has nothing but its own log to recover from.
-fn create_single_node(seed: u64, config: ReplicationConfig) -> Cluster {
+pub fn create_single_node(seed: u64, config: ReplicationConfig) -> Cluster {
     let mut cluster = Cluster::new(seed, 1, config);
     cluster.create_group(SHARD, &[A]);
     cluster.wait_for_convergence(SHARD);

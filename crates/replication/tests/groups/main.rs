@@ -6,6 +6,7 @@ mod disk_tests;
 mod election_tests;
 mod history;
 mod instance_tests;
+mod lost_frame_tests;
 mod membership_tests;
 mod node;
 mod random_tests;

@@ -18,7 +18,7 @@ pub struct Snapshot {
 
 pub struct Disk {
     pub files: MemoryFileSystem,
-    checkpoints: BTreeMap<ShardId, Snapshot>,
+    pub checkpoints: BTreeMap<ShardId, Snapshot>,
 }
 
 impl Disk {
@@ -43,7 +43,7 @@ pub struct Process {
 impl Process {
     pub fn open(mut context: TestContext, config: ReplicationConfig, disk: &mut Disk) -> io::Result<Self> {
         let applied: Vec<_> =
-            disk.checkpoints.iter().map(|(&shard, snapshot)| (shard, snapshot.metadata.position.index)).collect();
+            disk.checkpoints.iter().map(|(&shard, snapshot)| (shard, snapshot.metadata.clone())).collect();
         let mut replication = Replication::open(&mut context, config, Arc::new(disk.files.clone()), &applied)?;
         disk.checkpoints.retain(|&shard, snapshot| replication.install_snapshot(shard, snapshot.metadata.clone()));
         let checksums = disk.checkpoints.iter().map(|(&shard, snapshot)| (shard, snapshot.checksum)).collect();

@@ -1,9 +1,9 @@
 //! A worker's periodic work, its readiness and its graceful shutdown.
 
-use super::StoreWorker;
+use super::{StoreWorker, send_topology};
 use crate::handover::Condition;
 use crate::status::{explain_unready_replica, has_recovering_follower, is_catching_up};
-use hearthdb_base::{Instant, ShardId};
+use hearthdb_base::{Address, Instant, ShardId};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
 use hearthdb_replication::GroupStatus;
@@ -53,17 +53,27 @@ impl StoreWorker {
         let condition = self.get_condition();
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
-        // A map shows that the region exists, even if the other founders have left it.
-        self.founding.take_if(|_| host.get_map().version > 0);
-        if let Some(founding) = &self.founding {
-            founding.send_probes(context);
+        self.founding.take_if(|founding| founding.handle_tick(context, host));
+        // Founders ask the catalog nodes for a region's stores, so each needs the newest list without delay.
+        let topology = host.router.get_topology();
+        if host.settings.node.role == NodeRole::Catalog && self.shared_topology_version != topology.version {
+            self.shared_topology_version = topology.version;
+            for node in &topology.catalog_nodes {
+                send_topology(context, host, Address { node: node.get_id(), ..host.address });
+            }
         }
         if host.settings.node.role == NodeRole::Store {
             self.placement_client.handle_tick(context, host, &mut self.leaders, condition == Condition::Stopping);
         }
         self.leaders.retry_held_requests(context, host);
         self.rebuild_arbiter.handle_tick(context, host, now);
-        self.quorum_override.handle_tick(context, host, now - self.start_time);
+        self.declaration.handle_tick(context, host, now);
+        self.quorum_override.handle_tick(
+            context,
+            host,
+            self.declaration.iterate_pending_shards(host).collect(),
+            now - self.start_time,
+        );
         self.snapshot_sender.handle_tick(context, host, now);
         for (shard, snapshot_index) in self.snapshot_sender.iterate_transfers() {
             host.replication.hold_log(shard, snapshot_index);
@@ -104,6 +114,7 @@ impl StoreWorker {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;
         };
+        let reason = self.declaration.extend_wait_reason(reason);
         if now - self.last_status_log_time >= STATUS_LOG_INTERVAL {
             tracing::warn!(reason, "not ready");
             self.last_status_log_time = now;
@@ -117,8 +128,7 @@ impl StoreWorker {
         if self.shutdown.is_some() {
             Some("the node is shutting down".to_owned())
         } else if let Some(founding) = &self.founding {
-            let names: Vec<_> = founding.silent_nodes.iter().map(|node| host.get_node_name(*node)).collect();
-            Some(format!("the first start needs all configured nodes: missing=[{}]", names.join(", ")))
+            Some(founding.explain_wait())
         } else if host.settings.node.role == NodeRole::Catalog {
             explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)
         } else if let Some(shards) = self.placement_client.get_assigned_shards() {

@@ -1,0 +1,131 @@
+//! A replica without peers keeps every committed entry, or refuses to start, when parts of its log are lost.
+
+use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config};
+use crate::disk_tests::create_single_node;
+use hearthdb_base::MemoryFileSystem;
+use hearthdb_base::file_system::FileSystem;
+use std::io::ErrorKind;
+
+/// Returns a sole voter that has a checkpoint, and has truncated its log.
+fn create_truncated_node(entry_count: usize) -> Cluster {
+    let mut cluster = create_single_node(1, create_small_config());
+    cluster.commit_entries(SHARD, 100);
+    cluster.advance_time(1000);
+    cluster.commit_entries(SHARD, entry_count);
+    cluster
+}
+
+/// Returns the path and offset of each frame, in order.
+fn list_frames(files: &MemoryFileSystem) -> Vec<(String, u64)> {
+    let mut frames = Vec::new();
+    for (path, contents) in files.read_files() {
+        let salt = u64::from_str_radix(path.trim_end_matches(".log").rsplit_once('-').unwrap().1, 16).unwrap();
+        let offsets =
+            (0..contents.len()).step_by(4096).filter(|offset| contents[*offset..].starts_with(&salt.to_le_bytes()));
+        frames.extend(offsets.map(|offset| (path.clone(), offset as u64)));
+    }
+    frames
+}
+
+fn assert_log_is_complete(cluster: &Cluster) {
+    let last = cluster.get_process(A).unwrap().replication.get_last_position(SHARD);
+    let applied_index = cluster.history.get_applied_index(SHARD);
+    assert!(last.is_some_and(|last| last.index >= applied_index), "last={last:?} applied_index={applied_index}");
+}
+
+/// Damage in the last frame looks like a torn write.
+fn assert_each_corrupt_frame_is_refused(cluster: &mut Cluster) {
+    cluster.crash_node(A);
+    let files = cluster.get_node(A).disk.files.clone();
+    for (path, offset) in list_frames(&files).split_last().unwrap().1 {
+        for byte_offset in [offset + 20, offset + 36] {
+            files.flip_bit(path, byte_offset, 0);
+            let result = cluster.try_start_node(A).map_err(|error| error.kind());
+            assert_eq!(result, Err(ErrorKind::InvalidData), "path={path} offset={byte_offset}");
+            files.flip_bit(path, byte_offset, 0);
+        }
+    }
+}
+
+#[test]
+fn refuse_any_corrupt_frame_of_a_truncated_log() {
+    assert_each_corrupt_frame_is_refused(&mut create_truncated_node(5));
+}
+
+#[test]
+fn refuse_any_corrupt_frame_after_an_override_without_checkpoint() {
+    let mut cluster = Cluster::with_group(2);
+    cluster.commit_entries(SHARD, 3);
+    [B, C].into_iter().for_each(|node| cluster.kill_node(node));
+    cluster.restart_node(A);
+    cluster.update_replication(A, |replication| assert!(replication.override_quorum(SHARD, &[B, C])));
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some());
+    cluster.commit_entries(SHARD, 5);
+    assert_each_corrupt_frame_is_refused(&mut cluster);
+}
+
+#[test]
+fn refuse_a_log_without_its_oldest_segments() {
+    let mut cluster = create_truncated_node(25);
+    cluster.crash_node(A);
+    let files = cluster.get_node(A).disk.files.clone();
+    let (active_path, _) = list_frames(&files).pop().unwrap();
+    for (path, _) in files.list_files().iter().filter(|(path, _)| *path < active_path) {
+        files.remove_file(path).unwrap();
+    }
+    assert_eq!(cluster.try_start_node(A).unwrap_err().kind(), ErrorKind::InvalidData);
+}
+
+/// The removed files become, in turn, the active segment, spares and recycled segments. An obsolete segment is in that
+/// state too if the log has removed it and then failed to sync the directory.
+#[test]
+fn keep_entries_that_follow_the_removal_of_open_segments() {
+    for entry_count in [1, 20, 50, 80, 120] {
+        let mut cluster = create_truncated_node(25);
+        let files = cluster.get_node(A).disk.files.clone();
+        files.list_files().iter().for_each(|(path, _)| files.remove_file(path).unwrap());
+        files.sync_directory(&cluster.config.log_directory).unwrap();
+        for _ in 0..entry_count {
+            cluster.commit_entries(SHARD, 1);
+            cluster.advance_time(20);
+        }
+        cluster.restart_node(A);
+        assert_log_is_complete(&cluster);
+    }
+}
+
+#[test]
+fn recycle_no_removed_segment() {
+    for entry_count in [20, 40, 60] {
+        let mut cluster = create_single_node(3, create_small_config());
+        cluster.commit_entries(SHARD, 70);
+        let files = cluster.get_node(A).disk.files.clone();
+        let (active_path, _) = list_frames(&files).pop().unwrap();
+        for (path, _) in files.list_files().iter().filter(|(path, _)| *path < active_path) {
+            files.remove_file(path).unwrap();
+        }
+        cluster.advance_time(1000);
+        cluster.commit_entries(SHARD, entry_count);
+        cluster.restart_node(A);
+        assert_log_is_complete(&cluster);
+    }
+}
+
+#[test]
+fn keep_entries_after_a_start_that_could_not_read_the_checkpoint() {
+    let mut cluster = create_truncated_node(5);
+    cluster.kill_node(A);
+    let checkpoints = std::mem::take(&mut cluster.get_node(A).disk.checkpoints);
+    cluster.start_node(A);
+    cluster.advance_time(100);
+    cluster.kill_node(A);
+    cluster.get_node(A).disk.checkpoints = checkpoints;
+    cluster.start_node(A);
+    for entry_count in [1, 40, 1] {
+        assert_log_is_complete(&cluster);
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, entry_count);
+        cluster.advance_time(200);
+        cluster.restart_node(A);
+    }
+}

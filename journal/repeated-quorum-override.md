@@ -1,0 +1,12 @@
+# `--lost-nodes` acted at every start
+A model-run test of operations found it. The flag stayed in the unit's arguments after a recovery. At a later power loss that store
+started first, overrode the quorum again, and the two replicas with the newest commit were discarded.
+
+**Cause.** Nothing recorded that the declaration had been carried out.
+
+**Fix.** The file `lost-nodes` holds the names, and the shards that have not recovered since. Only those are overridden, so an
+interrupted override can be repeated. Without the file, as after an upgrade, a shard that has ever had an override is exempt.
+
+**Cost.** Declaring the same nodes lost a second time needs one start without the flag in between.
+
+**Test.** `tests/test_repeated_override.py`.
