@@ -17,7 +17,7 @@ use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, QueryCache, StatementOutput};
+use hearthdb_query::{Cursor, QueryCache, SchemaContext, StatementOutput};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -58,6 +58,7 @@ pub(crate) struct Program {
     pub is_retryable_write: bool,
     /// The session whose outcome record will store the reply.
     pub reply_session: Option<SessionKey>,
+    pub schema: SchemaContext,
 }
 
 /// A statement and the reply that its client has seen.
@@ -84,12 +85,17 @@ pub(crate) struct ReadWriteSet {
 
 impl ReadWriteSet {
     fn roll_back_statement(&mut self) {
-        match self.undo_log.list_keys() {
+        let undo_log = std::mem::take(&mut self.undo_log);
+        self.roll_back_writes(&undo_log);
+        self.undo_log = UndoLog::new(&self.writes);
+    }
+
+    fn roll_back_writes(&mut self, undo_log: &UndoLog) {
+        match undo_log.list_keys() {
             Some(keys) => keys.for_each(|key| self.empty_ranges.remove_key(key)),
             None => self.empty_ranges = EmptyRanges::default(),
         }
-        self.undo_log.roll_back_writes(&mut self.writes);
-        self.undo_log = UndoLog::new(&self.writes);
+        undo_log.roll_back_writes(&mut self.writes);
     }
 }
 
