@@ -10,6 +10,7 @@ nor a map. It asks the nodes and not the catalog's service, which needs the regi
 to each other at once. `--lost-nodes` names stores that will never answer. If the founders and the catalog nodes all lose their
 disks at once, no node that a founder can name knows the other stores, until one of those reaches a catalog node.
 
-**Cost.** A region's first start needs a majority of the catalog nodes, and waits 3 s for the others.
+**Cost.** A region's first start needs a majority of the catalog nodes or their leader, and waits 3 s for the others. The first
+version required the majority, and the simulator showed that no region could then be added after an override of the catalog.
 
 **Test.** `tests/test_second_founding.py`.

@@ -13,6 +13,8 @@ const UNAVAILABLE: u8 = 3;
 const UNAUTHORIZED: u8 = 4;
 const NOT_FOUND: u8 = 5;
 const ALREADY_EXISTS: u8 = 6;
+/// A service manager must not restart the node.
+const SUPERSEDED: u8 = 7;
 /// What a shell reports for a process that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 141;
 
@@ -24,6 +26,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         return OUTPUT_CLOSED.into();
     }
     eprintln!("error: {error:#}");
+    if error.is::<hearthdb_runtime::SupersededError>() {
+        return SUPERSEDED.into();
+    }
     if error.is::<ConfigError>() { INVALID_USAGE } else { error.downcast_ref().map_or(FAILURE, classify_error) }.into()
 }
 

@@ -8,6 +8,7 @@ use hearthdb_protocol::topology::NodeRole;
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::{DataDirectory, WorkerFactory};
 use hearthdb_store::{StoreSettings, StoreWorker};
+use rustix::process::{Resource, getrlimit};
 use std::num::NonZeroU8;
 use std::sync::Arc;
 
@@ -32,6 +33,10 @@ pub fn create_store_factory(
 ) -> Result<WorkerFactory, KeyError> {
     config.placement.validate().map_err(|problem| KeyError::new("placement", problem))?;
     let data_path = require_value("data_dir", &config.data_dir)?;
+    // The node raises its limit to the hard one. Connections and the logs need the other half.
+    let descriptor_limit = getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |limit| limit as usize);
+    let mut storage = config.storage.clone();
+    storage.max_open_files = storage.max_open_files.min(descriptor_limit / 2);
     let settings = StoreSettings {
         catalog: (node.role == NodeRole::Catalog).then(|| build_catalog_settings(config)).transpose()?,
         node,
@@ -39,8 +44,9 @@ pub fn create_store_factory(
         cluster_id: require_value("cluster_id", &config.cluster_id)?.clone(),
         worker_count: worker_count.get(),
         limits: config.limits.clone(),
-        storage: config.storage.clone(),
+        storage,
         memory: hearthdb_store::StoreMemory::new(config.storage.memory_budget_bytes),
+        unwritten_bytes: Arc::default(),
         placement: config.placement.clone(),
         log: config.raft_log.clone(),
         lost_nodes,

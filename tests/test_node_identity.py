@@ -16,11 +16,22 @@ from typing import Any
 import pytest
 from pymongo.errors import OperationFailure, PyMongoError
 
-from harness import BINARY_PATH, Cluster, Database, Node, is_process_stopped, run_cluster, run_hearthdb, wait_until
+from harness import (
+    BINARY_PATH,
+    REPOSITORY_DIRECTORY,
+    Cluster,
+    Database,
+    Node,
+    is_process_stopped,
+    run_cluster,
+    run_hearthdb,
+    wait_until,
+)
 from journal_writers import check_entries, write_entry
 
 HOME, OTHER_REGION = "us-east", "eu-west"
 NAMESPACE_NOT_FOUND, OPERATION_FAILED = 26, 96
+UNIT_PATH = REPOSITORY_DIRECTORY / "packaging/hearthdb@.service"
 
 
 @pytest.fixture
@@ -129,7 +140,8 @@ def test_resumed_node_exits_after_its_replacement(role: str, is_replacement_kill
                     second.kill()
                     second.wait()
                 first.send_signal(signal.SIGCONT)
-                assert first.wait(timeout=60) == 1
+                assert first.wait(timeout=60) == 7
+                assert "\nRestartPreventExitStatus=2 7\n" in UNIT_PATH.read_text()
                 assert "has superseded this one" in (tmp_path / "first.log").read_text()
                 acknowledged.append(write_entry(database))
                 check_entries(database, acknowledged)

@@ -46,7 +46,7 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
         }
         for region in list_documents(&status, "regions") {
             print_line("")?;
-            print_region(region.get_str("name")?, region, |shard| !is_shard_healthy(shard))?;
+            print_region(region.get_str("name")?, region, |shard| !is_shard_healthy(region, shard))?;
         }
     }
     ensure!(is_healthy || !args.check, "the cluster is not healthy");
@@ -61,18 +61,31 @@ pub async fn print_region_status(connection: &Connection, NameArg { name }: Name
 fn is_catalog_healthy(catalog: &Document) -> bool {
     !catalog.contains_key("error")
         && list_documents(catalog, "regions").all(|directory| directory.get_bool("isReachable").unwrap_or(false))
+        && are_replicas_healthy(catalog)
+}
+
+fn are_replicas_healthy(group: &Document) -> bool {
+    list_documents(group, "replicas").all(|replica| matches!(replica.get_str("state"), Ok("healthy")))
+}
+
+fn is_store_healthy(store: &Document) -> bool {
+    match store.get_str("state") {
+        Ok("decommissioned") => true,
+        state => !matches!(state, Ok("down" | "dead")) && store.get_str("waitingFor").is_err(),
+    }
 }
 
 fn is_region_healthy(region: &Document) -> bool {
     !region.contains_key("error")
-        && list_documents(region, "stores").all(|store| !matches!(store.get_str("state"), Ok("down" | "dead")))
-        && list_documents(region, "shards").all(is_shard_healthy)
+        && list_documents(region, "stores").all(is_store_healthy)
+        && list_documents(region, "shards").all(|shard| is_shard_healthy(region, shard))
 }
 
-fn is_shard_healthy(shard: &Document) -> bool {
+fn is_shard_healthy(region: &Document, shard: &Document) -> bool {
     shard.get_str("leader").is_ok()
         && shard.get_str("waitingFor").is_err()
-        && list_documents(shard, "replicas").all(|replica| matches!(replica.get_str("state"), Ok("healthy")))
+        && are_replicas_healthy(shard)
+        && list_documents(shard, "replicas").count() as i64 >= region.get_i64("replicaCount").unwrap_or(0)
 }
 
 fn print_catalog(catalog: &Document) -> anyhow::Result<()> {
@@ -85,6 +98,8 @@ fn print_catalog(catalog: &Document) -> anyhow::Result<()> {
     print_line(format!(
         "Catalog: {databases} databases, {users} users; moves: {running} running, {queued} queued, {cleanups} to clean up"
     ))?;
+    let replicas: Vec<_> = list_documents(catalog, "replicas").map(format_replica).collect();
+    print_line(format!("Catalog nodes: {}", replicas.join(", ")))?;
     let directories = list_documents(catalog, "regions").map(|directory| {
         let lag = directory.get_document("lag").map(|lag| format_fields(lag, &["names", "control"]));
         [format_fields(directory, &["name", "isReachable"]), lag.unwrap_or_default()].concat()
@@ -99,7 +114,7 @@ fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> 
     let list_shards = || list_documents(region, "shards");
     print_line(format!(
         "Region {name}: {} of {} shards healthy, {} replicas each",
-        list_shards().filter(|shard| is_shard_healthy(shard)).count(),
+        list_shards().filter(|shard| is_shard_healthy(region, shard)).count(),
         list_shards().count(),
         format_value(region.get("replicaCount"))
     ))?;

@@ -106,6 +106,11 @@ impl NodeProcess {
                 bail!("{}\n{}", self.wait_for_exit().await, self.read_log_tail());
             }
             let Err(reason) = result else { return Ok(()) };
+            // The operator needs the running cluster to drop databases.
+            if reason.to_string().ends_with(hearthdb_store::FULL_DISK_REASON) {
+                eprintln!("warning: {}: {reason}", self.name);
+                return Ok(());
+            }
             if Instant::now() >= report_time {
                 report_time += REPORT_INTERVAL;
                 eprintln!("waiting for {}: {reason}", self.name);

@@ -17,6 +17,8 @@ pub struct OpenOptions {
     pub is_direct: bool,
 }
 
+pub type DirectorySync<'a> = Box<dyn FnOnce() -> io::Result<()> + 'a>;
+
 pub trait FileSystem: Send + Sync {
     /// Opens a file for reading and writing. The handle stays usable after the file is renamed or removed.
     fn open_file(&self, path: &str, options: OpenOptions) -> io::Result<Arc<dyn File>>;
@@ -30,6 +32,10 @@ pub trait FileSystem: Send + Sync {
     /// Returns the sorted names of the directory's entries. The data directory itself is `""`.
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
     fn sync_directory(&self, path: &str) -> io::Result<()>;
+    /// Returns a function that does the same as `sync_directory`, and cannot fail for lack of a file descriptor.
+    fn prepare_directory_sync<'a>(&'a self, path: &'a str) -> io::Result<DirectorySync<'a>> {
+        Ok(Box::new(move || self.sync_directory(path)))
+    }
     fn get_available_bytes(&self) -> io::Result<u64>;
 }
 

@@ -36,6 +36,7 @@ struct Disk {
     cache_miss_probability: f64,
     supports_holes: bool,
     has_free_descriptors: bool,
+    unremovable_path: Option<String>,
     full_disk_error: ErrorKind,
     written_bytes: u64,
 }
@@ -64,6 +65,7 @@ impl MemoryFileSystem {
             cache_miss_probability: 0.0,
             supports_holes: true,
             has_free_descriptors: true,
+            unremovable_path: None,
             full_disk_error: ErrorKind::StorageFull,
             written_bytes: 0,
         };
@@ -146,6 +148,11 @@ impl MemoryFileSystem {
     /// With `false`, `open_file` fails with `EMFILE`.
     pub fn set_has_free_descriptors(&self, has_free_descriptors: bool) {
         self.lock_disk().has_free_descriptors = has_free_descriptors;
+    }
+
+    /// Makes `remove_file` fail for `path`.
+    pub fn set_unremovable_path(&self, path: Option<String>) {
+        self.lock_disk().unremovable_path = path;
     }
 
     /// Returns the path and contents of every file.
@@ -317,6 +324,9 @@ impl FileSystem for MemoryFileSystem {
     fn remove_file(&self, path: &str) -> io::Result<()> {
         let mut disk = self.start_operation()?;
         disk.find_inode(path)?;
+        if disk.unremovable_path.as_deref() == Some(path) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
         disk.change_names(vec![(path.to_owned(), None)]);
         Ok(())
     }

@@ -26,7 +26,7 @@ pub fn select_founders(stores: &[NodeDescriptor], settings: &PlacementSettings) 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Eligibility {
     Accepting,
-    /// Down for a short time, or out of disk space.
+    /// Down for a short time, or unable to write.
     Retaining,
     /// Dead or decommissioned.
     Leaving,
@@ -138,6 +138,18 @@ impl Balancer {
         }
         let missing_count = self.replica_count - target.len();
         target.extend(leaving.into_iter().take(missing_count));
+        self.finish_target(class, target)
+    }
+
+    /// Returns `current` with another store instead of `blocked_node`, if one accepts the copy.
+    pub fn replace_destination(&mut self, class: ShardClass, current: &NodeList, blocked_node: NodeId) -> NodeList {
+        self.count_target(class, current, -1);
+        let mut target: NodeList = current.iter().copied().filter(|node| *node != blocked_node).collect();
+        let Some(node) = self.find_copy_destination(class, &target).map(|store| store.node) else {
+            return self.finish_target(class, current.clone());
+        };
+        self.get_store_mut(node).copy_count += 1;
+        target.push(node);
         self.finish_target(class, target)
     }
 

@@ -1,7 +1,7 @@
 //! What the placement shard's leader has heard from the stores during its term. None of it is stored.
 
 use hearthdb_base::{Address, Instant, NodeId, ShardId};
-use hearthdb_protocol::placement::{ShardReport, WorkerReport};
+use hearthdb_protocol::placement::{DiskProblem, ShardReport, WorkerReport};
 use hearthdb_protocol::region_map::DiskId;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -14,7 +14,6 @@ pub(crate) struct StoreHealth {
     report_time: Instant,
     is_stopping: bool,
     pub worker_count: u8,
-    pub is_disk_full: bool,
 }
 
 pub(crate) struct LeaderReport {
@@ -28,7 +27,7 @@ pub(crate) struct Liveness {
     now: Instant,
     dead_store_timeout: Duration,
     stores: FxHashMap<NodeId, StoreHealth>,
-    disks: FxHashMap<Address, DiskId>,
+    disks: FxHashMap<Address, (DiskId, Option<DiskProblem>)>,
     shards: FxHashMap<ShardId, LeaderReport>,
 }
 
@@ -53,10 +52,10 @@ impl Liveness {
     }
 
     pub fn record_report(&mut self, address: Address, report: WorkerReport) {
-        let WorkerReport { disk, worker_count, is_disk_full, is_stopping, led_shards, .. } = report;
+        let WorkerReport { disk, worker_count, disk_problem, is_stopping, led_shards, .. } = report;
         let report_time = self.now;
-        self.stores.insert(address.node, StoreHealth { report_time, is_stopping, worker_count, is_disk_full });
-        self.disks.insert(address, disk);
+        self.stores.insert(address.node, StoreHealth { report_time, is_stopping, worker_count });
+        self.disks.insert(address, (disk, disk_problem));
         for report in led_shards {
             if self.get_leader_report(report.shard).is_none_or(|known| known.report.term <= report.term) {
                 self.shards.insert(report.shard, LeaderReport { report_time, leader: address.node, report });
@@ -74,7 +73,12 @@ impl Liveness {
     }
 
     pub fn get_disk(&self, node: NodeId, worker: u8) -> Option<DiskId> {
-        self.disks.get(&Address { node, worker }).copied()
+        self.disks.get(&Address { node, worker }).map(|(disk, _)| *disk)
+    }
+
+    /// Returns a problem that any worker of a live store reports.
+    pub fn get_disk_problem(&self, node: NodeId) -> Option<DiskProblem> {
+        (0..self.get_live_store(node)?.worker_count).find_map(|worker| self.disks.get(&Address { node, worker })?.1)
     }
 
     /// Returns `None` if no leader has reported recently.

@@ -5,10 +5,10 @@
 
 use crate::balancer::{Balancer, Eligibility, ShardClass};
 use crate::liveness::{LeaderReport, Liveness};
-use crate::settings::{MAX_SHARD_COUNT, PlacementSettings};
+use crate::settings::{MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MIN_REPLICA_COUNT, PlacementSettings};
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
-use hearthdb_protocol::placement::{ReplicaState, ShardReport};
+use hearthdb_protocol::placement::{DiskProblem, ReplicaState, ShardReport};
 use hearthdb_protocol::region_map::{NodeList, ShardRecord};
 use std::collections::BTreeSet;
 
@@ -42,8 +42,10 @@ impl Planner<'_> {
             return None;
         }
         let live_stores = self.state.stores.keys().filter_map(|node| self.liveness.get_live_store(*node));
+        let replica_count = self.settings.get_initial_replica_count(configured_stores.len());
         let config = RegionConfig {
-            replica_count: self.settings.get_initial_replica_count(configured_stores.len()),
+            replica_count,
+            is_replica_count_fixed: self.settings.replica_count.is_some() || replica_count == MAX_REPLICA_COUNT,
             worker_count: live_stores.map(|store| store.worker_count).min()?,
             min_shard_count: 1,
         };
@@ -51,6 +53,18 @@ impl Planner<'_> {
         target.sort_by_key(|node| *node != known.leader);
         let record = ShardRecord { target, voters, ..ShardRecord::default() };
         Some(vec![Record::Config(config), Record::Shard(shard, ShardEntry { generation: SYSTEM_GENERATION, record })])
+    }
+
+    /// Returns a new configuration if the number of stores calls for another replica count. A failure never lowers it.
+    pub fn plan_replica_count(&self, config: RegionConfig) -> Option<Record> {
+        let stores = self.state.stores.iter().filter(|(_, store)| !store.is_decommissioned);
+        let live_count = stores.clone().filter(|(node, _)| self.liveness.get_live_store(**node).is_some()).count();
+        let replica_count = match stores.count() {
+            _ if config.is_replica_count_fixed => return None,
+            store_count if store_count < MAX_REPLICA_COUNT as usize => MIN_REPLICA_COUNT,
+            _ => self.settings.get_initial_replica_count(live_count).max(config.replica_count),
+        };
+        (replica_count != config.replica_count).then_some(Record::Config(RegionConfig { replica_count, ..config }))
     }
 
     /// `round_index` selects the shards that this round examines.
@@ -83,6 +97,8 @@ impl Planner<'_> {
                     if repaired_count <= MAX_REPAIRED_SHARDS_PER_ROUND {
                         record.target = balancer.repair_target(class, &record.target);
                     }
+                } else if let Some(node) = self.find_blocked_destination(&record) {
+                    record.target = balancer.replace_destination(class, &record.target, node);
                 } else if index < MAX_BALANCED_SHARDS_PER_ROUND && self.liveness.is_complete() {
                     record.target = if is_settled(&record, &known.report) {
                         balancer.balance_target(class, &record.target)
@@ -105,6 +121,12 @@ impl Planner<'_> {
             }
         }
         records
+    }
+
+    /// Returns a store that is to receive a copy of the shard, but cannot write it.
+    fn find_blocked_destination(&self, record: &ShardRecord) -> Option<NodeId> {
+        let mut destinations = record.target.iter().copied().filter(|node| !record.voters.contains(node));
+        destinations.find(|node| self.liveness.get_disk_problem(*node).is_some())
     }
 
     /// Returns a record for each shard that has a leader although a quorum override has lost its creation.
@@ -156,7 +178,8 @@ impl Planner<'_> {
     fn get_eligibility(&self, node: NodeId, config: RegionConfig) -> Eligibility {
         if self.is_losing_replicas(node) {
             Eligibility::Leaving
-        } else if self.liveness.get_live_store(node).is_some_and(|store| !store.is_disk_full)
+        } else if self.liveness.get_live_store(node).is_some()
+            && self.liveness.get_disk_problem(node).is_none()
             && (0..config.worker_count).all(|worker| self.liveness.get_disk(node, worker).is_some())
         {
             Eligibility::Accepting
@@ -180,7 +203,9 @@ impl Planner<'_> {
         for node in self.state.stores.keys() {
             match self.get_eligibility(*node, config) {
                 Eligibility::Accepting => store_count += 1,
-                Eligibility::Retaining if !self.liveness.get_live_store(*node)?.is_disk_full => return None,
+                Eligibility::Retaining if self.liveness.get_disk_problem(*node) != Some(DiskProblem::Full) => {
+                    return None;
+                }
                 Eligibility::Retaining | Eligibility::Leaving => {}
             }
         }

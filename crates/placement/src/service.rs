@@ -7,7 +7,7 @@
 
 use crate::liveness::{HEARTBEAT_INTERVAL, Liveness};
 use crate::planner::Planner;
-use crate::settings::{PlacementSettings, check_replica_count, check_shard_count};
+use crate::settings::{MIN_REPLICA_COUNT, PlacementSettings, check_replica_count, check_shard_count};
 use crate::state::{KEYSPACE, Record, RegionConfig, RegionState, read_records};
 use crate::status::describe_region;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
@@ -113,6 +113,9 @@ impl PlacementService {
                 self.propose_record(context, record);
             }
         }
+        if let Some(record) = self.state.config.and_then(|config| self.get_planner().plan_replica_count(config)) {
+            self.propose_record(context, record);
+        }
         if let Some(config) = self.state.config {
             for record in self.get_planner().plan_round(config, self.round_index) {
                 self.propose_record(context, record);
@@ -153,7 +156,8 @@ impl PlacementService {
             (PlacementRequest::SetReplicaCount { replica_count }, Some(config)) => {
                 let result =
                     check_replica_count(replica_count).and_then(|()| self.check_store_count(replica_count, None));
-                let record = result.map(|()| Record::Config(RegionConfig { replica_count, ..config }));
+                let record = result
+                    .map(|()| Record::Config(RegionConfig { replica_count, is_replica_count_fixed: true, ..config }));
                 return self.commit_change(context, caller, record);
             }
             (PlacementRequest::SetMinShardCount { shard_count }, Some(config)) => {
@@ -227,7 +231,8 @@ impl PlacementService {
         let node = NodeId::from_name(name);
         let store = self.state.stores.get(&node).ok_or_else(|| format!("the region has no store named {name:?}"))?;
         if is_decommissioned {
-            self.check_store_count(config.replica_count, Some(node))?;
+            let replica_count = if config.is_replica_count_fixed { config.replica_count } else { MIN_REPLICA_COUNT };
+            self.check_store_count(replica_count, Some(node))?;
         }
         Ok(Record::Store(StoreRecord { node: store.node.clone(), is_decommissioned }))
     }

@@ -3,7 +3,9 @@
 use crate::liveness::{LeaderReport, Liveness};
 use crate::state::RegionState;
 use hearthdb_base::{NodeId, ShardId};
-use hearthdb_protocol::placement::{RegionStatus, ReplicaState, ReplicaStatus, ShardStatus, StoreState, StoreStatus};
+use hearthdb_protocol::placement::{
+    DiskProblem, RegionStatus, ReplicaState, ReplicaStatus, ShardStatus, StoreState, StoreStatus,
+};
 use hearthdb_protocol::region_map::{ShardRecord, StoreRecord};
 use rustc_hash::FxHashMap;
 
@@ -45,7 +47,10 @@ fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness)
     let waiting_for = if matches!(state, StoreState::Dead | StoreState::Decommissioning) && replica_count > 0 {
         Some(format!("other stores to take over {replica_count} replicas"))
     } else {
-        health.filter(|health| health.is_disk_full).map(|_| "free disk space".to_owned())
+        liveness.get_disk_problem(store.node.get_id()).map(|problem| match problem {
+            DiskProblem::Full => "free disk space".to_owned(),
+            DiskProblem::Stalled => "its disk to complete a log write".to_owned(),
+        })
     };
     let (node, zone) = (store.node.name.clone(), store.node.zone.clone());
     StoreStatus { node, zone, state, replica_count, leader_count, waiting_for }

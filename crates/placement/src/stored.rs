@@ -1,5 +1,6 @@
 //! The stored forms of placement's records, in postcard encoding. A store's cached cluster view uses them too.
 
+use crate::settings::MAX_REPLICA_COUNT;
 use crate::state::{Record, RegionConfig, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::region_map::{DiskId, ShardRecord, StoreRecord};
@@ -7,13 +8,29 @@ use hearthdb_protocol::replication::LogPosition;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds `ExtendedConfig`. The other records keep version 1.
+const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum StoredRecord {
-    Config { replica_count: u32, worker_count: u8, min_shard_count: u32 },
+    /// The replica count is fixed exactly if it is the highest.
+    Config {
+        replica_count: u32,
+        worker_count: u8,
+        min_shard_count: u32,
+    },
     Store(StoredStore),
-    Shard { id: StoredShardId, generation: u32, shard: StoredShard },
+    Shard {
+        id: StoredShardId,
+        generation: u32,
+        shard: StoredShard,
+    },
+    ExtendedConfig {
+        replica_count: u32,
+        is_replica_count_fixed: bool,
+        worker_count: u8,
+        min_shard_count: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,27 +140,36 @@ impl From<StoredShard> for ShardRecord {
     }
 }
 
-/// Returns `FORMAT_VERSION` followed by the record.
+/// Returns a format version followed by the record.
 pub(crate) fn encode_record(record: Record) -> Vec<u8> {
     let stored = match record {
-        Record::Config(RegionConfig { replica_count, worker_count, min_shard_count }) => {
-            StoredRecord::Config { replica_count, worker_count, min_shard_count }
+        Record::Config(RegionConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count }) => {
+            if is_replica_count_fixed == (replica_count == MAX_REPLICA_COUNT) {
+                StoredRecord::Config { replica_count, worker_count, min_shard_count }
+            } else {
+                StoredRecord::ExtendedConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count }
+            }
         }
         Record::Store(store) => StoredRecord::Store(store.into()),
         Record::Shard(id, ShardEntry { generation, record }) => {
             StoredRecord::Shard { id: id.into(), generation, shard: record.into() }
         }
     };
-    postcard::to_extend(&stored, vec![FORMAT_VERSION]).expect("a record is serializable")
+    let version = if matches!(stored, StoredRecord::ExtendedConfig { .. }) { FORMAT_VERSION } else { 1 };
+    postcard::to_extend(&stored, vec![version]).expect("a record is serializable")
 }
 
 pub(crate) fn decode_record(value: &[u8]) -> Result<Record, String> {
-    let Some((&FORMAT_VERSION, body)) = value.split_first() else {
-        return Err(format!("the format version is {:?}, expected {FORMAT_VERSION}", value.first()));
+    let Some((1..=FORMAT_VERSION, body)) = value.split_first() else {
+        return Err(format!("the format version is {:?}, expected 1 to {FORMAT_VERSION}", value.first()));
     };
     Ok(match postcard::from_bytes(body).map_err(|error| error.to_string())? {
         StoredRecord::Config { replica_count, worker_count, min_shard_count } => {
-            Record::Config(RegionConfig { replica_count, worker_count, min_shard_count })
+            let is_replica_count_fixed = replica_count == MAX_REPLICA_COUNT;
+            Record::Config(RegionConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count })
+        }
+        StoredRecord::ExtendedConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count } => {
+            Record::Config(RegionConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count })
         }
         StoredRecord::Store(store) => Record::Store(store.into()),
         StoredRecord::Shard { id, generation, shard } => {
@@ -157,7 +183,7 @@ mod tests {
     use super::*;
 
     /// Each kind of record with its encoding.
-    fn list_records() -> [(Record, &'static [u8]); 3] {
+    fn list_records() -> [(Record, &'static [u8]); 6] {
         let [name, region, zone, peer_address] = ["n", "r", "z", "h:1"].map(str::to_owned);
         let node = NodeDescriptor { name, role: NodeRole::Store, region, zone, peer_address };
         let record = ShardRecord {
@@ -167,11 +193,19 @@ mod tests {
             founding_disks: vec![DiskId(9)],
         };
         let shard = ShardId { region: RegionId(1), index: 3, worker: 200 };
+        let build_config = |replica_count, is_replica_count_fixed| {
+            Record::Config(RegionConfig {
+                replica_count,
+                is_replica_count_fixed,
+                worker_count: 200,
+                min_shard_count: 300,
+            })
+        };
         [
-            (
-                Record::Config(RegionConfig { replica_count: 3, worker_count: 200, min_shard_count: 300 }),
-                &[1, 0, 3, 200, 0xac, 2],
-            ),
+            (build_config(3, false), &[1, 0, 3, 200, 0xac, 2]),
+            (build_config(5, true), &[1, 0, 5, 200, 0xac, 2]),
+            (build_config(3, true), &[2, 3, 3, 1, 200, 0xac, 2]),
+            (build_config(5, false), &[2, 3, 5, 0, 200, 0xac, 2]),
             (Record::Store(StoreRecord { node, is_decommissioned: true }), b"\x01\x01\x01n\x01\x01r\x01z\x03h:1\x01"),
             (
                 Record::Shard(shard, ShardEntry { generation: 4, record }),

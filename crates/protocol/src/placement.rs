@@ -13,6 +13,7 @@ pub enum PlacementRequest {
     /// Answered with `OpenShards`.
     ListOpenShards,
     /// Answered with `Described`; while the placement shard has no leader, from the knowledge of one store.
+    /// The catalog's leader answers it with its own group.
     Describe,
     /// Starts or cancels moving every replica off a store. Answered with `Done` once recorded, or with `Refused`.
     SetDecommissioned { store: String, is_decommissioned: bool },
@@ -57,9 +58,16 @@ pub struct WorkerReport {
     pub worker_count: u8,
     pub map_version: u64,
     pub topology_version: u64,
-    pub is_disk_full: bool,
+    pub disk_problem: Option<DiskProblem>,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskProblem {
+    /// The free space is below the reserve, or too small for a replica that the store should receive.
+    Full,
+    Stalled,
 }
 
 /// A leader's view of its shard.

@@ -184,6 +184,33 @@ pub struct FollowerReply {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
     pub result: AppendResult,
+    pub disk: DiskHealth,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskHealth {
+    pub latency: DiskLatency,
+    pub space: DiskSpace,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskLatency {
+    #[default]
+    Normal,
+    /// A log write has recently stalled, or the running one has taken a quarter of an election timeout.
+    Slow,
+    /// The running log write has taken more than an election timeout.
+    Stalled,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskSpace {
+    #[default]
+    Available,
+    /// Only the reserve is free, which is for writes that free space.
+    Reserve,
+    /// The log cannot grow. The rest of its segment is for drops of databases.
+    Exhausted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -52,6 +52,11 @@ pub trait LeaderContext: Environment {
     fn get_applied_index(&self) -> u64;
     fn get_write_pressure(&self) -> WritePressure;
 
+    /// Returns whether the disk is so full that the rest of the log must be kept for drops of databases.
+    fn is_log_exhausted(&self) -> bool {
+        false
+    }
+
     /// Returns the applied state of `keyspace` without blocking.
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot>;
 

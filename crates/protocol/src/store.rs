@@ -14,9 +14,21 @@ pub enum StoreMessage {
         transfer_id: u64,
         progress: SnapshotProgress,
     },
-    /// The sender's replica is damaged. It asks the leader for permission to discard it.
+    /// Shows that the transfer continues while a large chunk is on its way. Answered with `SnapshotReply`.
+    SnapshotKeepalive {
+        shard: ShardId,
+        transfer_id: u64,
+    },
+    /// The sender is importing a snapshot at `index`. Every member keeps the later entries, and starts no other transfer.
+    ImportNotice {
+        shard: ShardId,
+        index: u64,
+    },
+    /// The sender asks the leader for permission to discard its replica.
     RebuildRequest {
         shard: ShardId,
+        /// `None` if the replica is damaged. Otherwise its disk is full, and a rebuild helps only below this shard size.
+        max_size_bytes: Option<u64>,
     },
     RebuildGrant {
         shard: ShardId,
@@ -45,13 +57,17 @@ pub enum StoreMessage {
         id: u64,
         shard: ShardId,
     },
-    FoundingReply {
-        id: u64,
-        /// The sender belongs to the shard's region, and holds data or a map of it.
-        is_founded: bool,
-        /// From a catalog node, the stores that it knows in that region.
-        stores: Vec<NodeDescriptor>,
-    },
+    FoundingReply(FoundingReply),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FoundingReply {
+    pub id: u64,
+    /// The sender belongs to the shard's region, and holds data or a map of it.
+    pub is_founded: bool,
+    /// From a catalog node, the stores that it knows in that region.
+    pub stores: Vec<NodeDescriptor>,
+    pub is_catalog_leader: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +76,8 @@ pub struct SnapshotChunk {
     /// Random.
     pub transfer_id: u64,
     pub metadata: SnapshotMetadata,
+    /// The size of the sender's replica, which includes dead and uncompressed data.
+    pub size_bytes: u64,
     pub index: u64,
     /// Checksummed by the storage engine.
     pub data: Bytes,

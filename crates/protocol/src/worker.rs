@@ -50,6 +50,10 @@ pub enum WorkerStatus {
     Failed {
         reason: String,
     },
+    /// Another instance of the node has replaced this process, which must exit and must not be restarted.
+    Superseded {
+        reason: String,
+    },
 }
 
 pub trait Worker {

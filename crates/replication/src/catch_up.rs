@@ -2,7 +2,8 @@
 //!
 //! The groups' entries are interleaved in the shared log, so one sequential read serves all groups that a peer lags
 //! in. Each peer has one read or one unacknowledged batch at a time, which bounds the memory and the bandwidth that a
-//! returning node takes from commits. A busy worker also limits the rate of reads.
+//! returning node takes from commits. The rate has no other limit, because until the peer has caught up, its groups
+//! tolerate one failure fewer.
 
 use crate::group::{CatchUpState, Groups};
 use crate::host::Host;
@@ -15,10 +16,7 @@ use std::io;
 use std::time::Duration;
 
 const MAX_CONCURRENT_READS: usize = 4;
-/// A busy worker reads at most this many times as fast as its log grows, so catch-up takes half as long as the outage.
-const READ_RATE_FACTOR: u64 = 3;
-/// The longest wait for that growth. It shrinks with the load, so an idle worker reads at full speed.
-const MAX_READ_INTERVAL: Duration = Duration::from_millis(80);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(80);
 
 struct Read {
     node: NodeId,
@@ -28,9 +26,7 @@ struct Read {
 #[derive(Default)]
 pub struct CatchUpReader {
     reads: BTreeMap<JobId, Read>,
-    /// The next reads start at this time or when the log has written this much, whichever is first.
     next_read_time: Instant,
-    next_read_written_bytes: u64,
 }
 
 impl CatchUpReader {
@@ -38,9 +34,9 @@ impl CatchUpReader {
         self.reads.contains_key(&job)
     }
 
-    /// Returns the time at which to call again, if the rate limit prevents reads now.
+    /// Returns the time at which to call again, if a failed read delays the next.
     pub fn start_reads(&mut self, context: &mut dyn Context, host: &mut Host, groups: &Groups) -> Option<Instant> {
-        if host.now < self.next_read_time && host.log.get_written_bytes() < self.next_read_written_bytes {
+        if host.now < self.next_read_time {
             return Some(self.next_read_time);
         }
         host.is_catch_up_requested = false;
@@ -58,8 +54,6 @@ impl CatchUpReader {
         for (node, first_frame) in idle_peers.take(MAX_CONCURRENT_READS - self.reads.len()) {
             let (job, last_frame) = host.log.create_read_job(first_frame, read_bytes);
             self.reads.insert(context.spawn_job(job), Read { node, last_frame });
-            self.next_read_time = host.now + MAX_READ_INTERVAL.mul_f64(host.log.get_load());
-            self.next_read_written_bytes = host.log.get_written_bytes() + read_bytes / READ_RATE_FACTOR;
         }
         None
     }
@@ -72,7 +66,7 @@ impl CatchUpReader {
             // The segment was recycled during the read.
             Err(_) if read.last_frame < host.log.get_first_frame() => return,
             Err(error) if is_transient_error(&error) => {
-                (self.next_read_time, self.next_read_written_bytes) = (host.now + MAX_READ_INTERVAL, u64::MAX);
+                self.next_read_time = host.now + READ_RETRY_INTERVAL;
                 return;
             }
             Err(error) => {

@@ -16,6 +16,9 @@ pub struct ReplicationConfig {
     pub max_append_bytes: usize,
     /// The unacknowledged entry bytes per follower and group.
     pub max_in_flight_bytes: u64,
+    /// The applied entries that all groups together keep in memory for lagging replicas, whichever replica leads next.
+    /// Each group keeps at least a quarter of `max_in_flight_bytes`.
+    pub max_cached_bytes: u64,
     /// The bytes of unapplied entries per group at which a leader reports overload and a follower refuses appends.
     pub max_backlog_bytes: u64,
     /// The size of the first segment. Each later one is four times larger, up to `max_segment_bytes`.
@@ -41,6 +44,7 @@ impl ReplicationConfig {
             campaign_stagger: Duration::from_millis(40),
             max_append_bytes: 512 << 10,
             max_in_flight_bytes: 8 << 20,
+            max_cached_bytes: 0,
             max_backlog_bytes: 64 << 20,
             min_segment_bytes: 256 << 10,
             max_segment_bytes: 16 << 20,

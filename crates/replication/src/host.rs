@@ -4,11 +4,15 @@ use crate::log::{FrameNumber, SharedLog};
 use crate::outbox::Outbox;
 use crate::{ReplicationConfig, ReplicationEvent};
 use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::replication::{DiskHealth, DiskLatency, DiskSpace};
 use hearthdb_protocol::worker::Context;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::VecDeque;
 use std::time::Duration;
+
+/// A disk counts as slow for this many election timeouts after a stalled write.
+const SLOW_DISK_TIMEOUT_COUNT: u32 = 8;
 
 pub struct Host {
     pub node: NodeId,
@@ -33,6 +37,12 @@ pub struct Host {
     pub congested_until: Instant,
     /// Why the process must exit, apart from a failure of the log.
     pub failure: Option<String>,
+    pub is_superseded: bool,
+    /// The storage engine has reached the disk's reserve.
+    pub is_space_low: bool,
+    pub last_stall_time: Option<Instant>,
+    /// Each group's share of `max_cached_bytes`.
+    pub group_cache_bytes: u64,
 }
 
 impl Host {
@@ -40,6 +50,7 @@ impl Host {
         let now = context.get_time();
         Self {
             node: context.get_address().node,
+            group_cache_bytes: config.max_in_flight_bytes / 4,
             config,
             now,
             stalled_duration: Duration::ZERO,
@@ -53,6 +64,9 @@ impl Host {
             is_catch_up_requested: false,
             congested_until: now,
             failure: None,
+            is_superseded: false,
+            is_space_low: false,
+            last_stall_time: None,
         }
     }
 
@@ -65,6 +79,25 @@ impl Host {
         let latest_expected = self.timer_deadline + self.config.heartbeat_interval / 2;
         self.now = now.min(latest_expected).max(self.now);
         self.stalled_duration += now - self.now;
+    }
+
+    pub fn has_stalled_recently(&self) -> bool {
+        self.last_stall_time
+            .is_some_and(|time| self.now - time < self.config.election_timeout * SLOW_DISK_TIMEOUT_COUNT)
+    }
+
+    pub fn get_disk_health(&self) -> DiskHealth {
+        let latency = match self.log.get_write_age(self.now) {
+            age if age > self.config.election_timeout => DiskLatency::Stalled,
+            age if age > self.config.election_timeout / 4 || self.has_stalled_recently() => DiskLatency::Slow,
+            _ => DiskLatency::Normal,
+        };
+        let space = match (self.log.is_disk_full(), self.is_space_low) {
+            (true, _) => DiskSpace::Exhausted,
+            (false, true) => DiskSpace::Reserve,
+            (false, false) => DiskSpace::Available,
+        };
+        DiskHealth { latency, space }
     }
 
     /// Returns a random duration below `limit`.

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
 use hearthdb_protocol::probe::{ProbeAnswer, TermClaim};
-use hearthdb_protocol::replication::{LogPosition, ReplicationMessage, SnapshotMetadata};
+use hearthdb_protocol::replication::{
+    DiskHealth, DiskLatency, DiskSpace, LogPosition, ReplicationMessage, SnapshotMetadata,
+};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_protocol::worker::Context;
 use std::io;
@@ -82,7 +84,7 @@ impl Replication {
             self.handle_timers();
         }
         let host = &mut self.host;
-        host.log.start_jobs(context, &host.config, host.now);
+        host.log.start_jobs(context, &host.config, host.now, host.is_space_low);
         while let Some(shard) = host.sending_shards.pop() {
             self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(host);
         }
@@ -103,6 +105,11 @@ impl Replication {
         let host = &mut self.host;
         if host.now >= self.heartbeat_time {
             self.heartbeat_time = host.now + host.config.heartbeat_interval;
+            if host.get_disk_health().latency == DiskLatency::Stalled {
+                host.last_stall_time = Some(host.now);
+            }
+            host.group_cache_bytes = (host.config.max_cached_bytes / self.groups.len().max(1) as u64)
+                .max(host.config.max_in_flight_bytes / 4);
             self.groups.values_mut().for_each(|group| group.handle_heartbeat_timer(host));
             truncate_log(host, &mut self.groups);
             host.is_catch_up_requested = true;
@@ -119,6 +126,35 @@ impl Replication {
     /// superseded this one, or a leader lacks an entry that is committed here.
     pub fn get_failure(&self) -> Option<&str> {
         self.host.failure.as_deref().or(self.host.log.get_failure())
+    }
+
+    /// Returns whether another instance of the node has superseded this one. A restart would supersede that one in turn.
+    pub fn is_superseded(&self) -> bool {
+        self.host.is_superseded
+    }
+
+    pub fn get_disk_health(&self) -> DiskHealth {
+        self.host.get_disk_health()
+    }
+
+    /// Returns whether a log write has taken more than an election timeout within the last seconds.
+    pub fn has_stalled_recently(&self) -> bool {
+        self.host.has_stalled_recently()
+    }
+
+    /// Records whether the disk has only its reserve left. The leaders learn of it, and the log gives up its spares.
+    pub fn set_space_low(&mut self, is_space_low: bool) {
+        self.host.is_space_low = is_space_low;
+    }
+
+    /// Returns whether a commit of the led `shard` needs a log that cannot grow.
+    pub fn is_log_exhausted(&self, shard: ShardId) -> bool {
+        self.host.log.is_disk_full()
+            || self.groups.get(&shard).is_some_and(|group| group.lacks_quorum_space(&self.host, DiskSpace::Exhausted))
+    }
+
+    pub fn get_unapplied_bytes(&self, shard: ShardId) -> u64 {
+        self.groups.get(&shard).map_or(0, Group::get_unapplied_bytes)
     }
 
     /// Runs `update` on the group, which is a temporary one without data if this node knows nothing about the shard.

@@ -93,6 +93,7 @@ impl EventLoop {
                 match self.worker.get_status() {
                     WorkerStatus::Stopped => return Ok(()),
                     WorkerStatus::Failed { reason } => bail!(reason),
+                    WorkerStatus::Superseded { reason } => bail!(SupersededError(reason)),
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
                 }
             }
@@ -171,5 +172,15 @@ impl EventLoop {
     fn deliver_event(&mut self, event: Event<'_>) {
         self.pacer.count_event();
         self.worker.handle_event(&mut self.context, event);
+    }
+}
+
+/// Another instance of the node has replaced this process.
+#[derive(Debug)]
+pub struct SupersededError(String);
+
+impl std::fmt::Display for SupersededError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
     }
 }

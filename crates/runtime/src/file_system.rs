@@ -1,7 +1,7 @@
 //! The `FileSystem` of a real data directory, which one process at a time may open.
 
 use anyhow::{Context, bail};
-use hearthdb_base::file_system::{File, FileSystem, OpenOptions};
+use hearthdb_base::file_system::{DirectorySync, File, FileSystem, OpenOptions};
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use std::fs::{self, TryLockError};
@@ -19,7 +19,7 @@ pub struct DataDirectory {
 impl DataDirectory {
     /// Creates `root` with mode 0700 if it is missing, and locks it until the value is dropped.
     pub fn open(root: &Path) -> anyhow::Result<Self> {
-        let locked_handle = create_durable_directory(root)
+        let locked_handle = create_durable_directory(root, create_private_directory)
             .and_then(|()| fs::File::open(root))
             .with_context(|| format!("cannot open directory {}", root.display()))?;
         match locked_handle.try_lock() {
@@ -36,10 +36,10 @@ fn create_private_directory(path: &Path) -> io::Result<()> {
 
 /// Creates `path` and its missing ancestors, and makes their names durable. The parent of an existing `path` is synced
 /// too, because the process that created it may have ended before doing so.
-fn create_durable_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn create_durable_directory(path: &Path, create_directory: fn(&Path) -> io::Result<()>) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    create_private_directory(&path)?;
+    create_directory(&path)?;
     for parent in path.ancestors().skip(1).take(missing_count.max(1)) {
         match fs::File::open(parent).and_then(|directory| directory.sync_all()) {
             // An existing mount point may lie in a directory that is unreadable, or on a file system without syncs.
@@ -88,7 +88,12 @@ impl FileSystem for DataDirectory {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(path))?.sync_all()
+        self.prepare_directory_sync(path)?()
+    }
+
+    fn prepare_directory_sync<'a>(&'a self, path: &'a str) -> io::Result<DirectorySync<'a>> {
+        let directory = fs::File::open(self.root.join(path))?;
+        Ok(Box::new(move || directory.sync_all()))
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

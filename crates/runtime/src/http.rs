@@ -80,7 +80,11 @@ async fn find_problem(inboxes: &[Arc<Inbox>], requires_readiness: bool) -> Optio
         let reason = match tokio::time::timeout(STATUS_TIMEOUT, receiver).await {
             Ok(Ok(WorkerStatus::Ready)) => continue,
             Ok(Ok(WorkerStatus::NotReady { .. })) if !requires_readiness => continue,
-            Ok(Ok(WorkerStatus::NotReady { reason } | WorkerStatus::Failed { reason })) => reason,
+            Ok(Ok(
+                WorkerStatus::NotReady { reason }
+                | WorkerStatus::Failed { reason }
+                | WorkerStatus::Superseded { reason },
+            )) => reason,
             Ok(Ok(WorkerStatus::Stopped) | Err(_)) => "stopped".to_owned(),
             Err(_) => format!("no response within {STATUS_TIMEOUT:?}"),
         };

@@ -1,5 +1,6 @@
 //! Generates, stores and loads secrets.
 
+use crate::file_system::create_durable_directory;
 use anyhow::{Context, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -43,17 +44,17 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// Replaces `path` atomically with a file of mode 0600, and creates missing parent directories.
+/// Replaces `path` atomically and durably with a file of mode 0600, and creates missing parent directories.
 pub fn write_private_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     let write_file = || -> io::Result<()> {
         let mut directory = std::path::absolute(path)?;
         directory.pop();
-        fs::create_dir_all(&directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        create_durable_directory(&directory, |path| fs::create_dir_all(path))?;
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
         file.write_all(contents.as_ref())?;
         file.as_file().sync_data()?;
         file.persist(path)?;
-        Ok(())
+        fs::File::open(directory)?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -270,7 +270,9 @@ impl World {
                 context.run_on_core(|context| flush_worker(&mut **worker, context));
                 match worker.get_status() {
                     WorkerStatus::Stopped => self.handle_exit(index, "stopped".into()),
-                    WorkerStatus::Failed { reason } => self.handle_exit(index, reason),
+                    WorkerStatus::Failed { reason } | WorkerStatus::Superseded { reason } => {
+                        self.handle_exit(index, reason)
+                    }
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
                 }
             }

@@ -95,6 +95,17 @@ pub trait Engine: Send {
 
     fn get_pressure(&self) -> Pressure;
 
+    /// Returns the free disk space beyond the reserve and the unwritten changes. It is negative on a full disk.
+    fn get_spare_disk_bytes(&self) -> i64;
+
+    /// Returns whether checkpoints fail for lack of disk space.
+    fn has_exhausted_disk(&self) -> bool;
+
+    fn get_unwritten_bytes(&self) -> u64;
+
+    /// Tells the engine the sum of `get_unwritten_bytes` over the other engines on its disk.
+    fn set_other_unwritten_bytes(&mut self, unwritten_bytes: u64);
+
     /// Returns the bytes that the shard occupies on disk, plus its unwritten changes.
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64;
 

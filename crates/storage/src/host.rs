@@ -36,7 +36,9 @@ pub(crate) struct Host {
     active_bytes: usize,
     unwritten_bytes: usize,
     resident_keyspace_count: usize,
-    has_failed_write: bool,
+    /// The last checkpoint of some replica failed for lack of disk space.
+    has_exhausted_disk: bool,
+    other_unwritten_bytes: u64,
     cleanup: Cleanup,
     health: Health,
     events: VecDeque<EngineEvent>,
@@ -81,8 +83,8 @@ impl Host {
         self.active_bytes = self.iterate_replicas().map(Replica::get_active_bytes).sum();
         self.unwritten_bytes = self.iterate_replicas().map(Replica::get_unwritten_bytes).sum();
         self.resident_keyspace_count = self.iterate_replicas().map(|replica| replica.resident_keyspaces.len()).sum();
-        let has_failed_write = self.iterate_replicas().any(|replica| replica.has_failed_write);
-        self.has_failed_write = has_failed_write;
+        let has_exhausted_disk = self.iterate_replicas().any(|replica| replica.has_exhausted_disk);
+        self.has_exhausted_disk = has_exhausted_disk;
         self.should_schedule = true;
     }
 
@@ -176,8 +178,7 @@ impl Engine for Host {
 
     fn get_pressure(&self) -> Pressure {
         let max_unwritten_bytes = self.resources.sizes.max_unwritten_bytes;
-        let needed_bytes = self.resources.options.settings.min_free_disk_bytes + self.unwritten_bytes as u64;
-        if self.has_failed_write || self.health.available_bytes < needed_bytes {
+        if self.has_exhausted_disk || self.get_spare_disk_bytes() < 0 {
             Pressure::DiskFull
         } else if self.unwritten_bytes > max_unwritten_bytes {
             Pressure::Overloaded
@@ -186,6 +187,24 @@ impl Engine for Host {
         } else {
             Pressure::None
         }
+    }
+
+    fn get_spare_disk_bytes(&self) -> i64 {
+        let unwritten_bytes = self.get_unwritten_bytes() + self.other_unwritten_bytes;
+        let needed_bytes = self.resources.options.settings.min_free_disk_bytes.saturating_add(unwritten_bytes);
+        0_i64.saturating_add_unsigned(self.health.available_bytes).saturating_sub_unsigned(needed_bytes)
+    }
+
+    fn has_exhausted_disk(&self) -> bool {
+        self.has_exhausted_disk
+    }
+
+    fn get_unwritten_bytes(&self) -> u64 {
+        self.unwritten_bytes as u64
+    }
+
+    fn set_other_unwritten_bytes(&mut self, unwritten_bytes: u64) {
+        self.other_unwritten_bytes = unwritten_bytes;
     }
 
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {

@@ -117,7 +117,7 @@ impl ShardDirectory {
     pub fn report_error(&self, error: StorageError) -> ReadError {
         match error {
             StorageError::WouldBlock => ReadError::WouldBlock,
-            StorageError::Exhausted(reason) => ReadError::Unavailable(reason),
+            StorageError::Exhausted(error) => ReadError::Unavailable(error.to_string()),
             StorageError::Damaged(reason) => {
                 self.damage.get_or_init(|| reason.clone());
                 self.resources.has_new_damage.store(true, Ordering::Release);
@@ -155,8 +155,9 @@ impl ShardDirectory {
         file.sync_data()?;
         // The names of the files that the manifest lists must be durable before it is.
         file_system.sync_directory(&self.path)?;
+        let sync_directory = file_system.prepare_directory_sync(&self.path)?;
         file_system.rename_file(&new_path, &self.get_file_path(MANIFEST_NAME))?;
-        file_system.sync_directory(&self.path).map_err(|error| StorageError::Damaged(error.to_string()))
+        sync_directory().map_err(|error| StorageError::Damaged(error.to_string()))
     }
 
     pub fn remove_manifest(&self) -> io::Result<()> {

@@ -21,8 +21,8 @@ const BUDGET_DURATION: Duration = Duration::from_millis(1);
 const MIN_TIMED_BYTES: usize = 128 << 10;
 /// Charged to the budget for each entry, in addition to its data.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
-/// What followers still apply in memory while the disk is full, so that they reach the entries that free space.
-const MAX_FULL_DISK_BYTES: usize = 64 << 20;
+/// The unwritten changes up to which followers apply on a full disk, so that they reach the entries that free space.
+const MAX_FULL_DISK_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -49,14 +49,13 @@ impl Budget {
 pub(crate) struct Applier {
     /// Shards that may have committed entries. Duplicates are harmless.
     pending_shards: VecDeque<ShardId>,
-    full_disk_bytes: usize,
     applied_bytes: Counter,
 }
 
 impl Applier {
     pub fn new() -> Self {
         let applied_bytes = counter!("hearthdb_store_applied_bytes_total");
-        Self { pending_shards: VecDeque::new(), full_disk_bytes: 0, applied_bytes }
+        Self { pending_shards: VecDeque::new(), applied_bytes }
     }
 
     pub fn schedule_shard(&mut self, shard: ShardId) {
@@ -83,7 +82,9 @@ impl Applier {
         let max_bytes = match (role, pressure) {
             (Role::Leader, _) => LEADER_BUDGET_BYTES,
             (Role::Follower, Pressure::Overloaded) => return false,
-            (Role::Follower, Pressure::DiskFull) if self.full_disk_bytes >= MAX_FULL_DISK_BYTES => return false,
+            (Role::Follower, Pressure::DiskFull) if host.engine.get_unwritten_bytes() >= MAX_FULL_DISK_BYTES => {
+                return false;
+            }
             (Role::Follower, _) => FOLLOWER_BUDGET_BYTES,
         };
         let deadline = context.get_time() + BUDGET_DURATION;
@@ -98,8 +99,6 @@ impl Applier {
                 self.pending_shards.push_back(shard);
             }
         }
-        self.full_disk_bytes =
-            if pressure == Pressure::DiskFull { self.full_disk_bytes + budget.used_bytes } else { 0 };
         budget.is_exhausted
     }
 

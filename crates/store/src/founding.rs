@@ -10,13 +10,14 @@ use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_placement::select_founders;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::NodeList;
-use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::store::{FoundingReply, StoreMessage};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// After a majority of the catalog nodes has answered, the others get this long. The majority may have lost its disks.
+/// After a majority of the catalog nodes or their leader has answered, the others get this long. Those that have
+/// answered may have lost their disks.
 const CATALOG_MINORITY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Founding {
@@ -67,7 +68,8 @@ impl Founding {
     /// Returns whether founding has ended, with or without a new replica.
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host) -> bool {
         let query = Message::Store(StoreMessage::FoundingQuery { id: self.query_id, shard: self.shard });
-        for node in self.iterate_silent_nodes() {
+        let silent_members = self.iterate_silent_nodes().filter(|node| !self.catalog_nodes.contains(node));
+        for node in silent_members.chain(&self.catalog_nodes) {
             context.send_message(Address { node: node.get_id(), worker: self.shard.worker }, &query);
         }
         self.create_group_if_new(host, context.get_time())
@@ -79,16 +81,19 @@ impl Founding {
         context: &mut dyn Context,
         host: &mut Host,
         node: NodeId,
-        is_founded: bool,
-        stores: Vec<NodeDescriptor>,
+        reply: FoundingReply,
     ) -> bool {
-        if is_founded {
+        if reply.is_founded {
             tracing::info!(shard = %self.shard, "the group exists; this empty node waits for its leader");
             host.router.add_connected_store(host.region, node);
             return true;
         }
         self.answered_nodes.insert(node);
-        for store in stores {
+        if reply.is_catalog_leader {
+            // After a quorum override, the catalog runs without a majority of its configured nodes.
+            self.catalog_majority_time.get_or_insert(context.get_time());
+        }
+        for store in reply.stores {
             match self.members.get(&store.get_id()) {
                 _ if store.region != host.settings.node.region || host.settings.lost_nodes.contains(&store.name) => {}
                 Some(member) if member.peer_address == store.peer_address => {}
@@ -109,9 +114,11 @@ impl Founding {
             return true;
         }
         let silent_count = self.iterate_silent_nodes().filter(|node| self.catalog_nodes.contains(node)).count();
-        let has_catalog_answered = silent_count == 0
-            || (2 * silent_count < self.catalog_nodes.len()
-                && now - *self.catalog_majority_time.get_or_insert(now) >= CATALOG_MINORITY_TIMEOUT);
+        if 2 * silent_count < self.catalog_nodes.len() {
+            self.catalog_majority_time.get_or_insert(now);
+        }
+        let has_catalog_answered =
+            silent_count == 0 || self.catalog_majority_time.is_some_and(|time| now - time >= CATALOG_MINORITY_TIMEOUT);
         let is_new = has_catalog_answered
             && self.relocated_stores.is_empty()
             && self.members.keys().all(|node| self.answered_nodes.contains(node));
@@ -133,19 +140,21 @@ impl Founding {
 }
 
 pub(crate) fn answer_founding_query(context: &mut dyn Context, host: &Host, from: Address, id: u64, shard: ShardId) {
-    let (is_founded, stores) = if shard.region == host.region {
+    let mut reply = FoundingReply { id, ..FoundingReply::default() };
+    if shard.region == host.region {
         let mut answers = host.replicas.keys().filter_map(|shard| host.replication.get_probe_answer(*shard));
         let has_data = answers.any(|answer| answer.has_commits) || !host.orphaned_shards.is_empty();
-        (has_data || host.get_map().version > 0, Vec::new())
+        reply.is_founded = has_data || host.get_map().version > 0;
     } else if host.settings.node.role == NodeRole::Catalog {
         let listed_stores =
             host.router.get_topology().get_region(shard.region).into_iter().flat_map(|region| &region.stores);
         let mapped_stores = host.router.get_region_map(shard.region).into_iter().flat_map(|map| map.stores.values());
         let stores = mapped_stores.filter(|store| !store.record.is_decommissioned).map(|store| &store.record.node);
-        (false, listed_stores.chain(stores).cloned().collect())
+        reply.stores = listed_stores.chain(stores).cloned().collect();
+        reply.is_catalog_leader = host.is_leader(ShardId::CATALOG);
     } else {
         // The sender numbers the regions differently.
         return;
     };
-    context.send_message(from, &Message::Store(StoreMessage::FoundingReply { id, is_founded, stores }));
+    context.send_message(from, &Message::Store(StoreMessage::FoundingReply(reply)));
 }

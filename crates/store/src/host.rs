@@ -10,8 +10,9 @@ use crate::settings::StoreSettings;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
+use hearthdb_protocol::placement::DiskProblem;
 use hearthdb_protocol::region_map::RegionMap;
-use hearthdb_protocol::replication::SnapshotMetadata;
+use hearthdb_protocol::replication::{DiskLatency, DiskSpace, SnapshotMetadata};
 use hearthdb_protocol::service::{Caller, WritePressure};
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::NodeRole;
@@ -23,6 +24,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 /// Identifies one run of a shard's service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +69,8 @@ pub(crate) struct Host {
     /// Why the process must exit.
     pub failure: Option<String>,
     empty_map: RegionMap,
+    /// This worker's part of `StoreSettings::unwritten_bytes`.
+    shared_unwritten_bytes: u64,
 }
 
 impl Host {
@@ -114,6 +118,7 @@ impl Host {
             orphaned_shards,
             jobs: FxHashMap::default(),
             failure: None,
+            shared_unwritten_bytes: 0,
             empty_map: RegionMap::default(),
         };
         host.check_stored_region(host.orphaned_shards.iter().copied().chain(host.replication.list_shards()))?;
@@ -206,13 +211,30 @@ impl Host {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        // All shards share the log, so any one of them shows its state.
         self.engine.get_pressure() == Pressure::DiskFull
-            || self
-                .replicas
-                .keys()
-                .next()
-                .is_some_and(|shard| self.get_write_pressure(*shard) == WritePressure::DiskFull)
+            || self.replication.get_disk_health().space == DiskSpace::Exhausted
+    }
+
+    pub fn has_disk_room(&self, required_bytes: u64) -> bool {
+        !self.is_disk_full()
+            && u64::try_from(self.engine.get_spare_disk_bytes()).is_ok_and(|bytes| bytes >= required_bytes)
+    }
+
+    pub fn find_disk_problem(&self) -> Option<DiskProblem> {
+        if self.is_disk_full() {
+            return Some(DiskProblem::Full);
+        }
+        (self.replication.get_disk_health().latency == DiskLatency::Stalled).then_some(DiskProblem::Stalled)
+    }
+
+    /// Exchanges the unwritten bytes with the node's other workers, and tells the log whether space is low.
+    pub fn update_disk_space(&mut self) {
+        let own_bytes = self.engine.get_unwritten_bytes();
+        let previous_bytes = std::mem::replace(&mut self.shared_unwritten_bytes, own_bytes);
+        let previous_total =
+            self.settings.unwritten_bytes.fetch_add(own_bytes.wrapping_sub(previous_bytes), Ordering::Relaxed);
+        self.engine.set_other_unwritten_bytes(previous_total - previous_bytes);
+        self.replication.set_space_low(self.engine.get_pressure() == Pressure::DiskFull);
     }
 
     /// Returns this worker's copy of its region's map.

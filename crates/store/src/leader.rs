@@ -115,6 +115,10 @@ impl LeaderContext for ServiceContext<'_> {
         self.host.replicas[&self.state.id.shard].applied_index
     }
 
+    fn is_log_exhausted(&self) -> bool {
+        self.host.replication.is_log_exhausted(self.state.id.shard)
+    }
+
     fn get_write_pressure(&self) -> WritePressure {
         self.host.get_write_pressure(self.state.id.shard)
     }

@@ -32,7 +32,8 @@ pub(crate) fn advance_membership(host: &mut Host, shard: ShardId, target: &[Node
 /// Adds the catalog nodes that a quorum override has dropped. No placement shard does that for the catalog.
 pub(crate) fn restore_catalog_members(host: &mut Host) {
     let Some(status) = host.replication.get_status(ShardId::CATALOG) else { return };
-    if !status.membership.overrides.is_empty() {
+    // Version 0 is the configuration's list, which may differ from the one that the catalog has stored.
+    if host.router.get_topology().version > 0 {
         let catalog_nodes = host.router.get_topology().catalog_nodes.iter().map(NodeDescriptor::get_id);
         let target: Vec<_> = catalog_nodes.chain(status.membership.voters).collect();
         advance_membership(host, ShardId::CATALOG, &target);

@@ -7,7 +7,7 @@ use crate::status::create_shard_report;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_placement::HEARTBEAT_INTERVAL;
 use hearthdb_protocol::message::{Request, Response};
-use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, WorkerReport};
+use hearthdb_protocol::placement::{DiskProblem, PlacementRequest, PlacementResponse, WorkerReport};
 use hearthdb_protocol::region_map::{DiskId, NodeList};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
@@ -69,6 +69,7 @@ impl PlacementClient {
         host: &mut Host,
         leaders: &mut Leaders,
         is_stopping: bool,
+        disk_problem: Option<DiskProblem>,
     ) {
         let now = context.get_time();
         for shard in leaders.list_shards() {
@@ -90,7 +91,7 @@ impl PlacementClient {
                 worker_count: host.settings.worker_count,
                 map_version: host.get_map().version,
                 topology_version: host.router.get_topology().version,
-                is_disk_full: host.is_disk_full(),
+                disk_problem,
                 is_stopping,
                 led_shards: led_shards.collect(),
             };

@@ -3,9 +3,14 @@
 //! A damaged replica may still be needed: its log for the quorum, and its undamaged files as the last copy.
 //! So the replica asks its leader, which agrees for one replica at a time, and only if the leader's own data is intact
 //! and the other voters form a majority.
+//!
+//! A replica on a full disk asks too. It cannot write the entries that precede a drop, nor a snapshot beside its data,
+//! so nothing else frees its space. The leader agrees only if its own copy is small enough for that to help.
 
 use crate::host::Host;
+use crate::snapshot_receiver::SnapshotReceiver;
 use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::replication::DiskSpace;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::worker::Context;
 use metrics::counter;
@@ -14,12 +19,20 @@ use std::time::Duration;
 
 /// Longer than a leader needs to notice that a replica has discarded its data.
 const RECORD_LIFETIME: Duration = Duration::from_secs(2);
+/// How long a full disk blocks the worker before it asks. It exceeds the time that a discarded replica takes to free space.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(4);
+/// A rebuild that would free less than this, plus a sixteenth of the replica, is not requested.
+const MIN_FREED_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct RebuildArbiter {
     last_damage_time: Option<Instant>,
+    /// Since when a full disk has blocked this worker, without a discarded replica since.
+    full_disk_time: Option<Instant>,
     request_times: BTreeMap<(ShardId, NodeId), Instant>,
     grant_times: BTreeMap<ShardId, Instant>,
+    /// What each requester held at a recent time. Under load the others never reach its current index.
+    required_indexes: BTreeMap<(ShardId, NodeId), (u64, Instant)>,
 }
 
 impl RebuildArbiter {
@@ -39,27 +52,82 @@ impl RebuildArbiter {
         self.request_times.contains_key(&(shard, node))
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, now: Instant) {
+    /// `has_backlog` says whether committed entries wait to be applied.
+    pub fn handle_tick(
+        &mut self,
+        context: &mut dyn Context,
+        host: &Host,
+        receiver: &SnapshotReceiver,
+        has_backlog: bool,
+    ) {
+        let now = context.get_time();
         self.request_times.retain(|_, time| now - *time < RECORD_LIFETIME);
         self.grant_times.retain(|_, time| now - *time < RECORD_LIFETIME);
-        for (&shard, _) in host.replicas.iter().filter(|(_, replica)| replica.is_damaged) {
+        self.required_indexes.retain(|_, (_, time)| now - *time < RECORD_LIFETIME);
+        let shortages = Vec::from_iter(receiver.iterate_shortages(host));
+        let is_blocked = host.replication.get_disk_health().space == DiskSpace::Exhausted
+            || host.engine.has_exhausted_disk()
+            || (has_backlog && host.is_disk_full());
+        self.full_disk_time = (is_blocked || !shortages.is_empty()).then(|| self.full_disk_time.unwrap_or(now));
+        for (&shard, replica) in &host.replicas {
+            let max_size_bytes = if replica.is_damaged {
+                None
+            } else if self.needs_space(now) && (is_blocked || shortages.contains(&shard)) {
+                let used_bytes = host.engine.get_shard_size_bytes(shard) + host.replication.get_unapplied_bytes(shard);
+                let room_bytes = used_bytes.saturating_add_signed(host.engine.get_spare_disk_bytes());
+                let smaller_bytes = (used_bytes / 16 * 15).saturating_sub(MIN_FREED_BYTES);
+                Some(if shortages.contains(&shard) { room_bytes.max(smaller_bytes) } else { smaller_bytes })
+            } else {
+                continue;
+            };
             if let Some(leader) = host.replication.get_leader(shard).filter(|leader| *leader != host.address.node) {
-                host.send_to_peer(context, leader, StoreMessage::RebuildRequest { shard });
+                host.send_to_peer(context, leader, StoreMessage::RebuildRequest { shard, max_size_bytes });
             }
         }
     }
 
-    pub fn handle_request(&mut self, context: &mut dyn Context, host: &Host, shard: ShardId, node: NodeId) {
+    fn needs_space(&self, now: Instant) -> bool {
+        self.full_disk_time.is_some_and(|time| now - time >= FULL_DISK_DELAY)
+    }
+
+    /// Returns whether to discard the replica. On a full disk that is one at a time, because one may free enough.
+    pub fn accept_grant(&mut self, host: &Host, shard: ShardId, now: Instant) -> bool {
+        let is_follower = host.replicas.contains_key(&shard) && !host.is_leader(shard);
+        host.is_damaged(shard) || (is_follower && self.needs_space(now) && self.full_disk_time.take().is_some())
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut dyn Context,
+        host: &Host,
+        shard: ShardId,
+        node: NodeId,
+        max_size_bytes: Option<u64>,
+    ) {
         let now = context.get_time();
-        self.request_times.insert((shard, node), now);
-        if !host.is_leader(shard) || host.is_damaged(shard) || self.grant_times.contains_key(&shard) {
+        if max_size_bytes.is_none() {
+            self.request_times.insert((shard, node), now);
+        }
+        if !host.is_leader(shard)
+            || host.is_damaged(shard)
+            || self.grant_times.contains_key(&shard)
+            || max_size_bytes.is_some_and(|max_bytes| host.engine.get_shard_size_bytes(shard) >= max_bytes)
+        {
             return;
         }
         let Some(status) = host.replication.get_status(shard) else { return };
         let voters = &status.membership.voters;
-        let other_followers = status.followers.iter().filter(|follower| follower.node != node);
-        let healthy_count =
-            1 + other_followers.filter(|follower| follower.is_caught_up && voters.contains(&follower.node)).count();
+        // The commits that the replica has acknowledged must stay on a majority without it.
+        let requester = status.followers.iter().find(|follower| follower.node == node);
+        let held_index = requester.map_or(0, |follower| follower.match_index.min(status.commit_index));
+        let (required_index, _) = *self.required_indexes.entry((shard, node)).or_insert((held_index, now));
+        let healthy_followers = status.followers.iter().filter(|follower| {
+            follower.node != node
+                && voters.contains(&follower.node)
+                && follower.is_caught_up
+                && follower.match_index >= required_index
+        });
+        let healthy_count = 1 + healthy_followers.count();
         if healthy_count > voters.len() / 2 {
             self.grant_times.insert(shard, now);
             host.send_to_peer(context, node, StoreMessage::RebuildGrant { shard });

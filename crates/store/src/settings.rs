@@ -8,6 +8,8 @@ use hearthdb_replication::ReplicationConfig;
 use hearthdb_storage::StorageSettings;
 use hearthdb_transaction::StoreMemory;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 #[derive(Clone)]
@@ -23,6 +25,8 @@ pub struct StoreSettings {
     pub storage: StorageSettings,
     /// Shared by the node's workers.
     pub memory: StoreMemory,
+    /// The changes that the node's workers have yet to checkpoint. It starts at 0.
+    pub unwritten_bytes: Arc<AtomicU64>,
     pub placement: PlacementSettings,
     pub log: LogSettings,
     /// Required on a catalog node.
@@ -55,6 +59,8 @@ impl StoreSettings {
             max_sync_interval: self.log.max_sync_interval_us.map_or(defaults.max_sync_interval, Duration::from_micros),
             min_segment_bytes: defaults.min_segment_bytes.min(max_segment_bytes),
             max_segment_bytes,
+            max_cached_bytes: (self.storage.memory_budget_bytes as u64 / 16 / u64::from(self.worker_count))
+                .min(64 << 20),
             max_log_age: self.storage.get_max_log_age(),
             ..defaults
         }

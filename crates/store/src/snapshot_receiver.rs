@@ -5,7 +5,7 @@
 //! - An installation is never superseded or timed out, because the engine may already have replaced the data.
 
 use crate::host::{Host, create_checkpoint};
-use crate::snapshot_sender::{TRANSFER_TIMEOUT, WINDOW_CHUNK_COUNT};
+use crate::snapshot_sender::{KEEPALIVE_INTERVAL, TRANSFER_TIMEOUT, WINDOW_CHUNK_COUNT};
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::SnapshotMetadata;
 use hearthdb_protocol::store::{SnapshotChunk, SnapshotProgress, StoreMessage};
@@ -13,6 +13,19 @@ use hearthdb_protocol::worker::Context;
 use hearthdb_storage::Pressure;
 use metrics::counter;
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// After this long without a message from the sender, another leader may replace the import.
+const SENDER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica's size exceeds that of its copy by up to about this factor.
+const MAX_SIZE_RATIO: u64 = 3;
+const SHORTAGE_LIFETIME: Duration = Duration::from_secs(60);
+
+/// A snapshot for which the disk had no room.
+struct Shortage {
+    required_bytes: u64,
+    time: Instant,
+}
 
 struct Import {
     transfer_id: u64,
@@ -26,11 +39,15 @@ struct Import {
     /// The applied index of the replica, if there is one, when the installation began.
     replaced_index: Option<u64>,
     last_chunk_time: Instant,
+    notice_time: Instant,
+    size_bytes: u64,
+    imported_bytes: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct SnapshotReceiver {
     imports: BTreeMap<ShardId, Import>,
+    shortages: BTreeMap<ShardId, Shortage>,
 }
 
 impl SnapshotReceiver {
@@ -44,14 +61,16 @@ impl SnapshotReceiver {
         let current = self.imports.get(&shard);
         if current.is_none_or(|import| import.transfer_id != transfer_id) {
             if current.is_some_and(|import| import.is_installing || import.metadata.position > chunk.metadata.position)
-                || host.is_disk_full()
                 || !host.replication.can_install_snapshot(shard, &chunk.metadata)
+                || !self.check_room(host, shard, chunk.size_bytes, now)
             {
                 let progress = SnapshotProgress::Rejected;
                 return host.send_to_peer(context, sender, StoreMessage::SnapshotReply { transfer_id, progress });
             }
             host.engine.start_import(shard);
-            self.imports.remove(&shard);
+            if let Some(replaced) = self.imports.remove(&shard) {
+                replaced.send_progress(context, host, SnapshotProgress::Rejected);
+            }
         }
         let import = self.imports.entry(shard).or_insert_with(|| Import {
             transfer_id,
@@ -62,6 +81,9 @@ impl SnapshotReceiver {
             is_installing: false,
             replaced_index: None,
             last_chunk_time: now,
+            notice_time: now + KEEPALIVE_INTERVAL,
+            size_bytes: chunk.size_bytes,
+            imported_bytes: 0,
         });
         import.last_chunk_time = now;
         if chunk.index >= import.next_index + WINDOW_CHUNK_COUNT {
@@ -74,6 +96,74 @@ impl SnapshotReceiver {
         import.send_progress(context, host, SnapshotProgress::Receiving { next_index: import.next_index });
     }
 
+    /// Imports run together only if all of them are certain to fit. A single one is tried if it may fit.
+    fn check_room(&mut self, host: &Host, shard: ShardId, size_bytes: u64, now: Instant) -> bool {
+        let other_imports = self.imports.iter().filter(|(other_shard, _)| **other_shard != shard);
+        let remaining_bytes = other_imports.map(|(_, import)| import.size_bytes.saturating_sub(import.imported_bytes));
+        if let Some(reserved_bytes) = remaining_bytes.reduce(u64::saturating_add) {
+            return host.has_disk_room(size_bytes.saturating_add(reserved_bytes));
+        }
+        let known_bytes = self.shortages.get(&shard).map_or(0, |shortage| shortage.required_bytes);
+        let required_bytes = known_bytes.clamp(size_bytes / MAX_SIZE_RATIO, size_bytes);
+        let has_room = host.has_disk_room(required_bytes);
+        if has_room {
+            self.shortages.remove(&shard);
+        } else {
+            self.shortages.insert(shard, Shortage { required_bytes, time: now });
+        }
+        has_room
+    }
+
+    /// Returns the shards whose recent snapshots still have no room on the disk.
+    pub fn iterate_shortages(&self, host: &Host) -> impl Iterator<Item = ShardId> {
+        self.shortages
+            .iter()
+            .filter(|(_, shortage)| !host.has_disk_room(shortage.required_bytes))
+            .map(|(shard, _)| *shard)
+    }
+
+    pub fn handle_keepalive(
+        &mut self,
+        context: &mut dyn Context,
+        host: &Host,
+        sender: NodeId,
+        shard: ShardId,
+        transfer_id: u64,
+    ) {
+        let next_index =
+            self.imports.get_mut(&shard).filter(|import| import.transfer_id == transfer_id).map_or(0, |import| {
+                import.last_chunk_time = context.get_time();
+                import.next_index
+            });
+        let progress = SnapshotProgress::Receiving { next_index };
+        host.send_to_peer(context, sender, StoreMessage::SnapshotReply { transfer_id, progress });
+    }
+
+    /// Tells the members of each shard about its import, so that the import survives a change of the leader.
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, now: Instant) {
+        self.shortages.retain(|_, shortage| now - shortage.time < SHORTAGE_LIFETIME);
+        for (&shard, import) in &mut self.imports {
+            if now >= import.notice_time && now - import.last_chunk_time < SENDER_SILENCE_TIMEOUT {
+                import.notice_time = now + KEEPALIVE_INTERVAL / 2;
+                for node in import.metadata.membership.iterate_nodes().filter(|node| *node != host.address.node) {
+                    host.send_to_peer(
+                        context,
+                        node,
+                        StoreMessage::ImportNotice { shard, index: import.metadata.position.index },
+                    );
+                }
+            }
+        }
+    }
+
+    /// The sender abandons its transfers too.
+    pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, host: &mut Host, node: NodeId) {
+        let imports = self.imports.iter().filter(|(_, import)| import.sender == node && !import.is_installing);
+        for shard in Vec::from_iter(imports.map(|(shard, _)| *shard)) {
+            self.cancel_import(context, host, shard);
+        }
+    }
+
     /// Passes waiting chunks to the engine while it has room.
     pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
         let mut failed_shards = Vec::new();
@@ -81,6 +171,10 @@ impl SnapshotReceiver {
             if let Err(reason) = import.import_chunks(context, host, shard, now) {
                 tracing::warn!(%shard, reason, "snapshot import failed");
                 failed_shards.push(shard);
+                if host.is_disk_full() {
+                    // The next attempt needs clearly more room than this one had.
+                    self.shortages.insert(shard, Shortage { required_bytes: import.imported_bytes / 2 * 3, time: now });
+                }
             }
         }
         failed_shards.into_iter().for_each(|shard| self.cancel_import(context, host, shard));
@@ -142,6 +236,7 @@ impl Import {
             && let Some(chunk) = self.waiting_chunks.remove(&self.next_index)
         {
             host.engine.import_chunk(shard, &chunk.data).map_err(|error| error.to_string())?;
+            self.imported_bytes += chunk.data.len() as u64;
             if !chunk.is_last {
                 self.next_index += 1;
                 self.send_progress(context, host, SnapshotProgress::Receiving { next_index: self.next_index });

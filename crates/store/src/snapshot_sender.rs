@@ -1,7 +1,8 @@
 //! Streams snapshots of led shards to replicas that are empty or lag behind the retained log.
 //!
-//! Jobs export the chunks. A transfer keeps a window of unacknowledged chunks and resends them all after a timeout. A
-//! failed transfer is not resumed: replication asks for a new one.
+//! Jobs export the chunks. A transfer keeps a window of unacknowledged chunks, and resends them all after a timeout that
+//! grows with their size. It outlasts the leadership that started it, because the applied state stays valid. A failed
+//! transfer is not resumed: replication asks for a new one.
 
 use crate::host::{Host, JobOwner};
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use hearthdb_protocol::store::{SnapshotChunk, SnapshotProgress, StoreMessage};
 use hearthdb_protocol::worker::Context;
 use hearthdb_storage::{ExportChunk, ReadError, ShardExport};
 use metrics::counter;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,14 @@ const CHUNK_BYTES: usize = 512 << 10;
 const MAX_ACTIVE_TRANSFER_COUNT: usize = 4;
 /// Per worker. It leaves disk and network capacity for transactions.
 const MAX_BYTES_PER_SECOND: f64 = 128e6;
+/// A window of large chunks ends at this size.
+const MAX_WINDOW_BYTES: usize = WINDOW_CHUNK_COUNT as usize * CHUNK_BYTES;
+/// Per worker. Chunks count as lost only after the time that they take at this rate, which halves with each resend.
+const MIN_BYTES_PER_SECOND: f64 = 1e6;
+const MAX_RESEND_COUNT: u32 = 16;
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// An import notice is valid for this long.
+const NOTICE_LIFETIME: Duration = Duration::from_secs(1);
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
 /// Delays the next attempt after a failed one.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
@@ -37,7 +46,21 @@ struct Transfer {
     next_index: u64,
     unacknowledged_chunks: VecDeque<SnapshotChunk>,
     last_reply_time: Instant,
-    resend_time: Instant,
+    /// When the window last advanced or was sent again.
+    window_time: Instant,
+    resend_count: u32,
+    keepalive_time: Instant,
+    size_bytes: u64,
+}
+
+impl Transfer {
+    fn get_window_bytes(&self) -> usize {
+        self.unacknowledged_chunks.iter().map(|chunk| chunk.data.len()).sum()
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.unacknowledged_chunks.len() as u64 >= WINDOW_CHUNK_COUNT || self.get_window_bytes() >= MAX_WINDOW_BYTES
+    }
 }
 
 /// The argument of `ShardExport::export_chunk`.
@@ -50,15 +73,26 @@ pub(crate) struct SnapshotSender {
     active_transfers: Vec<Transfer>,
     failed_transfers: VecDeque<(Instant, ShardId, NodeId)>,
     next_export_time: Instant,
+    /// When each replica last reported a running import, from any sender.
+    notice_times: BTreeMap<(ShardId, NodeId), Instant>,
 }
 
 impl SnapshotSender {
-    pub fn queue_transfer(&mut self, shard: ShardId, node: NodeId) {
+    pub fn queue_transfer(&mut self, shard: ShardId, node: NodeId, now: Instant) {
         // Whatever is still known about this replica belongs to an earlier term or incarnation.
         self.queued_transfers.retain(|queued| *queued != (shard, node));
-        self.active_transfers.retain(|transfer| (transfer.shard, transfer.node) != (shard, node));
         self.failed_transfers.retain(|(_, failed_shard, failed_node)| (*failed_shard, *failed_node) != (shard, node));
+        if self.notice_times.contains_key(&(shard, node)) {
+            // Replication asks again after the delay, unless the running import has made that unnecessary.
+            return self.failed_transfers.push_back((now, shard, node));
+        }
+        self.active_transfers.retain(|transfer| (transfer.shard, transfer.node) != (shard, node));
         self.queued_transfers.push_back((shard, node));
+    }
+
+    pub fn handle_import_notice(&mut self, host: &mut Host, shard: ShardId, node: NodeId, index: u64, now: Instant) {
+        self.notice_times.insert((shard, node), now);
+        host.replication.hold_log(shard, index);
     }
 
     /// Returns the shard and the snapshot's log index of each running transfer.
@@ -86,11 +120,14 @@ impl SnapshotSender {
                 next_index: 0,
                 unacknowledged_chunks: VecDeque::new(),
                 last_reply_time: now,
-                resend_time: now + RESEND_INTERVAL,
+                window_time: now,
+                resend_count: 0,
+                keepalive_time: now + KEEPALIVE_INTERVAL,
+                size_bytes: host.engine.get_shard_size_bytes(shard),
             });
         }
         for transfer in &mut self.active_transfers {
-            if transfer.unacknowledged_chunks.len() as u64 >= WINDOW_CHUNK_COUNT || transfer.next_export.is_none() {
+            if transfer.is_window_full() || transfer.next_export.is_none() {
                 continue;
             }
             let Some(ExportPosition(position)) = transfer.next_export.take_if(|_| now >= self.next_export_time) else {
@@ -121,13 +158,14 @@ impl SnapshotSender {
             shard: transfer.shard,
             transfer_id,
             metadata: transfer.metadata.clone(),
+            size_bytes: transfer.size_bytes,
             index: transfer.next_index,
             data,
             is_last: next_position.is_none(),
         };
         host.send_to_peer(context, transfer.node, StoreMessage::SnapshotChunk(Box::new(chunk.clone())));
         if transfer.unacknowledged_chunks.is_empty() {
-            (transfer.last_reply_time, transfer.resend_time) = (now, now + RESEND_INTERVAL);
+            (transfer.last_reply_time, transfer.window_time) = (now, now);
         }
         transfer.unacknowledged_chunks.push_back(chunk);
         transfer.next_index += 1;
@@ -142,8 +180,10 @@ impl SnapshotSender {
             // A receiver that asks for a chunk it has acknowledged has lost the transfer, which then times out.
             SnapshotProgress::Receiving { next_index } => {
                 if transfer.unacknowledged_chunks.front().is_some_and(|chunk| chunk.index <= next_index) {
-                    transfer.unacknowledged_chunks.retain(|chunk| chunk.index >= next_index);
-                    (transfer.last_reply_time, transfer.resend_time) = (now, now + RESEND_INTERVAL);
+                    transfer.last_reply_time = now;
+                    while transfer.unacknowledged_chunks.pop_front_if(|chunk| chunk.index < next_index).is_some() {
+                        (transfer.window_time, transfer.resend_count) = (now, 0);
+                    }
                 }
             }
             SnapshotProgress::Installed => {
@@ -161,14 +201,28 @@ impl SnapshotSender {
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
         self.fail_transfers(now, |transfer| {
             let is_awaiting_reply = !transfer.unacknowledged_chunks.is_empty();
-            !host.is_leader(transfer.shard) || (is_awaiting_reply && now - transfer.last_reply_time >= TRANSFER_TIMEOUT)
+            !host.replicas.contains_key(&transfer.shard)
+                || transfer.resend_count > MAX_RESEND_COUNT
+                || (is_awaiting_reply && now - transfer.last_reply_time >= TRANSFER_TIMEOUT)
         });
         while let Some((_, shard, node)) = self.failed_transfers.pop_front_if(|(time, ..)| now - *time >= FAILURE_DELAY)
         {
             host.replication.finish_snapshot_transfer(shard, node);
         }
-        for transfer in self.active_transfers.iter_mut().filter(|transfer| now >= transfer.resend_time) {
-            transfer.resend_time = now + RESEND_INTERVAL;
+        self.notice_times.retain(|_, time| now - *time < NOTICE_LIFETIME);
+        let window_bytes: usize = self.active_transfers.iter().map(Transfer::get_window_bytes).sum();
+        let transmission_time = Duration::from_secs_f64(window_bytes as f64 / MIN_BYTES_PER_SECOND);
+        for transfer in &mut self.active_transfers {
+            if now >= transfer.keepalive_time {
+                transfer.keepalive_time = now + KEEPALIVE_INTERVAL;
+                let keepalive = StoreMessage::SnapshotKeepalive { shard: transfer.shard, transfer_id: transfer.id };
+                host.send_to_peer(context, transfer.node, keepalive);
+            }
+            let timeout = RESEND_INTERVAL + transmission_time * (1 << transfer.resend_count.min(4));
+            if transfer.unacknowledged_chunks.is_empty() || now - transfer.window_time < timeout {
+                continue;
+            }
+            (transfer.window_time, transfer.resend_count) = (now, transfer.resend_count + 1);
             for chunk in &transfer.unacknowledged_chunks {
                 host.send_to_peer(context, transfer.node, StoreMessage::SnapshotChunk(Box::new(chunk.clone())));
             }

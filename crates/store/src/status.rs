@@ -3,10 +3,15 @@
 use crate::host::Host;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_placement::describe_leaderless_shard;
-use hearthdb_protocol::placement::{RegionStatus, ReplicaReport, ReplicaState, ShardReport, ShardStatus};
+use hearthdb_protocol::placement::{
+    RegionStatus, ReplicaReport, ReplicaState, ReplicaStatus, ShardReport, ShardStatus,
+};
 use hearthdb_protocol::replication::ReplicaState as LogState;
 use hearthdb_replication::{GroupStatus, WaitReason};
 use metrics::{Gauge, gauge};
+
+/// Why a worker is not ready, if it serves reads and drops and has no other problem.
+pub const FULL_DISK_REASON: &str = "the disk is full, or has less than storage.min_free_disk_bytes free";
 
 pub(crate) fn create_shard_report(host: &Host, shard: ShardId, requests_per_second: u64) -> Option<ShardReport> {
     let status = host.replication.get_status(shard).filter(|_| host.is_leader(shard))?;
@@ -31,6 +36,21 @@ fn create_replica_report(status: &GroupStatus, node: NodeId) -> ReplicaReport {
     };
     let lag_entries = follower.map_or(0, |follower| status.commit_index.saturating_sub(follower.match_index));
     ReplicaReport { node, state, lag_entries }
+}
+
+/// Returns `None` unless this worker leads the catalog. A catalog node that is no member counts as down.
+pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
+    let report = create_shard_report(host, ShardId::CATALOG, 0)?;
+    let replicas = Vec::from_iter(host.router.get_topology().catalog_nodes.iter().map(|node| {
+        let replica = report.replicas.iter().find(|replica| replica.node == node.get_id());
+        let (state, lag_entries) =
+            replica.map_or((ReplicaState::Down, 0), |replica| (replica.state, replica.lag_entries));
+        ReplicaStatus { node: node.name.clone(), state, lag_entries }
+    }));
+    let (replica_count, leader) = (replicas.len() as u32, Some(host.settings.node.name.clone()));
+    let ShardReport { shard: id, size_bytes, requests_per_second, .. } = report;
+    let shard = ShardStatus { id, leader, replicas, size_bytes, requests_per_second, waiting_for: None };
+    Some(RegionStatus { replica_count, stores: Vec::new(), shards: vec![shard] })
 }
 
 pub(crate) fn has_recovering_follower(host: &Host) -> bool {

@@ -17,7 +17,7 @@ use crate::rebuild::RebuildArbiter;
 use crate::settings::StoreSettings;
 use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
-use crate::status::{WorkerGauges, describe_waiting_shards};
+use crate::status::{WorkerGauges, describe_catalog_group, describe_waiting_shards};
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::message::{Message, Request, Response};
@@ -143,6 +143,17 @@ impl StoreWorker {
             PlacementRequest::Heartbeat(report) if report.topology_version != host.router.get_topology().version => {
                 send_topology(context, host, caller.address);
             }
+            PlacementRequest::Describe if shard == ShardId::CATALOG => {
+                let Some(status) = describe_catalog_group(host) else {
+                    return host.send_not_leader(context, shard, caller);
+                };
+                return send_response(
+                    context,
+                    caller,
+                    Response::Placement(PlacementResponse::Described(Box::new(status))),
+                    None,
+                );
+            }
             PlacementRequest::Describe if matches!(get_wait_reason(), Some(WaitReason::Quorum { .. })) => {
                 let response =
                     Response::Placement(PlacementResponse::Described(Box::new(describe_waiting_shards(host))));
@@ -160,10 +171,18 @@ impl StoreWorker {
             StoreMessage::SnapshotReply { transfer_id, progress } => {
                 self.snapshot_sender.handle_reply(host, transfer_id, progress, now);
             }
-            StoreMessage::RebuildRequest { shard } => {
-                self.rebuild_arbiter.handle_request(context, host, shard, from.node)
+            StoreMessage::SnapshotKeepalive { shard, transfer_id } => {
+                self.snapshot_receiver.handle_keepalive(context, host, from.node, shard, transfer_id);
             }
-            StoreMessage::RebuildGrant { shard } if host.is_damaged(shard) => self.discard_replica(context, shard),
+            StoreMessage::ImportNotice { shard, index } => {
+                self.snapshot_sender.handle_import_notice(host, shard, from.node, index, now);
+            }
+            StoreMessage::RebuildRequest { shard, max_size_bytes } => {
+                self.rebuild_arbiter.handle_request(context, host, shard, from.node, max_size_bytes)
+            }
+            StoreMessage::RebuildGrant { shard } if self.rebuild_arbiter.accept_grant(host, shard, now) => {
+                self.discard_replica(context, shard)
+            }
             StoreMessage::RebuildGrant { .. } => {}
             StoreMessage::OverrideQuery { .. } | StoreMessage::OverrideReply { .. } => {
                 self.quorum_override.handle_message(context, host, from.node, message);
@@ -172,9 +191,9 @@ impl StoreWorker {
                 self.handover.record_refusal(from.node, is_stopping, now)
             }
             StoreMessage::FoundingQuery { id, shard } => answer_founding_query(context, host, from, id, shard),
-            StoreMessage::FoundingReply { id, is_founded, stores } => {
+            StoreMessage::FoundingReply(reply) => {
                 self.founding.take_if(|founding| {
-                    founding.query_id == id && founding.handle_reply(context, host, from.node, is_founded, stores)
+                    founding.query_id == reply.id && founding.handle_reply(context, host, from.node, reply)
                 });
             }
             StoreMessage::Topology(topology) if topology.version < host.router.get_topology().version => {
@@ -224,7 +243,9 @@ impl StoreWorker {
                     self.leaders.stop_service(context, host, shard);
                     self.handover.handle_leadership_ended(shard);
                 }
-                ReplicationEvent::SnapshotNeeded { shard, node } => self.snapshot_sender.queue_transfer(shard, node),
+                ReplicationEvent::SnapshotNeeded { shard, node } => {
+                    self.snapshot_sender.queue_transfer(shard, node, context.get_time())
+                }
                 ReplicationEvent::CheckpointNeeded { shard } if host.replicas.contains_key(&shard) => {
                     host.engine.request_checkpoint(shard);
                 }
@@ -317,6 +338,7 @@ impl Worker for StoreWorker {
                 self.host.replication.handle_peer_disconnected(context, node);
                 self.host.router.handle_peer_disconnected(context, node);
                 self.snapshot_sender.handle_peer_disconnected(node, context.get_time());
+                self.snapshot_receiver.handle_peer_disconnected(context, &mut self.host, node);
             }
             Event::ShutdownRequested => self.start_shutdown(context.get_time()),
             Event::ClientConnected(connection) => context.close_client(connection),
@@ -364,6 +386,7 @@ impl Worker for StoreWorker {
     fn get_status(&self) -> WorkerStatus {
         let Host { failure, replication, router, .. } = &self.host;
         match failure.as_deref().or(replication.get_failure()).or(router.get_failure()) {
+            Some(reason) if replication.is_superseded() => WorkerStatus::Superseded { reason: reason.to_owned() },
             Some(reason) => WorkerStatus::Failed { reason: reason.to_owned() },
             None => self.status.clone(),
         }

@@ -16,6 +16,7 @@ struct Model {
     state: RegionState,
     liveness: Liveness,
     silent_stores: Vec<NodeId>,
+    full_stores: Vec<NodeId>,
     first_generation_size_bytes: u64,
     round_index: usize,
     min_new_shard_index: u32,
@@ -36,10 +37,11 @@ impl Model {
     fn new(store_count: usize, replica_count: u32, min_shard_count: u32) -> Self {
         let mut model = Self {
             settings: PlacementSettings::default(),
-            config: RegionConfig { replica_count, worker_count: 2, min_shard_count },
+            config: RegionConfig { replica_count, is_replica_count_fixed: true, worker_count: 2, min_shard_count },
             state: RegionState::default(),
             liveness: Liveness::new(Instant::default(), 5000),
             silent_stores: Vec::new(),
+            full_stores: Vec::new(),
             first_generation_size_bytes: 0,
             round_index: 0,
             min_new_shard_index: 0,
@@ -104,7 +106,7 @@ impl Model {
                     worker_count: self.config.worker_count,
                     map_version: 0,
                     topology_version: 0,
-                    is_disk_full: false,
+                    disk_problem: self.full_stores.contains(node).then_some(DiskProblem::Full),
                     is_stopping: false,
                     led_shards: std::mem::take(&mut reports),
                 };
@@ -285,4 +287,24 @@ fn keep_the_replicas_of_a_shard_whose_forming_an_override_may_have_lost() {
     model.unlisted_reports.extend(model.create_report(shard, &formed_entry));
     model.run_until_stable();
     assert_eq!(model.state.shards[&shard].record.target.len(), 3);
+}
+
+#[test]
+fn send_a_copy_elsewhere_when_its_destination_is_full() {
+    let mut model = Model::new(3, 3, 1);
+    (3..5).for_each(|index| model.set_store(index, false));
+    model.full_stores = vec![get_node(3), get_node(4)];
+    model.run_until_stable();
+    let shard = ShardId::for_placement(REGION);
+    let mut entry = model.state.shards[&shard].clone();
+    model.full_stores.pop();
+    // This round records the reports, in which the first three stores still are the voters.
+    model.run_round();
+    model.state.shards.retain(|other, _| *other == shard);
+    *entry.record.target.iter_mut().find(|node| **node == get_node(1)).unwrap() = get_node(3);
+    model.state.insert_record(Record::Shard(shard, entry));
+    model.set_store(1, true);
+    model.get_planner().plan_round(model.config, 0).into_iter().for_each(|record| model.state.insert_record(record));
+    let target = BTreeSet::from_iter(model.state.shards[&shard].record.target.clone());
+    assert_eq!(target, BTreeSet::from([0, 2, 4].map(get_node)));
 }

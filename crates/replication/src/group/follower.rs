@@ -52,7 +52,7 @@ impl Group {
             }
         }
         self.advance_follower_commit(host, append.commit_index.min(index));
-        self.send_after_sync(host, leader, self.create_reply(AppendResult::Accepted { index }));
+        self.send_after_sync(host, leader, self.create_reply(host, AppendResult::Accepted { index }));
     }
 
     /// Removes the entries from `position.index` on if the leader's entry there differs from this replica's. Returns
@@ -106,7 +106,7 @@ impl Group {
         self.send_after_sync(
             host,
             leader,
-            self.create_reply(AppendResult::Rejected { previous_index, last, commit_index }),
+            self.create_reply(host, AppendResult::Rejected { previous_index, last, commit_index }),
         );
     }
 
@@ -120,7 +120,7 @@ impl Group {
         }
         self.replicated_index = heartbeat.replicated_index;
         if should_reply {
-            self.send_message(host, leader, self.create_reply(AppendResult::Unchanged));
+            self.send_message(host, leader, self.create_reply(host, AppendResult::Unchanged));
         }
     }
 
@@ -129,7 +129,12 @@ impl Group {
         self.announce_commit(host);
     }
 
-    fn create_reply(&self, result: AppendResult) -> MessageBody {
-        MessageBody::FollowerReply(FollowerReply { incarnation: self.incarnation, state: self.state, result })
+    fn create_reply(&self, host: &Host, result: AppendResult) -> MessageBody {
+        MessageBody::FollowerReply(FollowerReply {
+            incarnation: self.incarnation,
+            state: self.state,
+            result,
+            disk: host.get_disk_health(),
+        })
     }
 }

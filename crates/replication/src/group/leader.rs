@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::probe::is_quorum;
 use hearthdb_protocol::replication::{
-    AppendResult, Entry, FollowerReply, LogPosition, MessageBody, QuorumOverride, ReplicaState,
+    AppendResult, DiskLatency, Entry, FollowerReply, LogPosition, MessageBody, QuorumOverride, ReplicaState,
 };
 use smallvec::SmallVec;
 
@@ -24,6 +24,7 @@ pub(super) struct Leadership {
     /// The nodes to notify once the newest membership is committed.
     pub removed_nodes: Vec<NodeId>,
     quorum_deadline: Instant,
+    start_time: Instant,
 }
 
 impl Leadership {
@@ -42,6 +43,7 @@ impl Group {
             first_index: last_index + 1,
             followers: others.map(|node| Progress::new(node, last_index)).collect(),
             removed_nodes: Vec::new(),
+            start_time: host.now,
             quorum_deadline: host.now + host.config.election_timeout * 2,
         });
         (self.pre_vote_count, self.vote_count) = (0, 0);
@@ -80,6 +82,12 @@ impl Group {
 
     pub(super) fn get_follower(&self, node: NodeId) -> Option<&Progress> {
         self.get_followers().iter().find(|progress| progress.node == node)
+    }
+
+    /// Also returns `true` while a follower has had no time to answer a new leader.
+    pub(super) fn may_be_reachable(&self, host: &Host, progress: &Progress) -> bool {
+        let is_new = |leadership: &Leadership| host.now - leadership.start_time < host.config.election_timeout;
+        progress.is_reachable(host) || matches!(&self.role, Role::Leader(leadership) if is_new(leadership))
     }
 
     pub fn append_proposal(&mut self, host: &mut Host, data: Bytes) -> u64 {
@@ -217,21 +225,36 @@ impl Group {
             tracing::warn!(shard = %self.shard, term = self.term, "the leader cannot reach a quorum");
             return self.resign_leadership(host, None);
         }
-        if host.log.get_write_age(host.now) > host.config.election_timeout {
-            let faster_followers =
-                leadership.followers.iter().filter(|progress| progress.match_index > self.durable_index);
-            let nodes: Vec<_> = faster_followers.map(|progress| progress.node).collect();
-            if self.commit_index > self.durable_index
-                && nodes.into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
-            {
-                return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled");
-            }
+        if host.get_disk_health().latency == DiskLatency::Stalled
+            && self.list_faster_voters(host).into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
+        {
+            return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled");
         }
         if let Some(successor) = self.find_alternative_snapshot_source(host) {
             tracing::warn!(shard = %self.shard, "transferring leadership because snapshots that the quorum needs keep failing");
             return self.resign_leadership(host, Some(successor));
         }
         self.send_heartbeats(host);
+    }
+
+    /// Returns the followers whose disks work better than this one, if they form a majority without it.
+    fn list_faster_voters(&self, host: &Host) -> Vec<NodeId> {
+        let voters = &self.entries.get_membership().voters;
+        let mut nodes: Vec<_> = (self.get_followers().iter())
+            .filter(|progress| progress.get_reachable_state(host) == Some(ReplicaState::Recovered))
+            .filter(|progress| {
+                progress.disk.latency == DiskLatency::Normal || progress.match_index > self.durable_index
+            })
+            .map(|progress| progress.node)
+            .filter(|node| voters.contains(node))
+            .collect();
+        if nodes.len() <= voters.len() / 2 {
+            return Vec::new();
+        }
+        // Spreads this worker's groups over their followers.
+        let offset = self.shard.index as usize % nodes.len();
+        nodes.rotate_left(offset);
+        nodes
     }
 
     /// A leader with damaged data cannot send snapshots. If its quorum needs one, no follower ever recovers, so none

@@ -141,10 +141,15 @@ impl Group {
         }
     }
 
-    /// Has the effect of a delayed `Append` of `leader_term`, which a replica in a later term would ignore too.
+    /// Has the effect of a delayed `Append` of `leader_term`. That is safe in a later term too, if the log has no entry
+    /// from `leader_term` on: a leader commits only with acknowledgements of its own entries, so none since has counted
+    /// this replica's. Such a leader may remember the log's end, so the term advances to depose it.
     pub(super) fn handle_membership_conflict(&mut self, host: &mut Host, position: LogPosition, leader_term: u64) {
-        if leader_term >= self.term && position.index > self.commit_index && self.entries.contains_position(position) {
-            self.observe_term(host, leader_term);
+        if leader_term > self.entries.get_last_position().term
+            && position.index > self.commit_index
+            && self.entries.contains_position(position)
+        {
+            self.observe_term(host, if leader_term >= self.term { leader_term } else { self.term + 1 });
             self.become_follower(host, None);
             self.truncate_log(host, position.index);
         }

@@ -221,9 +221,12 @@ impl Group {
     }
 
     fn evict_entries(&mut self, host: &Host) {
-        let followers = self.get_followers().iter().filter(|progress| progress.is_reachable(host));
-        let replicated_index = followers.map(|progress| progress.match_index).min().unwrap_or(u64::MAX);
-        self.entries.evict_entries(self.applied_index, replicated_index, host.config.max_in_flight_bytes / 4);
+        let followers = self.get_followers().iter().filter(|progress| self.may_be_reachable(host, progress));
+        let replicated_index = match self.role {
+            Role::Leader(_) => followers.map(|progress| progress.match_index).min().unwrap_or(u64::MAX),
+            _ => self.replicated_index,
+        };
+        self.entries.evict_entries(self.applied_index, replicated_index, host.group_cache_bytes);
     }
 
     /// Adopts `term` if it is later than the current one.

@@ -2,7 +2,7 @@
 
 use crate::host::Host;
 use hearthdb_base::{Instant, NodeId};
-use hearthdb_protocol::replication::{FollowerReply, Incarnation, Membership, ReplicaState};
+use hearthdb_protocol::replication::{DiskHealth, DiskLatency, FollowerReply, Incarnation, Membership, ReplicaState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Mode {
@@ -22,6 +22,7 @@ pub(super) struct Progress {
     pub incarnation: Option<Incarnation>,
     /// The highest state that `incarnation` has reported.
     pub state: ReplicaState,
+    pub disk: DiskHealth,
     /// The highest index that `incarnation` has acknowledged.
     pub match_index: u64,
     /// The entries after this index and before `next_index` count as in flight.
@@ -43,6 +44,7 @@ impl Progress {
             mode: Mode::Pipeline,
             incarnation: None,
             state: ReplicaState::Empty,
+            disk: DiskHealth::default(),
             match_index: 0,
             window_index: last_index,
             next_index: last_index + 1,
@@ -62,7 +64,9 @@ impl Progress {
     }
 
     pub fn is_caught_up(&self, host: &Host) -> bool {
-        self.mode == Mode::Pipeline && self.get_reachable_state(host) == Some(ReplicaState::Recovered)
+        self.mode == Mode::Pipeline
+            && self.get_reachable_state(host) == Some(ReplicaState::Recovered)
+            && self.disk.latency != DiskLatency::Stalled
     }
 
     pub fn has_entries_in_flight(&self) -> bool {
@@ -103,6 +107,7 @@ impl Progress {
         }
         self.incarnation = Some(reply.incarnation);
         self.state = self.state.max(reply.state);
+        self.disk = reply.disk;
         self.contact_time = Some(now);
     }
 

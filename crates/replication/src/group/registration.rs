@@ -78,6 +78,7 @@ impl Group {
         if !matches!(self.role, Role::Follower { .. }) {
             self.become_follower(host, None);
         }
+        host.is_superseded = true;
         host.failure.get_or_insert_with(|| {
             format!(
                 "another process has started under this node's name and has superseded this one in shard {}; run \

@@ -8,7 +8,7 @@ use super::{EntryLog, Group, Role};
 use crate::host::Host;
 use crate::log::FrameNumber;
 use hearthdb_base::{NodeId, ShardId};
-use hearthdb_protocol::replication::{Append, Entry, GroupMessage, Heartbeat, MessageBody};
+use hearthdb_protocol::replication::{Append, DiskLatency, Entry, GroupMessage, Heartbeat, MessageBody};
 use smallvec::SmallVec;
 
 /// The heartbeats without an acknowledgement after which the leader checks for a lost message.
@@ -46,9 +46,8 @@ impl Sender<'_> {
             commit: self.entries.get_position(self.commit_index),
             replicated_index: self.replicated_index,
             recovered_incarnation: progress.get_recovered_incarnation(self.entries.get_membership(), self.commit_index),
-            is_reply_requested: progress
-                .contact_time
-                .is_none_or(|time| host.now - time > host.config.election_timeout / 2),
+            is_reply_requested: host.get_disk_health().latency != DiskLatency::Normal
+                || progress.contact_time.is_none_or(|time| host.now - time > host.config.election_timeout / 2),
         });
         let message = GroupMessage { shard: self.shard, term: self.term, body };
         if host.now < host.congested_until {

@@ -1,11 +1,12 @@
 //! Read-only views of a replica: probe answers, term claims, write pressure and the operator's status.
 
+use super::progress::{Mode, Progress};
 use super::{Group, Role};
 use crate::host::Host;
 use crate::{FollowerStatus, GroupStatus, WaitReason};
 use hearthdb_base::NodeId;
 use hearthdb_protocol::probe::{ProbeAnswer, TermClaim, is_quorum};
-use hearthdb_protocol::replication::ReplicaState;
+use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState};
 use hearthdb_protocol::service::WritePressure;
 
 impl Group {
@@ -39,13 +40,44 @@ impl Group {
     }
 
     pub fn get_write_pressure(&self, host: &Host) -> WritePressure {
-        let unapplied_bytes = self.entries.count_bytes(self.applied_index, self.entries.get_last_index());
-        match unapplied_bytes.max(host.log.get_pending_bytes()) {
-            _ if host.log.is_disk_full() => WritePressure::DiskFull,
+        match self.get_unapplied_bytes().max(host.log.get_pending_bytes()) {
+            _ if host.log.is_disk_full() || self.lacks_quorum_space(host, DiskSpace::Reserve) => {
+                WritePressure::DiskFull
+            }
             bytes if bytes >= host.config.max_backlog_bytes => WritePressure::Overloaded,
             bytes if bytes >= host.config.max_in_flight_bytes / 2 => WritePressure::Elevated,
+            _ if self.has_lagging_voter(host) => WritePressure::Elevated,
             _ => WritePressure::None,
         }
+    }
+
+    fn iterate_other_voters(&self) -> impl Iterator<Item = &Progress> {
+        self.get_followers().iter().filter(|progress| self.entries.get_membership().voters.contains(&progress.node))
+    }
+
+    /// Returns whether every reachable majority includes a follower whose free space is `space` or less.
+    pub fn lacks_quorum_space(&self, host: &Host, space: DiskSpace) -> bool {
+        let is_full = |progress: &Progress| progress.disk.space >= space && progress.is_reachable(host);
+        let is_usable = |progress: &&Progress| !is_full(progress) && self.may_be_reachable(host, progress);
+        self.iterate_other_voters().any(is_full)
+            && self.iterate_other_voters().filter(is_usable).count() < self.entries.get_membership().voters.len() / 2
+    }
+
+    /// After the failure of a faster voter, commits wait until the slowest one has caught up. So background copies must
+    /// wait for it, as long as it makes progress.
+    fn has_lagging_voter(&self, host: &Host) -> bool {
+        self.iterate_other_voters().any(|progress| {
+            matches!(progress.mode, Mode::Pipeline | Mode::CatchUp)
+                && progress.is_reachable(host)
+                && progress.disk.latency != DiskLatency::Stalled
+                && progress.disk.space == DiskSpace::Available
+                && self.entries.count_bytes(progress.window_index, self.commit_index)
+                    > 2 * host.config.max_append_bytes as u64
+        })
+    }
+
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.entries.count_bytes(self.applied_index, self.entries.get_last_index())
     }
 
     pub fn get_status(&self, host: &Host) -> GroupStatus {

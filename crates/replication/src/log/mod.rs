@@ -112,7 +112,6 @@ pub struct SharedLog {
     write_start_time: Instant,
     next_write_time: Instant,
     bytes_per_second: f64,
-    written_bytes: u64,
     failure_count: u32,
     is_disk_full: bool,
     failure: Option<String>,
@@ -164,7 +163,6 @@ impl SharedLog {
             write_start_time: Instant::default(),
             next_write_time: Instant::default(),
             bytes_per_second: 0.0,
-            written_bytes: 0,
             failure_count: 0,
             is_disk_full: false,
             failure: None,
@@ -196,12 +194,8 @@ impl SharedLog {
     }
 
     /// Returns the recent write rate, from 0 when idle to 1 when busy.
-    pub fn get_load(&self) -> f64 {
+    fn get_load(&self) -> f64 {
         (self.bytes_per_second / FULL_PACING_BYTES_PER_SECOND).min(1.0)
-    }
-
-    pub fn get_written_bytes(&self) -> u64 {
-        self.written_bytes
     }
 
     pub fn get_next_write_time(&self) -> Instant {
@@ -233,7 +227,13 @@ impl SharedLog {
         matches!(self.write_state, WriteState::Running(write_job) if write_job == job) || self.pool.owns_job(job)
     }
 
-    pub fn start_jobs(&mut self, context: &mut dyn Context, config: &ReplicationConfig, now: Instant) {
+    pub fn start_jobs(
+        &mut self,
+        context: &mut dyn Context,
+        config: &ReplicationConfig,
+        now: Instant,
+        is_space_low: bool,
+    ) {
         if self.is_write_due(now) && self.failure.is_none() {
             match std::mem::replace(&mut self.write_state, WriteState::Idle) {
                 WriteState::Failed(records) => {
@@ -253,7 +253,7 @@ impl SharedLog {
         let is_spare_required = is_half_full || active.first_frame <= self.damaged_frame || self.is_rotation_due(now);
         let base_bytes = if is_half_full { active.file.capacity_bytes } else { active.get_used_bytes() };
         let next_bytes = (base_bytes * 4).clamp(config.min_segment_bytes, config.max_segment_bytes);
-        self.pool.start_job(context, config, now, is_spare_required.then_some(next_bytes));
+        self.pool.start_job(context, config, now, is_spare_required.then_some(next_bytes), is_space_low);
     }
 
     fn is_rotation_due(&self, now: Instant) -> bool {
@@ -349,7 +349,6 @@ impl SharedLog {
         active.frame_ends.push(end_offset);
         active.file.capacity_bytes = active.file.capacity_bytes.max(end_offset);
         self.durable_frame += 1;
-        self.written_bytes += frame_bytes;
         self.write_state = WriteState::Idle;
         self.failure_count = 0;
         self.is_disk_full = false;

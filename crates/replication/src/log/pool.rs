@@ -5,7 +5,7 @@
 //!
 //! # Invariants
 //! - One job runs at a time and obsolete segments go oldest first, so the frames on disk never have a gap.
-//! - A failed job is repeated with the same target name.
+//! - A failed job is repeated with the same operation and target name.
 
 use super::segment::{LogDirectory, SegmentFile, SegmentName};
 use crate::ReplicationConfig;
@@ -36,6 +36,8 @@ pub struct SegmentPool {
     pub stale_tails: VecDeque<(SegmentFile, u64)>,
     spares: VecDeque<SegmentFile>,
     next_name: SegmentName,
+    /// The choice for the first obsolete segment, once an attempt to release it has started.
+    should_recycle: Option<bool>,
     job: Option<(JobId, Operation)>,
     retry_time: Instant,
     pub is_disk_full: bool,
@@ -56,6 +58,7 @@ impl SegmentPool {
             stale_tails: VecDeque::new(),
             spares: VecDeque::new(),
             next_name,
+            should_recycle: None,
             job: None,
             retry_time: Instant::default(),
             is_disk_full: false,
@@ -83,19 +86,25 @@ impl SegmentPool {
         config: &ReplicationConfig,
         now: Instant,
         required_bytes: Option<u64>,
+        is_space_low: bool,
     ) {
         if self.job.is_some() || now < self.retry_time {
             return;
         }
         let is_expired = |spare: &&SegmentFile| spare.expiry_time.is_some_and(|time| time <= now);
+        // Checkpoints release segments in bursts, and the pool holds one such burst.
+        let max_spare_count = if is_space_low { 1 } else { config.checkpoint_log_bytes / config.max_segment_bytes + 1 };
+        if self.obsolete.is_empty() && self.spares.len() as u64 > max_spare_count {
+            self.obsolete.extend(self.spares.pop_back());
+        }
         if let Some(segment) = self.obsolete.front().cloned() {
-            // Checkpoints release segments in bursts, and the pool holds one such burst.
-            let has_room = self.spares.len() as u64 <= config.checkpoint_log_bytes / config.max_segment_bytes;
+            let has_room = (self.spares.len() as u64) < max_spare_count;
             let has_full_size =
                 (config.max_segment_bytes..2 * config.max_segment_bytes).contains(&segment.capacity_bytes);
             let has_stale_tail = self.stale_tails.iter().any(|(file, _)| file.name == segment.name);
             let (directory, name) = (self.directory.clone(), self.next_name);
-            self.spawn_job(context, Operation::Release, move || match has_room && has_full_size && !has_stale_tail {
+            let should_recycle = *self.should_recycle.get_or_insert(has_room && has_full_size && !has_stale_tail);
+            self.spawn_job(context, Operation::Release, move || match should_recycle {
                 true => directory.recycle_segment(segment, name),
                 false => directory.remove_segment(segment.name).map(|()| None),
             });
@@ -134,6 +143,7 @@ impl SegmentPool {
         match operation {
             Operation::Release => {
                 let segment = self.obsolete.pop_front().expect("the job released the first obsolete segment");
+                self.should_recycle = None;
                 self.stale_tails.retain(|(file, _)| file.name != segment.name);
                 if spare.is_none() {
                     // Closing the last handle of a removed file frees its blocks, which can block.

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod context;
+mod disk_health_tests;
 mod disk_tests;
 mod election_tests;
 mod history;

@@ -1,6 +1,7 @@
 //! Learners, removal and tombstones.
 
 use crate::cluster::{A, B, C, Cluster, D, SHARD};
+use hearthdb_protocol::replication::{GroupMessage, MessageBody, ReplicationMessage};
 use hearthdb_replication::LeaderError;
 use hearthdb_replication::MembershipChange::{self, AddLearner, PromoteLearner, RemoveNode};
 
@@ -99,6 +100,16 @@ fn rebuild_an_abandoned_replica_only_after_the_abandonment_is_revoked() {
 
 #[test]
 fn elect_a_leader_when_a_learner_with_an_overwritten_promotion_has_the_latest_log() {
+    elect_after_overwritten_promotion(0);
+}
+
+#[test]
+fn elect_a_leader_when_the_voters_with_an_overwritten_promotion_are_in_a_later_term() {
+    elect_after_overwritten_promotion(100);
+}
+
+/// `voter_term` is the term that a failed election leaves all voters in, or 0.
+fn elect_after_overwritten_promotion(voter_term: u64) {
     let mut cluster = Cluster::with_group(4);
     cluster.change_membership(AddLearner(D));
     cluster.wait_for_convergence(SHARD);
@@ -119,6 +130,11 @@ fn elect_a_leader_when_a_learner_with_an_overwritten_promotion_has_the_latest_lo
     assert_eq!(cluster.get_status(voter, SHARD).unwrap().last_index, last_index);
 
     cluster.replace_disk(leader, old_disk);
+    for node in [A, B, C].into_iter().filter(|_| voter_term > 0) {
+        let messages = vec![GroupMessage { shard: SHARD, term: voter_term, body: MessageBody::StaleTerm }];
+        let process = cluster.get_node(node).process.as_mut().unwrap();
+        process.replication.handle_message(&mut process.context, D, ReplicationMessage { is_bulk: false, messages });
+    }
     cluster.blocked_links.clear();
     cluster.wait_for_convergence(SHARD);
     cluster.commit_entries(SHARD, 1);

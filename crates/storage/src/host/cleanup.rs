@@ -17,6 +17,25 @@ enum Retirement {
     ReportRemoval(ShardId),
 }
 
+impl Retirement {
+    fn get_shard(&self) -> ShardId {
+        match self {
+            Self::RemoveManifest(directory) => directory.shard,
+            Self::ReportRemoval(shard) => *shard,
+        }
+    }
+}
+
+/// Keeps the retirements of each shard up to the first for which `predicate` fails, and calls it for no later one.
+fn retain_in_shard_order(retirements: &mut Vec<(usize, Retirement)>, predicate: impl Fn(&Retirement) -> bool) {
+    let mut blocked_shards = BTreeSet::new();
+    retirements.retain(|(_, retirement)| {
+        let is_kept = !blocked_shards.contains(&retirement.get_shard()) && predicate(retirement);
+        blocked_shards.extend((!is_kept).then(|| retirement.get_shard()));
+        is_kept
+    });
+}
+
 struct Deletion {
     path: ObsoletePath,
     /// When a segment loses its name even though it has readers. Set by the first job that sees it.
@@ -26,14 +45,15 @@ struct Deletion {
 }
 
 pub(super) struct CleanupOutput {
-    completed_retirement_count: usize,
+    /// Each with its index in `Cleanup::retirements`, in ascending order.
+    completed_retirements: Vec<(usize, Retirement)>,
     has_failed: bool,
     remaining_paths: Vec<Deletion>,
 }
 
 #[derive(Default)]
 pub(super) struct Cleanup {
-    /// Completed in order.
+    /// Those of one shard are completed in order.
     retirements: VecDeque<Retirement>,
     obsolete_paths: Vec<Deletion>,
     obsolete_memory: Vec<Box<dyn Send>>,
@@ -62,10 +82,7 @@ impl Cleanup {
     }
 
     pub fn is_retiring(&self, shard: ShardId) -> bool {
-        self.retirements.iter().any(|retirement| match retirement {
-            Retirement::RemoveManifest(directory) => directory.shard == shard,
-            Retirement::ReportRemoval(removed_shard) => *removed_shard == shard,
-        })
+        self.retirements.iter().any(|retirement| retirement.get_shard() == shard)
     }
 
     pub fn handle_tick(&mut self) {
@@ -79,12 +96,13 @@ impl Cleanup {
         writing_generations: &BTreeSet<u64>,
         now: Instant,
     ) -> Option<Job> {
-        let is_ready = |retirement: &&Retirement| match retirement {
+        let is_ready = |retirement: &Retirement| match retirement {
             _ if self.is_waiting_for_tick => false,
             Retirement::RemoveManifest(directory) => !writing_generations.contains(&directory.generation),
             Retirement::ReportRemoval(_) => true,
         };
-        let retirements: Vec<_> = self.retirements.iter().take_while(is_ready).cloned().collect();
+        let mut retirements: Vec<_> = self.retirements.iter().cloned().enumerate().collect();
+        retain_in_shard_order(&mut retirements, is_ready);
         let has_paths = self.should_check_paths && !self.obsolete_paths.is_empty();
         if self.is_running || (retirements.is_empty() && self.obsolete_memory.is_empty() && !has_paths) {
             return None;
@@ -95,20 +113,22 @@ impl Cleanup {
         let deadline = now + resources.options.settings.get_erasure_step_interval();
         Some(Job::new(JobClass::Background, move || {
             drop(memory);
-            let completed_retirement_count = retirements.iter().take_while(|retirement| retire(retirement)).count();
-            let has_failed = completed_retirement_count < retirements.len();
+            let started_count = retirements.len();
+            retain_in_shard_order(&mut retirements, retire);
+            let has_failed = retirements.len() < started_count;
             remaining_paths.retain_mut(|deletion| {
                 let is_late = now >= *deletion.deadline.get_or_insert(deadline);
                 !advance_deletion(&*file_system, deletion, is_late)
             });
-            FinishedJob::Cleanup(CleanupOutput { completed_retirement_count, has_failed, remaining_paths })
+            FinishedJob::Cleanup(CleanupOutput { completed_retirements: retirements, has_failed, remaining_paths })
         }))
     }
 
     pub fn finish_job(&mut self, output: CleanupOutput, events: &mut VecDeque<EngineEvent>) {
         (self.is_running, self.is_waiting_for_tick) = (false, output.has_failed);
         self.obsolete_paths.extend(output.remaining_paths);
-        for retirement in self.retirements.drain(..output.completed_retirement_count).collect::<Vec<_>>() {
+        for (removed_count, (index, retirement)) in output.completed_retirements.into_iter().enumerate() {
+            self.retirements.remove(index - removed_count);
             match retirement {
                 Retirement::RemoveManifest(directory) => {
                     let readers = Arc::downgrade(&directory);

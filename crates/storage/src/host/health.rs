@@ -3,6 +3,7 @@
 use super::replica::Replica;
 use super::scheduler::FinishedJob;
 use crate::resources::Resources;
+use crate::shard_directory::ManifestState;
 use bytes::Bytes;
 use hearthdb_base::{Job, JobClass, ShardId};
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ struct ScrubPosition {
 pub(super) struct HealthOutput {
     available_bytes: Option<u64>,
     scrub_position: Option<ScrubPosition>,
+    generation_without_manifest: Option<u64>,
 }
 
 pub(super) struct Health {
@@ -65,36 +67,48 @@ impl Health {
         let scrub = self.scrub_position.take().and_then(|position| prepare_scrub(replicas, position, scrub_bytes));
         let file_system = self.resources.options.file_system.clone();
         Some(Job::new(JobClass::Background, move || {
-            let scrub_position = scrub.map(|scrub| scrub());
+            let (scrub_position, generation) = scrub.map(|scrub| scrub()).unzip();
             FinishedJob::Health(HealthOutput {
                 available_bytes: file_system.get_available_bytes().ok(),
                 scrub_position,
+                generation_without_manifest: generation.flatten(),
             })
         }))
     }
 
-    pub fn finish_job(&mut self, output: HealthOutput) {
+    pub fn finish_job(&mut self, output: HealthOutput, replicas: &mut BTreeMap<ShardId, Replica>) {
+        if let Some(generation) = output.generation_without_manifest
+            && let Some(replica) = replicas.values_mut().find(|replica| replica.directory.generation == generation)
+        {
+            tracing::error!(path = replica.directory.path, "the manifest is missing; writing it again");
+            replica.needs_maintenance = true;
+        }
         self.is_running = false;
         self.available_bytes = output.available_bytes.unwrap_or(self.available_bytes);
         self.scrub_position = output.scrub_position;
     }
 }
 
-/// Returns a function that verifies `scrub_bytes` from `start` on, or `None` if the pass is complete.
+/// Returns a function that verifies `scrub_bytes` from `start` on, or `None` if the pass is complete. That function
+/// returns the next position, and the generation if it has lost its manifest.
 fn prepare_scrub(
     replicas: &BTreeMap<ShardId, Replica>,
     start: ScrubPosition,
     scrub_bytes: u64,
-) -> Option<impl FnOnce() -> ScrubPosition + Send + use<>> {
+) -> Option<impl FnOnce() -> (ScrubPosition, Option<u64>) + Send + use<>> {
     let remaining_replicas = replicas.values().filter(|replica| replica.directory.generation >= start.generation);
     let replica = remaining_replicas.min_by_key(|replica| replica.directory.generation)?;
     let (directory, stored) = (replica.directory.clone(), replica.stored.clone());
     let position = start.position.filter(|_| directory.generation == start.generation);
+    let expects_manifest = replica.has_directory;
     Some(move || {
-        let result = directory.read_manifest().and_then(|_| stored.scrub(position, scrub_bytes));
-        match result.map_err(|error| directory.report_error(error)) {
+        let manifest = directory.read_manifest();
+        let is_missing = expects_manifest && matches!(manifest, Ok(ManifestState::Missing));
+        let result = manifest.and_then(|_| stored.scrub(position, scrub_bytes));
+        let next_position = match result.map_err(|error| directory.report_error(error)) {
             Ok(position @ Some(_)) => ScrubPosition { generation: directory.generation, position },
             _ => ScrubPosition { generation: directory.generation + 1, position: None },
-        }
+        };
+        (next_position, is_missing.then_some(directory.generation))
     })
 }

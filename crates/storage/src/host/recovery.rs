@@ -61,7 +61,8 @@ impl Host {
             active_bytes: 0,
             unwritten_bytes: 0,
             resident_keyspace_count: 0,
-            has_failed_write: false,
+            has_exhausted_disk: false,
+            other_unwritten_bytes: 0,
             cleanup: Cleanup::default(),
             health: Health::new(resources.clone(), file_system.get_available_bytes()?),
             events: VecDeque::new(),
@@ -97,7 +98,7 @@ impl Host {
         };
         match replica {
             Ok(replica) => Ok(Some(replica)),
-            Err(StorageError::Exhausted(reason)) => Err(io::Error::other(reason)),
+            Err(StorageError::Exhausted(error)) => Err(error),
             Err(error) => {
                 directory.report_error(error);
                 Ok(Some(Replica::create(directory.clone(), Role::Serving)))

@@ -66,11 +66,13 @@ pub(super) struct Replica {
     /// The ticks since something changed that is not frozen, or `None` if nothing did.
     unwritten_tick_count: Option<u32>,
     is_checkpoint_requested: bool,
-    has_directory: bool,
+    pub has_directory: bool,
     /// Orders the replicas by when their last write started.
     pub last_write_number: u64,
     pub needs_maintenance: bool,
     pub has_failed_write: bool,
+    /// That write failed for lack of disk space.
+    pub has_exhausted_disk: bool,
     /// A failed write is retried after the next tick.
     pub is_waiting_for_tick: bool,
 }
@@ -99,6 +101,7 @@ impl Replica {
             has_directory: true,
             last_write_number: 0,
             has_failed_write: false,
+            has_exhausted_disk: false,
             is_waiting_for_tick: false,
         }
     }
@@ -246,7 +249,7 @@ impl Replica {
         let frozen = self.frozen.pop_front().expect("a write has frozen changes");
         self.written = frozen.checkpoint.clone();
         self.needs_maintenance = stored.needs_maintenance();
-        (self.has_directory, self.has_failed_write) = (true, false);
+        (self.has_directory, self.has_failed_write, self.has_exhausted_disk) = (true, false, false);
         let evicted_keyspaces = self.evict_resident_keyspaces();
         self.stored = stored;
         (frozen.needs_manifest, (frozen, evicted_keyspaces))

@@ -8,6 +8,7 @@ use crate::error::{Result, StorageError};
 use crate::image::erasure::PassUrgency;
 use crate::shard_directory::ShardDirectory;
 use crate::{Engine, EngineEvent, Pressure};
+use hearthdb_base::file_system::is_disk_full_error;
 use hearthdb_base::{Instant, Job, JobClass};
 use std::sync::Arc;
 use std::time::Duration;
@@ -127,14 +128,21 @@ impl Host {
         let write = replica.start_write(reason == WriteReason::Maintenance, clock, should_advance_pass);
         self.writing_generations.insert(directory.generation);
         self.update_totals();
-        Some(Job::new(JobClass::Background, move || FinishedJob::Write { directory, reason, result: write() }))
+        Some(Job::new(JobClass::Background, move || {
+            let result = write();
+            if matches!(&result, Err(StorageError::Exhausted(error)) if !is_disk_full_error(error)) {
+                // The process may lack descriptors for the next attempt.
+                directory.resources.open_files.clear();
+            }
+            FinishedJob::Write { directory, reason, result }
+        }))
     }
 
     pub(super) fn finish_job(&mut self, job: FinishedJob) {
         match job {
             FinishedJob::Write { directory, reason, result } => self.finish_write(&directory, reason, result),
             FinishedJob::Cleanup(output) => self.cleanup.finish_job(output, &mut self.events),
-            FinishedJob::Health(output) => self.health.finish_job(output),
+            FinishedJob::Health(output) => self.health.finish_job(output, &mut self.replicas),
         }
     }
 
@@ -152,6 +160,8 @@ impl Host {
                     tracing::warn!(%shard, %error, "a checkpoint failed and will be retried");
                 }
                 (replica.has_failed_write, replica.is_waiting_for_tick) = (true, true);
+                replica.has_exhausted_disk =
+                    matches!(&error, StorageError::Exhausted(error) if is_disk_full_error(error));
                 directory.report_error(error);
                 return;
             }

@@ -7,4 +7,5 @@ mod fuzz;
 mod long_keys;
 mod model;
 mod resource_use;
+mod shortages;
 mod staging;

@@ -2,8 +2,9 @@
 
 use super::{StoreWorker, send_topology};
 use crate::handover::Condition;
-use crate::status::{explain_unready_replica, has_recovering_follower, is_catching_up};
+use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
 use hearthdb_base::{Address, Instant, ShardId};
+use hearthdb_protocol::placement::DiskProblem;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
 use hearthdb_replication::GroupStatus;
@@ -50,6 +51,7 @@ impl StoreWorker {
         {
             shutdown.last_drain_time.get_or_insert(now);
         }
+        self.host.update_disk_space();
         let condition = self.get_condition();
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
@@ -63,10 +65,19 @@ impl StoreWorker {
             }
         }
         if host.settings.node.role == NodeRole::Store {
-            self.placement_client.handle_tick(context, host, &mut self.leaders, condition == Condition::Stopping);
+            let shortage = self.snapshot_receiver.iterate_shortages(host).next();
+            let disk_problem = host.find_disk_problem().or(shortage.map(|_| DiskProblem::Full));
+            self.placement_client.handle_tick(
+                context,
+                host,
+                &mut self.leaders,
+                condition == Condition::Stopping,
+                disk_problem,
+            );
         }
         self.leaders.retry_held_requests(context, host);
-        self.rebuild_arbiter.handle_tick(context, host, now);
+        self.rebuild_arbiter.handle_tick(context, host, &self.snapshot_receiver, self.applier.has_backlog());
+        self.snapshot_receiver.handle_tick(context, host, now);
         self.declaration.handle_tick(context, host, now);
         self.quorum_override.handle_tick(
             context,
@@ -93,7 +104,10 @@ impl StoreWorker {
             Condition::Stopping
         } else if self.host.is_disk_full() {
             Condition::DiskFull
-        } else if self.applier.has_backlog() || is_catching_up(&self.host) {
+        } else if self.applier.has_backlog()
+            || is_catching_up(&self.host)
+            || self.host.replication.has_stalled_recently()
+        {
             Condition::Lagging
         } else {
             Condition::Healthy
@@ -110,16 +124,23 @@ impl StoreWorker {
                 return;
             }
         }
-        let Some(reason) = self.explain_unreadiness() else {
+        let reason = self.explain_unreadiness().map(|reason| self.declaration.extend_wait_reason(reason));
+        let Some(reason) = reason.or_else(|| self.explain_disk_problem()) else {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;
         };
-        let reason = self.declaration.extend_wait_reason(reason);
         if now - self.last_status_log_time >= STATUS_LOG_INTERVAL {
             tracing::warn!(reason, "not ready");
             self.last_status_log_time = now;
         }
         self.status = WorkerStatus::NotReady { reason };
+    }
+
+    fn explain_disk_problem(&self) -> Option<String> {
+        self.host.find_disk_problem().map(|problem| match problem {
+            DiskProblem::Full => FULL_DISK_REASON.to_owned(),
+            DiskProblem::Stalled => "a log write has been running for more than an election timeout".to_owned(),
+        })
     }
 
     /// A worker is ready when each of its replicas counts towards a majority, so that another node may be restarted.
@@ -132,7 +153,14 @@ impl StoreWorker {
         } else if host.settings.node.role == NodeRole::Catalog {
             explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)
         } else if let Some(shards) = self.placement_client.get_assigned_shards() {
-            shards.iter().find_map(|shard| explain_unready_replica(host, *shard))
+            // A replica that is being moved away votes until its removal.
+            let is_voter = |shard: &&ShardId| {
+                host.get_map().get_shard(**shard).is_some_and(|record| record.voters.contains(&host.address.node))
+            };
+            shards
+                .iter()
+                .chain(host.replicas.keys().filter(is_voter))
+                .find_map(|shard| explain_unready_replica(host, *shard))
         } else {
             let reason = host.replicas.keys().find_map(|shard| explain_unready_replica(host, *shard));
             reason.or_else(|| Some("the region's placement shard has not sent a map yet".to_owned()))

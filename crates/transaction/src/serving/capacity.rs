@@ -88,11 +88,11 @@ impl ServingCopy {
 
     /// Returns the error with which `writes` are rejected, or `None` if only the exact size can tell.
     pub(super) fn check_capacity(&self, shard: &Shard<'_>, writes: &WriteSet) -> Option<Result<(), CommandError>> {
-        if writes.get_data_bytes() == 0 {
-            return Some(Ok(()));
-        }
         if self.is_rejected_for_full_disk(shard, writes) {
             return Some(Err(self.build_disk_full_error()));
+        }
+        if writes.get_data_bytes() == 0 {
+            return Some(Ok(()));
         }
         let limit = shard.resources.limits.max_database_bytes;
         let (size_bytes, change) = match self.size {
@@ -121,9 +121,10 @@ impl ServingCopy {
         Blocked::Yield
     }
 
-    /// Deletions pass, so that space can be freed.
+    /// Deletions pass, so that space can be freed, unless they would use up the log that `dropDatabase` needs.
     pub(super) fn is_rejected_for_full_disk(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
-        shard.context.get_write_pressure() == WritePressure::DiskFull && writes.get_data_bytes() > 0
+        shard.context.get_write_pressure() == WritePressure::DiskFull
+            && (writes.get_data_bytes() > 0 || (!writes.is_empty() && shard.context.is_log_exhausted()))
     }
 
     pub(super) fn build_disk_full_error(&self) -> CommandError {

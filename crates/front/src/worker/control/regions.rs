@@ -19,6 +19,7 @@ use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionSt
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 const DEFAULT_CONTENTION_LIMIT: u32 = 20;
 
@@ -32,11 +33,36 @@ pub fn describe_region(worker: &mut FrontWorker, context: &mut dyn Context, requ
     Ok(())
 }
 
-pub fn describe_catalog(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+pub fn describe_catalog(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_any_role(&CATALOG_READER_ROLES)?;
     Arguments::from_command(&request.command.body, &[])?;
-    worker.run_catalog_query(Query::GetStatus, request.respond);
+    fetch_catalog_status(worker, context, request.respond);
     Ok(())
+}
+
+/// Joins the status of the catalog's service with that of its replicas.
+fn fetch_catalog_status(worker: &mut FrontWorker, context: &mut dyn Context, respond: Responder) {
+    let mut responders = split_continuation(2, move |worker, context, results: Vec<ReplyFields>| {
+        let status = results.into_iter().try_fold(RawDocumentBuf::new(), |mut status, part| {
+            part?.iter().flatten().for_each(|(name, value)| status.append(name, value));
+            Ok(status)
+        });
+        respond(worker, context, status);
+    });
+    worker.run_catalog_query(Query::GetStatus, responders.remove(0));
+    let respond = responders.remove(0);
+    let receive = move |worker: &mut FrontWorker, context: &mut dyn Context, result: Result<Response>| {
+        let reply = result.and_then(|response| match response {
+            Response::Placement(PlacementResponse::Described(status)) => {
+                let replicas = Vec::from_iter(status.shards.into_iter().flat_map(|shard| shard.replicas));
+                bson::serialize_to_raw_document_buf(&BTreeMap::from([("replicas", replicas)]))
+                    .map_err(convert_bson_error)
+            }
+            _ => Err(build_unexpected_reply_error()),
+        });
+        respond(worker, context, reply);
+    };
+    call_shard(worker, context, ShardId::CATALOG, Request::Placement(PlacementRequest::Describe), Box::new(receive));
 }
 
 /// Describes the catalog and every region. A part that does not answer has an `error` field instead.
@@ -57,7 +83,7 @@ pub fn describe_cluster(worker: &mut FrontWorker, context: &mut dyn Context, req
         }
         respond(worker, context, Ok(rawdoc! { "catalog": catalog, "regions": regions }));
     });
-    worker.run_catalog_query(Query::GetStatus, responders.remove(ids.len()));
+    fetch_catalog_status(worker, context, responders.remove(ids.len()));
     for (region, respond) in ids.into_iter().zip(responders) {
         describe_placement(worker, context, region, respond);
     }

@@ -1,0 +1,65 @@
+//! What a leader does about its own and its followers' stalled, full and slow disks.
+
+use crate::cluster::{A, B, C, Cluster, SHARD, get_shard};
+use hearthdb_base::NodeId;
+use hearthdb_protocol::service::WritePressure;
+use hearthdb_replication::LeaderError;
+
+/// Blocks the node's log with a write that holds no record of `SHARD`.
+fn stall_log(cluster: &mut Cluster, node: NodeId) {
+    let own_shard = get_shard(1 + node.0 as u32);
+    cluster.create_group(own_shard, &[node]);
+    cluster.wait_for_convergence(own_shard);
+    cluster.get_node(node).disk.files.set_capacity_bytes(0);
+    cluster.propose_entry(node, own_shard, 100 << 10).unwrap();
+}
+
+fn get_write_pressure(cluster: &Cluster) -> WritePressure {
+    cluster.get_process(A).unwrap().replication.get_write_pressure(SHARD)
+}
+
+#[test]
+fn hand_over_an_idle_group_when_the_log_stalls() {
+    let mut cluster = Cluster::with_group(1);
+    stall_log(&mut cluster, A);
+    cluster.advance_time(1200);
+    assert!(matches!(cluster.find_leader(SHARD), Some(B | C)));
+}
+
+#[test]
+fn refuse_a_transfer_to_a_stalled_follower() {
+    let mut cluster = Cluster::with_group(2);
+    stall_log(&mut cluster, B);
+    cluster.advance_time(2000);
+    let result = cluster.update_replication(A, |replication| replication.transfer_leadership(SHARD, B));
+    assert_eq!(result, Some(Err(LeaderError::TargetNotReady)));
+
+    // No other replica could commit either, so the leader stays and serves reads.
+    stall_log(&mut cluster, A);
+    cluster.advance_time(3000);
+    assert_eq!(cluster.find_leader(SHARD), Some(A));
+}
+
+#[test]
+fn refuse_writes_when_no_majority_has_disk_space() {
+    let mut cluster = Cluster::with_group(3);
+    for (node, expected) in [(B, WritePressure::None), (C, WritePressure::DiskFull)] {
+        stall_log(&mut cluster, node);
+        cluster.advance_time(1000);
+        assert_eq!(get_write_pressure(&cluster), expected);
+    }
+    cluster.get_node(B).disk.files.set_capacity_bytes(1 << 30);
+    cluster.wait_until(|cluster| get_write_pressure(cluster) == WritePressure::None);
+}
+
+#[test]
+fn pause_background_copies_while_the_slowest_voter_lags() {
+    let mut cluster = Cluster::with_group(4);
+    cluster.commit_entries(SHARD, 1);
+    cluster.get_node(C).is_paused = true;
+    let index = (0..8).filter_map(|_| cluster.propose_entry(A, SHARD, 4 << 10)).max().unwrap();
+    cluster.wait_until(|cluster| cluster.get_status(A, SHARD).unwrap().applied_index >= index);
+    assert_eq!(get_write_pressure(&cluster), WritePressure::Elevated);
+    cluster.advance_time(1000);
+    assert_eq!(get_write_pressure(&cluster), WritePressure::None, "an unreachable voter pauses nothing");
+}
