@@ -1,5 +1,6 @@
 """Disks that fill up while the stores run, so that their writes fail with ENOSPC."""
 
+import contextlib
 import errno
 import random
 import shutil
@@ -17,8 +18,8 @@ OUT_OF_DISK_SPACE = 14031
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
 
 
-@pytest.fixture
-def small_disk(tmp_path: Path) -> Iterator[Path]:
+@contextlib.contextmanager
+def mount_small_disk(tmp_path: Path) -> Iterator[Path]:
     """A tmpfs in the mount namespace of a child process. A user namespace lets any user mount it."""
     script = 'mount -t tmpfs -o size=128m tmpfs "$0" && dd if=/dev/null of="$0/probe" oflag=direct && echo && read line'
     command = [*UNSHARE_COMMAND, "sh", "-c", script, str(tmp_path)]
@@ -26,6 +27,12 @@ def small_disk(tmp_path: Path) -> Iterator[Path]:
         if not (child.stdout and child.stdout.readline()):
             pytest.skip("needs user namespaces, and a tmpfs with O_DIRECT (Linux 6.6)")
         yield Path(f"/proc/{child.pid}/root{tmp_path}")
+
+
+@pytest.fixture
+def small_disk(tmp_path: Path) -> Iterator[Path]:
+    with mount_small_disk(tmp_path) as path:
+        yield path
 
 
 def generate_document(id: int) -> Document:

@@ -126,8 +126,10 @@ impl Balancer {
         let (leaving, mut target): (NodeList, NodeList) =
             current.iter().copied().partition(|node| self.is_losing_replicas(*node));
         while target.len() > self.replica_count {
-            let get_cost =
-                |index: &usize| self.get_cost(class, self.get_store(target[*index]), &self.list_zones(&target));
+            let get_cost = |index: &usize| {
+                let store = self.get_store(target[*index]);
+                (store.eligibility, self.get_cost(class, store, &self.list_zones(&target)))
+            };
             target.remove((0..target.len()).max_by_key(get_cost).expect("the target is not empty"));
         }
         while target.len() < self.replica_count

@@ -116,7 +116,9 @@ impl Survey {
                 node,
                 StoreMessage::OverrideQuery { shard, lost_nodes, remaining_time, position },
             );
-            let is_optional = host.get_map().get_store(node).is_some_and(|store| store.is_decommissioned);
+            // The election needs every voter that is not declared lost.
+            let is_optional =
+                !voters.contains(&node) && host.get_map().get_store(node).is_some_and(|store| store.is_decommissioned);
             if self
                 .positions
                 .get(&node)

@@ -308,3 +308,13 @@ fn send_a_copy_elsewhere_when_its_destination_is_full() {
     let target = BTreeSet::from_iter(model.state.shards[&shard].record.target.clone());
     assert_eq!(target, BTreeSet::from([0, 2, 4].map(get_node)));
 }
+
+#[test]
+fn lower_the_replica_count_without_a_silent_store() {
+    let mut model = Model::new(5, 5, 10);
+    model.silent_stores.push(get_node(2));
+    (0..2).for_each(|_| _ = model.run_round());
+    model.config.replica_count = 3;
+    model.run_round();
+    assert_eq!(model.count_first_generation(2), (0, 0));
+}

@@ -1,0 +1,73 @@
+"""`status --check` and `/ready` report every condition under which another failure would stop a group."""
+
+import contextlib
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+
+from harness import BINARY_PATH, Cluster, run_hearthdb, wait_until
+from node_status import get_unreadiness
+from region_helpers import REGION, list_stores, run_region
+
+
+def is_healthy(cluster: Cluster) -> bool:
+    return run_hearthdb("status", "--check", "--dir", cluster.directory, check=False).returncode == 0
+
+
+@contextlib.contextmanager
+def run_with_full_disk(cluster: Cluster, store: str) -> Iterator[None]:
+    cluster.kill_nodes(store)
+    command = [str(BINARY_PATH), "store", "--config", f"{cluster.directory}/config/{store}.toml"]
+    with subprocess.Popen([*command, f"--set=storage.min_free_disk_bytes={10**15}"]) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def test_status_reports_a_dead_catalog_node() -> None:
+    with run_region() as cluster:
+        wait_until(lambda: is_healthy(cluster), "the cluster is healthy")
+        name = cluster.list_nodes("catalog")[-1].name
+        cluster.kill_nodes(name)
+        wait_until(
+            lambda: f"{name} (down" in run_hearthdb("status", "--dir", cluster.directory, check=False).stdout,
+            "the status names the node",
+        )
+        assert not is_healthy(cluster)
+        cluster.restart_node(name)
+        wait_until(lambda: is_healthy(cluster), "the cluster is healthy again")
+
+
+def test_full_disk_is_unhealthy() -> None:
+    with run_region() as cluster:
+        wait_until(lambda: is_healthy(cluster), "the cluster is healthy")
+        store = list_stores(cluster)[-1]
+        admin = cluster.connect_client().admin
+
+        def is_settled() -> bool:
+            region = admin.command("describeRegion", REGION)
+            return "free disk space" in json.dumps(region["stores"]) and not any(
+                shard["waitingFor"] for shard in region["shards"]
+            )
+
+        with run_with_full_disk(cluster, store):
+            wait_until(is_settled, "only the store waits")
+            assert not is_healthy(cluster)
+            wait_until(lambda: "disk is full" in (get_unreadiness(cluster, store) or ""), "/ready names the full disk")
+
+
+def test_decommissioned_voter_without_a_leader_is_not_ready() -> None:
+    with run_region("placement.max_copies_per_store=100", store_count=4) as cluster:
+        wait_until(lambda: is_healthy(cluster), "the cluster is healthy")
+        admin = cluster.connect_client().admin
+        shard = admin.command("describeRegion", REGION)["shards"][0]
+        store, *other_voters = (replica["node"] for replica in shard["replicas"])
+        (spare_store,) = set(list_stores(cluster)) - {store, *other_voters}
+        # Placement still counts the paused store as live, and assigns it the replicas, which it cannot receive.
+        cluster.pause_node(spare_store)
+        admin.command("decommissionStore", store, region=REGION)
+        time.sleep(3)
+        cluster.kill_nodes(spare_store, *other_voters)
+        wait_until(lambda: get_unreadiness(cluster, store), "the store is not ready", timeout_s=20)

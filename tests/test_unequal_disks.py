@@ -1,0 +1,53 @@
+"""`dropDatabase` frees disks that have no byte left."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import pymongo
+import pytest
+from pymongo.errors import OperationFailure
+
+from harness import Cluster, wait_until
+from node_status import read_log
+from region_helpers import REGION, list_stores, run_region, wait_until_ready
+from test_full_disk import OUT_OF_DISK_SPACE, generate_document, mount_small_disk
+
+SETTINGS = [f"storage.min_free_disk_bytes={16 << 20}", f"raft_log.max_segment_bytes={1 << 20}"]
+
+
+def move_to_disk(cluster: Cluster, stores: list[str], disk: Path) -> None:
+    cluster.kill_nodes(*stores)
+    for store in map(cluster.get_node, stores):
+        Path(store.data_dir).symlink_to(shutil.move(store.data_dir, disk / store.name))
+        cluster.restart_node(store.name)
+    cluster.wait_for_replicas(REGION)
+
+
+def test_full_follower_recovers_after_a_drop(tmp_path: Path) -> None:
+    with mount_small_disk(tmp_path) as disk, run_region(*SETTINGS) as cluster:
+        store, other_store, _ = list_stores(cluster)
+        move_to_disk(cluster, [store], disk)
+        database, kept_database = cluster.create_database(), cluster.create_database()
+        for first_id in range(0, 1600, 20):
+            database.documents.insert_many(map(generate_document, range(first_id, first_id + 20)))
+        wait_until(lambda: "log write failed" in read_log(cluster, store), "the store's disk has no byte left")
+        database.client.drop_database(database.name)
+        wait_until(lambda: shutil.disk_usage(disk).free > 16 << 20, "the store has freed space", timeout_s=100)
+        wait_until_ready(cluster, store)
+        cluster.kill_nodes(other_store)
+        kept_database.documents.insert_one({})
+
+
+def test_deletes_leave_room_for_a_drop(tmp_path: Path) -> None:
+    with mount_small_disk(tmp_path) as disk, run_region(*SETTINGS) as cluster:
+        move_to_disk(cluster, list_stores(cluster), disk)
+        database = cluster.create_database()
+        database.documents.insert_many({"_id": id} for id in range(2000))
+        with contextlib.suppress(OSError):
+            (disk / "ballast").write_bytes(bytes(128 << 20))
+        with pytest.raises(OperationFailure) as failure, pymongo.timeout(30):
+            for id in range(2000):
+                database.documents.delete_one({"_id": id})
+        assert failure.value.code == OUT_OF_DISK_SPACE
+        database.client.drop_database(database.name)
