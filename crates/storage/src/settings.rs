@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 
+const MIN_WORKER_BUDGET_BYTES: u64 = 64 << 10;
+const MIN_WORKER_OPEN_FILES: u64 = 4;
+
 /// The settings of a whole node. Its workers get equal shares of the memory and the open files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -36,6 +39,25 @@ impl Default for StorageSettings {
 }
 
 impl StorageSettings {
+    /// Returns the configuration key of an invalid value, and the problem.
+    pub fn validate(&self, worker_count: usize) -> Result<(), (&'static str, String)> {
+        for (key, value, min_value) in [
+            (
+                "storage.memory_budget_bytes",
+                self.memory_budget_bytes as u64,
+                MIN_WORKER_BUDGET_BYTES * worker_count as u64,
+            ),
+            ("storage.max_open_files", self.max_open_files as u64, MIN_WORKER_OPEN_FILES * worker_count as u64),
+            ("storage.purge_period_seconds", self.purge_period_seconds, 1),
+            ("storage.erasure_deadline_seconds", self.erasure_deadline_seconds, 1),
+        ] {
+            if value < min_value {
+                return Err((key, format!("{value} is below {min_value}, the minimum for {worker_count} workers")));
+            }
+        }
+        Ok(())
+    }
+
     /// Every interval of the erasure is a fraction of this. A short purge period shortens it, because the periodic
     /// purge ends with an erasure.
     fn get_erasure_deadline(&self) -> Duration {
