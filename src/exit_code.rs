@@ -1,6 +1,7 @@
 //! Maps errors to the exit codes that `docs/cli.md` lists.
 
 use crate::config::ConfigError;
+use crate::input::InvalidName;
 use hearthdb_client::Error;
 use hearthdb_document::ErrorCode;
 use std::io;
@@ -29,7 +30,12 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<hearthdb_runtime::SupersededError>() {
         return SUPERSEDED.into();
     }
-    if error.is::<ConfigError>() { INVALID_USAGE } else { error.downcast_ref().map_or(FAILURE, classify_error) }.into()
+    if error.is::<ConfigError>() || error.is::<InvalidName>() {
+        INVALID_USAGE
+    } else {
+        error.downcast_ref().map_or(FAILURE, classify_error)
+    }
+    .into()
 }
 
 fn classify_error(error: &Error) -> u8 {

@@ -91,7 +91,11 @@ impl Region {
 
     pub fn restore_map_addresses(&mut self, context: &mut dyn Context) {
         if std::mem::take(&mut self.uses_topology_addresses) {
-            self.map.stores.values().for_each(|store| context.register_peer(&store.record.node));
+            self.map
+                .stores
+                .values()
+                .filter(|store| !store.record.is_decommissioned)
+                .for_each(|store| context.register_peer(&store.record.node));
         }
     }
 
