@@ -281,13 +281,18 @@ impl<T> Router<T> {
     pub fn update_region_map(&mut self, context: &mut dyn Context, region: RegionId, delta: RegionMapDelta) {
         self.initialize(context);
         let region_index = self.resolve_region(region);
-        let region = &mut self.regions[region_index];
-        if region.map.is_advanced_by(&delta) {
+        if self.regions[region_index].map.is_advanced_by(&delta) {
             for (node, store) in &delta.changes.stores {
-                context.register_peer(&store.record.node);
-                region.add_node(*node);
+                // A decommissioned store keeps its record, also after it has joined another region under its name.
+                let has_joined = |other: &Region| {
+                    other.id != region && other.map.get_store(*node).is_some_and(|record| !record.is_decommissioned)
+                };
+                if !(store.record.is_decommissioned && self.regions.iter().any(has_joined)) {
+                    context.register_peer(&store.record.node);
+                    self.regions[region_index].add_node(*node);
+                }
             }
-            region.map.apply_delta(delta);
+            self.regions[region_index].map.apply_delta(delta);
         }
     }
 

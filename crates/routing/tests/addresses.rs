@@ -57,15 +57,30 @@ fn build_store(address: &str) -> NodeDescriptor {
     NodeDescriptor { name, role: NodeRole::Store, region, zone, peer_address }
 }
 
+fn build_map(address: &str, is_decommissioned: bool) -> RegionMapDelta {
+    let record = StoreRecord { node: build_store(address), is_decommissioned };
+    let stores = [(record.node.get_id(), Versioned { version: 1, record })].into();
+    RegionMapDelta { base_version: 0, changes: RegionMap { version: 1, stores, ..RegionMap::default() } }
+}
+
+#[test]
+fn prefer_a_live_store_to_a_decommissioned_one_of_its_name() {
+    for order in [[0, 1], [1, 0]] {
+        let (mut router, mut context) = (Router::<()>::new(Topology::default()), AddressContext::default());
+        let maps = [build_map("old:1", true), build_map("new:1", false)];
+        for index in order {
+            router.update_region_map(&mut context, RegionId(index as u16 + 1), maps[index].clone());
+        }
+        assert_eq!(context.registered_address, "new:1");
+    }
+}
+
 #[test]
 fn try_the_addresses_of_the_map_and_of_the_topology_in_turn() {
     let regions = vec![RegionDescriptor { id: REGION, name: "region".into(), stores: vec![build_store("topology:1")] }];
     let (mut router, mut context) =
         (Router::<()>::new(Topology { regions, ..Topology::default() }), AddressContext::default());
-    let record = StoreRecord { node: build_store("map:1"), is_decommissioned: false };
-    let stores = [(record.node.get_id(), Versioned { version: 1, record })].into();
-    let changes = RegionMap { version: 1, stores, ..RegionMap::default() };
-    router.update_region_map(&mut context, REGION, RegionMapDelta { base_version: 0, changes });
+    router.update_region_map(&mut context, REGION, build_map("map:1", false));
 
     let mut addresses = Vec::new();
     while context.now < Instant::default() + Duration::from_secs(30) {
