@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from harness import BINARY_PATH, Cluster, run_hearthdb, wait_until
 from node_status import get_unreadiness
-from region_helpers import REGION, list_stores, run_region
+from region_helpers import REGION, list_stores, run_region, wait_for_members
 
 
 def is_healthy(cluster: Cluster) -> bool:
@@ -62,12 +62,13 @@ def test_decommissioned_voter_without_a_leader_is_not_ready() -> None:
     with run_region("placement.max_copies_per_store=100", store_count=4) as cluster:
         wait_until(lambda: is_healthy(cluster), "the cluster is healthy")
         admin = cluster.connect_client().admin
-        shard = admin.command("describeRegion", REGION)["shards"][0]
-        store, *other_voters = (replica["node"] for replica in shard["replicas"])
-        (spare_store,) = set(list_stores(cluster)) - {store, *other_voters}
+        *stores, spare_store = list_stores(cluster)
+        admin.command("decommissionStore", spare_store, region=REGION)
+        wait_for_members(cluster, stores)
         # Placement still counts the paused store as live, and assigns it the replicas, which it cannot receive.
         cluster.pause_node(spare_store)
-        admin.command("decommissionStore", store, region=REGION)
+        admin.command("decommissionStore", spare_store, region=REGION, cancel=True)
+        admin.command("decommissionStore", stores[0], region=REGION)
         time.sleep(3)
-        cluster.kill_nodes(spare_store, *other_voters)
-        wait_until(lambda: get_unreadiness(cluster, store), "the store is not ready", timeout_s=20)
+        cluster.kill_nodes(spare_store, *stores[1:])
+        wait_until(lambda: get_unreadiness(cluster, stores[0]), "the store is not ready", timeout_s=20)

@@ -15,36 +15,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-const MIN_WORKER_BUDGET_BYTES: usize = 64 << 10;
-const MIN_WORKER_OPEN_FILES: usize = 4;
-
-fn check_settings(options: &EngineOptions) -> io::Result<()> {
-    let settings = &options.settings;
-    for (name, value, min_worker_value) in [
-        ("memory_budget_bytes", settings.memory_budget_bytes, MIN_WORKER_BUDGET_BYTES),
-        ("max_open_files", settings.max_open_files, MIN_WORKER_OPEN_FILES),
-    ] {
-        let (worker_count, min_value) = (options.worker_count, min_worker_value * options.worker_count);
-        if value < min_value {
-            let message =
-                format!("storage.{name}={value} is below {min_value}, the minimum for {worker_count} workers");
-            return Err(io::Error::new(ErrorKind::InvalidInput, message));
-        }
-    }
-    for (name, value) in [
-        ("purge_period_seconds", settings.purge_period_seconds),
-        ("erasure_deadline_seconds", settings.erasure_deadline_seconds),
-    ] {
-        if value == 0 {
-            return Err(io::Error::new(ErrorKind::InvalidInput, format!("storage.{name}=0 is below 1, the minimum")));
-        }
-    }
-    Ok(())
-}
-
 impl Host {
     pub fn open(options: EngineOptions) -> io::Result<Self> {
-        check_settings(&options)?;
+        options
+            .settings
+            .validate(options.worker_count)
+            .map_err(|(key, problem)| io::Error::new(ErrorKind::InvalidInput, format!("{key}={problem}")))?;
         let resources = Arc::new(Resources::new(options));
         let EngineOptions { file_system, directory: path, .. } = &resources.options;
         file_system.create_directory(path)?;
