@@ -6,7 +6,7 @@ A model-run test of operations found it. `status --check` exited 0 with a dead c
 replicas that were to stay.
 
 **Fix.** The catalog's leader describes its group. The check also counts waiting stores and missing replicas. Readiness covers every
-voting replica, a full disk and a stalled log.
+voting replica, a full disk and a stalled log. It must skip shards that placement has abandoned, as a simulator seed showed.
 
 **Cost.** A region with fewer than three stores is never healthy.
 

@@ -155,7 +155,9 @@ impl StoreWorker {
         } else if let Some(shards) = self.placement_client.get_assigned_shards() {
             // A replica that is being moved away votes until its removal.
             let is_voter = |shard: &&ShardId| {
-                host.get_map().get_shard(**shard).is_some_and(|record| record.voters.contains(&host.address.node))
+                host.get_map()
+                    .get_shard(**shard)
+                    .is_some_and(|record| !record.is_abandoned() && record.voters.contains(&host.address.node))
             };
             shards
                 .iter()
