@@ -5,6 +5,9 @@
 //! - Map versions start at `term << 32`. They increase across leaders without being stored, and each new leader's map
 //!   replaces every record of every cached copy.
 
+#[cfg(test)]
+mod tests;
+
 use crate::liveness::{HEARTBEAT_INTERVAL, Liveness};
 use crate::planner::Planner;
 use crate::settings::{MIN_REPLICA_COUNT, PlacementSettings, check_replica_count, check_shard_count};
@@ -180,7 +183,11 @@ impl PlacementService {
                 let proposal = self.propose_record(context, record);
                 self.applied_actions.push_back((proposal, AppliedAction::Acknowledge(caller)));
             }
-            Err(reason) => send_result(context, caller, Err(reason)),
+            Err(reason) => {
+                // A delayed duplicate, which might succeed, is then outdated.
+                self.executed_reservation.1 += 1;
+                send_result(context, caller, Err(reason));
+            }
         }
     }
 
