@@ -6,6 +6,9 @@ use std::collections::VecDeque;
 use std::ops::Bound;
 use std::sync::Arc;
 
+/// Up to this many rows of a large commit are merged, so that a large document is sent once however often it changes.
+const MAX_MERGED_ROW_COUNT: usize = 256;
+
 /// Writes that no later write is merged into.
 struct Segment {
     writes: Arc<WriteSet>,
@@ -28,6 +31,14 @@ impl CapturedChanges {
 
     /// Takes constant time.
     pub fn add_shared_writes(&mut self, writes: Arc<WriteSet>) {
+        if writes.get_row_count() <= MAX_MERGED_ROW_COUNT {
+            self.add_small_commit(&writes)
+        } else {
+            self.add_segment(writes)
+        }
+    }
+
+    fn add_segment(&mut self, writes: Arc<WriteSet>) {
         self.close_latest_segment();
         self.push_segment(writes);
     }
@@ -87,6 +98,15 @@ mod tests {
     use std::collections::BTreeMap;
 
     #[test]
+    fn keep_only_the_last_version_of_a_large_document() {
+        let (mut changes, mut writes) = (CapturedChanges::default(), WriteSet::default());
+        writes.insert("key".into(), Some(vec![0; 2 << 20].into()));
+        let writes = Arc::new(writes);
+        (0..10).for_each(|_| changes.add_shared_writes(writes.clone()));
+        assert_eq!(changes.remove_first(usize::MAX).len(), 1);
+    }
+
+    #[test]
     fn reproduce_the_newest_state_from_small_and_shared_commits() {
         let (mut changes, mut random) = (CapturedChanges::default(), SmallRng::seed_from_u64(1));
         let (mut source, mut target) = (BTreeMap::new(), BTreeMap::new());
@@ -98,7 +118,7 @@ mod tests {
             }
             source.extend(writes.iter().map(|(key, value)| (key.clone(), value.clone())));
             match random.random_bool(0.2) {
-                true => changes.add_shared_writes(Arc::new(writes)),
+                true => changes.add_segment(Arc::new(writes)),
                 false => changes.add_small_commit(&writes),
             }
             target.extend(changes.remove_first(random.random_range(0..1500)));
