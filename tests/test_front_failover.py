@@ -6,10 +6,10 @@ from collections.abc import Iterator
 import pytest
 from pymongo.errors import OperationFailure
 
-from control import expect_error
+from control import PASSWORD, create_user, expect_error
 from harness import BINARY_PATH, Client, Cluster, run_cluster, wait_until
 
-UNAVAILABLE_CODE, UNAVAILABLE_EXIT_CODE = 133, 3
+HOST_UNREACHABLE, UNAVAILABLE_CODE, UNAVAILABLE_EXIT_CODE = 6, 133, 3
 
 
 @pytest.fixture
@@ -38,6 +38,22 @@ def test_driver_prefers_a_front_that_is_not_cut_off(cluster: Cluster) -> None:
     wait_until(lambda: count_failed_reads(client, name, 50) == 0, "the driver uses only the other front", timeout_s=40)
     with expect_error(UNAVAILABLE_CODE):
         single_front_client[name].entries.find_one()
+
+
+def test_cut_off_front_does_not_report_a_new_password_as_wrong(cluster: Cluster) -> None:
+    name, admin = cluster.create_database().name, cluster.connect_client(front_index=1).admin
+    user = create_user(admin.client, "read", name)
+    client = cluster.connect_client(front_index=0, username=user, password=PASSWORD)
+    client[name].entries.find_one()
+    cluster.isolate_target(cluster.list_nodes("front")[0].name)
+    admin.command("updateUser", user, pwd="new password")
+
+    def lacks_proof() -> bool:
+        return "cannot verify credentials" in client[name].command("count", "entries", check=False).get("errmsg", "")
+
+    wait_until(lacks_proof, "the front's revocation proof has expired")
+    with expect_error(HOST_UNREACHABLE, "cannot verify credentials"):
+        cluster.connect_client(front_index=0, username=user, password="new password")[name].entries.find_one()
 
 
 def test_command_line_fails_if_its_front_stops_answering(cluster: Cluster) -> None:

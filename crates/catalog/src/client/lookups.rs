@@ -81,7 +81,7 @@ enum Answer {
     Absent,
     /// The directory lacks the name, which may be new.
     Missing,
-    /// The answer is older than `Batch::min_control_sequence`.
+    /// The answer is older than `Batch::min_control_sequence`, or may precede the creation of a cached user.
     Outdated,
     Failed,
 }
@@ -188,8 +188,11 @@ impl Lookups {
         let mut entries = entries.into_iter().peekable();
         for (key, lookups) in batch.lookups {
             let is_outdated = control_sequence < batch.min_control_sequence && !matches!(key, EntryKey::Route(_));
-            let proves_drop = min_names_sequence >= self.user_creation_sequence
-                && lookups.iter().all(|lookup| matches!(lookup.purpose, Purpose::Revalidate));
+            let follows_user_creations = min_names_sequence >= self.user_creation_sequence;
+            let proves_drop =
+                follows_user_creations && lookups.iter().all(|lookup| matches!(lookup.purpose, Purpose::Revalidate));
+            let may_precede_cached_user =
+                !follows_user_creations && matches!(&key, EntryKey::User(name) if caches.get_user(name).is_some());
             // A staged database can take a name that a database with a higher id has had since.
             if is_catalog
                 && let (EntryKey::Route(name), Some(Some(Entry::Route(route)))) = (&key, entries.peek())
@@ -203,6 +206,7 @@ impl Lookups {
                 None => Answer::Failed,
                 Some(_) if is_outdated => Answer::Outdated,
                 Some(None) if !is_catalog && !proves_drop => Answer::Missing,
+                Some(None) if may_precede_cached_user => Answer::Outdated,
                 Some(entry) => merge_entry(caches, &key, entry, control_sequence).map_or(Answer::Absent, Answer::Found),
             };
             for lookup in lookups {

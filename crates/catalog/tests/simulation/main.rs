@@ -4,6 +4,7 @@ mod cluster;
 mod data_shards;
 mod database_tests;
 mod identity_tests;
+mod lookup_tests;
 mod lost_change_tests;
 mod ordering_tests;
 mod random_tests;

@@ -165,14 +165,18 @@ impl FrontWorker {
         command: &Command<'_>,
     ) -> ReplyFields {
         let (now, login_pool) = (self.now, self.logins.clone());
+        let has_proof = self.directory.has_revocation_proof(now);
         let connection = self.find_connection(request).ok_or_else(build_authentication_error)?;
         let mut conversation = connection.conversation.take().ok_or_else(build_authentication_error)?;
         let mut payload = String::new();
         if let Some(challenge) = conversation.challenge.take() {
             let response = Arguments(&command.body).get_required("payload")?;
-            payload = challenge
-                .verify_response(&conversation.user.verifier, response)
-                .ok_or_else(build_authentication_error)?;
+            payload =
+                challenge.verify_response(&conversation.user.verifier, response).ok_or_else(|| match has_proof {
+                    true => build_authentication_error(),
+                    // The password may have changed. 133 would deny the effects of a write that the driver is retrying.
+                    false => CommandError::new(ErrorCode::HostUnreachable, super::MISSING_PROOF_CAUSE),
+                })?;
             if !conversation.skips_empty_exchange {
                 connection.conversation = Some(conversation);
                 return Ok(build_sasl_reply(&payload, false));
