@@ -1,9 +1,10 @@
 //! A worker's periodic work, its readiness and its graceful shutdown.
 
-use super::StoreWorker;
+use super::{StoreWorker, send_topology};
 use crate::handover::Condition;
-use crate::status::{explain_unready_replica, has_recovering_follower, is_catching_up};
-use hearthdb_base::{Instant, ShardId};
+use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
+use hearthdb_base::{Address, Instant, ShardId};
+use hearthdb_protocol::placement::DiskProblem;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
 use hearthdb_replication::GroupStatus;
@@ -50,20 +51,40 @@ impl StoreWorker {
         {
             shutdown.last_drain_time.get_or_insert(now);
         }
+        self.host.update_disk_space();
         let condition = self.get_condition();
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
-        // A map shows that the region exists, even if the other founders have left it.
-        self.founding.take_if(|_| host.get_map().version > 0);
-        if let Some(founding) = &self.founding {
-            founding.send_probes(context);
+        self.founding.take_if(|founding| founding.handle_tick(context, host));
+        // Founders ask the catalog nodes for a region's stores, so each needs the newest list without delay.
+        let topology = host.router.get_topology();
+        if host.settings.node.role == NodeRole::Catalog && self.shared_topology_version != topology.version {
+            self.shared_topology_version = topology.version;
+            for node in &topology.catalog_nodes {
+                send_topology(context, host, Address { node: node.get_id(), ..host.address });
+            }
         }
         if host.settings.node.role == NodeRole::Store {
-            self.placement_client.handle_tick(context, host, &mut self.leaders, condition == Condition::Stopping);
+            let shortage = self.snapshot_receiver.iterate_shortages(host).next();
+            let disk_problem = host.find_disk_problem().or(shortage.map(|_| DiskProblem::Full));
+            self.placement_client.handle_tick(
+                context,
+                host,
+                &mut self.leaders,
+                condition == Condition::Stopping,
+                disk_problem,
+            );
         }
         self.leaders.retry_held_requests(context, host);
-        self.rebuild_arbiter.handle_tick(context, host, now);
-        self.quorum_override.handle_tick(context, host, now - self.start_time);
+        self.rebuild_arbiter.handle_tick(context, host, &self.snapshot_receiver, self.applier.has_backlog());
+        self.snapshot_receiver.handle_tick(context, host, now);
+        self.declaration.handle_tick(context, host, now);
+        self.quorum_override.handle_tick(
+            context,
+            host,
+            self.declaration.iterate_pending_shards(host).collect(),
+            now - self.start_time,
+        );
         self.snapshot_sender.handle_tick(context, host, now);
         for (shard, snapshot_index) in self.snapshot_sender.iterate_transfers() {
             host.replication.hold_log(shard, snapshot_index);
@@ -83,7 +104,10 @@ impl StoreWorker {
             Condition::Stopping
         } else if self.host.is_disk_full() {
             Condition::DiskFull
-        } else if self.applier.has_backlog() || is_catching_up(&self.host) {
+        } else if self.applier.has_backlog()
+            || is_catching_up(&self.host)
+            || self.host.replication.has_stalled_recently()
+        {
             Condition::Lagging
         } else {
             Condition::Healthy
@@ -100,7 +124,8 @@ impl StoreWorker {
                 return;
             }
         }
-        let Some(reason) = self.explain_unreadiness() else {
+        let reason = self.explain_unreadiness().map(|reason| self.declaration.extend_wait_reason(reason));
+        let Some(reason) = reason.or_else(|| self.explain_disk_problem()) else {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;
         };
@@ -111,18 +136,33 @@ impl StoreWorker {
         self.status = WorkerStatus::NotReady { reason };
     }
 
+    fn explain_disk_problem(&self) -> Option<String> {
+        self.host.find_disk_problem().map(|problem| match problem {
+            DiskProblem::Full => FULL_DISK_REASON.to_owned(),
+            DiskProblem::Stalled => "a log write has been running for more than an election timeout".to_owned(),
+        })
+    }
+
     /// A worker is ready when each of its replicas counts towards a majority, so that another node may be restarted.
     fn explain_unreadiness(&self) -> Option<String> {
         let host = &self.host;
         if self.shutdown.is_some() {
             Some("the node is shutting down".to_owned())
         } else if let Some(founding) = &self.founding {
-            let names: Vec<_> = founding.silent_nodes.iter().map(|node| host.get_node_name(*node)).collect();
-            Some(format!("the first start needs all configured nodes: missing=[{}]", names.join(", ")))
+            Some(founding.explain_wait())
         } else if host.settings.node.role == NodeRole::Catalog {
             explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)
         } else if let Some(shards) = self.placement_client.get_assigned_shards() {
-            shards.iter().find_map(|shard| explain_unready_replica(host, *shard))
+            // A replica that is being moved away votes until its removal.
+            let is_voter = |shard: &&ShardId| {
+                host.get_map()
+                    .get_shard(**shard)
+                    .is_some_and(|record| !record.is_abandoned() && record.voters.contains(&host.address.node))
+            };
+            shards
+                .iter()
+                .chain(host.replicas.keys().filter(is_voter))
+                .find_map(|shard| explain_unready_replica(host, *shard))
         } else {
             let reason = host.replicas.keys().find_map(|shard| explain_unready_replica(host, *shard));
             reason.or_else(|| Some("the region's placement shard has not sent a map yet".to_owned()))
