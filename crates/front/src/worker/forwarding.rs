@@ -41,6 +41,8 @@ pub struct Operation {
     /// The cursor of a `getMore`.
     pub continued_cursor_id: Option<i64>,
     pub adds_data: bool,
+    /// A missing database is an error even for a user with `autoCreateRegion`.
+    pub requires_database: bool,
     /// A `Recover` on behalf of `abortTransaction`.
     pub is_abort: bool,
     /// Set if a database that was created later under the same name must not receive the operation.
@@ -86,6 +88,7 @@ impl Operation {
             action,
             continued_cursor_id: None,
             adds_data: false,
+            requires_database: false,
             is_abort: false,
             required_database: None,
             was_sent: false,
@@ -147,6 +150,7 @@ impl Operation {
 pub struct CallOutcome {
     pub result: Result<Response, CallError>,
     pub was_resent: bool,
+    pub has_unanswered_delivery: bool,
     pub lost_leader_count: u8,
     pub was_withheld: bool,
 }
@@ -240,7 +244,7 @@ impl FrontWorker {
 
     fn handle_missing_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
         let name = operation.database_name.to_string();
-        let Some(region) = operation.user.auto_create_region.clone() else {
+        let Some(region) = operation.user.auto_create_region.clone().filter(|_| !operation.requires_database) else {
             let message = format!("the database '{name}' does not exist; create it with createDatabase");
             return self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
         };
@@ -359,7 +363,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
-        CallOutcome { result, was_resent, lost_leader_count, was_withheld }: CallOutcome,
+        CallOutcome { result, was_resent, has_unanswered_delivery, lost_leader_count, was_withheld }: CallOutcome,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let result = result.map(|response| match response {
@@ -376,7 +380,6 @@ impl FrontWorker {
             (Err(CallError::NotSent), _)
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
-        let has_unanswered_delivery = was_resent || matches!(result, Err(CallError::OutcomeUnknown));
         if (has_unanswered_delivery || matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))))
             && matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. })
         {
