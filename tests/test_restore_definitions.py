@@ -9,7 +9,17 @@ import pytest
 from bson import Timestamp
 
 from control import expect_error
-from harness import BINARY_PATH, Cluster, Database, Document, generate_name, run_cluster, run_hearthdb, wait_until
+from harness import (
+    BINARY_PATH,
+    Cluster,
+    Database,
+    Document,
+    generate_name,
+    replace_credentials,
+    run_cluster,
+    run_hearthdb,
+    wait_until,
+)
 from test_backup import read_contents
 from test_restore import UNIQUE_TITLE, assert_round_trip, restore_backup, write_backup
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
@@ -131,3 +141,40 @@ def test_timestamps_continue_above_those_of_the_backup(cluster: Cluster, tmp_pat
     assert_round_trip(cluster, tmp_path, database)
     database.notes.update_one({"_id": 1}, update, upsert=True)
     assert [note["revision"] for note in database.notes.find()] == [Timestamp(2**32 - 1000, count) for count in (1, 2)]
+
+
+def test_databases_change_between_the_listing_and_their_snapshots(cluster: Cluster, tmp_path: Path) -> None:
+    client, prefix, path = cluster.connect_client("eu-west"), generate_name(), tmp_path / "backup"
+    old_schema, new_schema, user = (generate_name("other") for _ in range(3))
+    apply_indexes(client, old_schema, build_ttl_index(HOUR_S))
+    apply_indexes(client, new_schema, UNIQUE_TITLE)
+    *_, dropped, replaced = names = [f"{prefix}_{index:02}" for index in range(20)]
+    client.admin.command("createDatabases", names, region="eu-west", schema=old_schema)
+    client.admin.command("createUser", user, pwd="password", roles=["root"], autoCreateRegion="us-east")
+    uri = replace_credentials(cluster.get_uri(), user, "password")
+    command = [BINARY_PATH, "backup", "--prefix", prefix, "--concurrency", 1, "--output", path, "--uri", uri]
+    with subprocess.Popen(list(map(str, command))) as backup:
+        wait_until(lambda: client.admin.command("describeDatabase", names[0])["schemaVersion"], "the backup reads")
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            client.drop_database(dropped)
+            client.drop_database(replaced)
+            client.admin.command("createDatabase", replaced, region="eu-west", schema=new_schema)
+            client[replaced].entries.insert_one(build_entry(2 * HOUR_S))
+        finally:
+            backup.send_signal(signal.SIGCONT)
+    expected_contents = read_contents(client[replaced])
+    restore_backup(cluster, path, replaced, "--drop")
+    assert read_contents(client[replaced]) == expected_contents
+    assert dropped not in client.list_database_names()
+
+
+def test_database_that_its_schema_took_past_the_size_limit_is_restored(tmp_path: Path) -> None:
+    with run_cluster(["us-east"], ["--set", "limits.max_database_bytes=4000000"]) as cluster:
+        client, schema = cluster.connect_client(), generate_name("schema")
+        apply_indexes(client, schema)
+        database = cluster.create_database(schema=schema)
+        database.entries.insert_many({"title": f"{index:01000}"} for index in range(2500))
+        apply_indexes(client, schema, UNIQUE_TITLE)
+        wait_until(lambda: "by_title" in database.entries.index_information(), "the database adopts the schema")
+        assert_round_trip(cluster, tmp_path, database)
