@@ -60,6 +60,22 @@ impl Failure {
         Self::new(code, message).with_labels(&[TRANSIENT_TRANSACTION_ERROR])
     }
 
+    pub fn is_transient(&self) -> bool {
+        self.labels.contains(&TRANSIENT_TRANSACTION_ERROR)
+    }
+
+    /// Keeps the driver of an object mapper from running the callback of an aborted transaction again.
+    pub fn forbid_rerun(mut self) -> Self {
+        self.error.message += "; nothing was written, and there is no automatic retry, in which an object mapper could omit \
+                               writes: load the documents again, and repeat the transaction";
+        self.with_labels(&[])
+    }
+
+    /// Makes a driver whose retry gets this refusal report the first attempt's error, whose outcome is unknown.
+    pub fn mark_as_unwritten(self) -> Self {
+        if self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
+    }
+
     /// The request cannot be served now, and has had no durable effect.
     pub fn for_outage(kind: RequestKind, cause: &str) -> Self {
         let refusal = Self::new(ErrorCode::FailedToSatisfyReadPreference, cause);
@@ -102,6 +118,12 @@ impl Failure {
             }
             _ => &[SYSTEM_OVERLOADED_ERROR, RETRYABLE_ERROR],
         })
+    }
+
+    /// A first statement was shed and has aborted its transaction, which the driver must run again as a whole.
+    pub fn for_shed_transaction(cause: &str) -> Self {
+        Self::for_overload(RequestKind::Read, cause)
+            .with_labels(&[SYSTEM_OVERLOADED_ERROR, TRANSIENT_TRANSACTION_ERROR])
     }
 
     /// The request may have stalled or killed a leader, so no driver may retry it. If `was_sent` is false, the front

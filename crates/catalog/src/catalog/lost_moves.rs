@@ -3,7 +3,13 @@
 //! No directory knows of a move until the catalog has recorded its end. The data shards do: the source keeps its copy
 //! until `Release`, and the target until `Discard`. So after a loss the catalog lists the unused copies of every data
 //! shard. It finishes the moves that their sources have decided, and cancels the others.
+//!
+//! A source can lose its decision too, in a quorum override. So the shards also list the copies that have arrived, and
+//! no shard is told that it is a home before the first pass has read all of them.
+//!
+//! Until the scan has ended, a command whose reply rests on a database's home first confirms that home with its shard.
 
+use super::commands::{Failure, defer_command};
 use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::Step;
@@ -12,7 +18,7 @@ use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{Entry, EntryKey, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{
-    LifecycleOperation, LifecycleRequest, LifecycleResponse, UnusedCopy, UnusedCopyKind,
+    LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
@@ -26,6 +32,12 @@ use std::time::Duration;
 const PASS_DELAYS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(240)];
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+#[derive(PartialEq, Eq)]
+enum HomeCheck {
+    Running,
+    Confirmed,
+}
+
 #[derive(Default)]
 pub struct LostMoveScan {
     /// The passes that have not started.
@@ -35,6 +47,10 @@ pub struct LostMoveScan {
     calls: FxHashMap<CallId, (ShardId, DatabaseId)>,
     /// Counts the `Work::ResumeMove` that are blocked.
     unresumed_count: usize,
+    has_finished_pass: bool,
+    home_checks: FxHashMap<DatabaseId, HomeCheck>,
+    /// The name and the route of the database whose home each call confirms.
+    home_calls: FxHashMap<CallId, (String, Route)>,
 }
 
 impl LostMoveScan {
@@ -43,7 +59,7 @@ impl LostMoveScan {
     }
 
     pub fn owns_call(&self, call: CallId) -> bool {
-        self.calls.contains_key(&call)
+        self.calls.contains_key(&call) || self.home_calls.contains_key(&call)
     }
 
     fn request_page(&mut self, context: &mut dyn LeaderContext, shard: ShardId, database: DatabaseId) {
@@ -65,9 +81,75 @@ impl Catalog {
         for (shard, database) in std::mem::take(&mut scan.unread_shards) {
             scan.request_page(context, shard, database);
         }
+        // A copy that waits for its database's task does not count, because that task may wait for the end of the pass.
+        let count_deferred_copies =
+            || self.deferred_work.iter().filter(|work| matches!(work, Work::ResumeMove(..))).count();
+        scan.has_finished_pass = scan.has_finished_pass
+            || (scan.pass_times.len() < PASS_DELAYS.len()
+                && scan.calls.is_empty()
+                && scan.unresumed_count == count_deferred_copies());
         if scan.pass_times.is_empty() && scan.unresumed_count == 0 {
             let is_being_read = |region: &RegionId| scan.calls.values().any(|(shard, _)| shard.region == *region);
             self.state.metadata.unscanned_regions.retain(is_being_read);
+        }
+        if self.state.metadata.unscanned_regions.is_empty() {
+            scan.home_checks = FxHashMap::default();
+        }
+    }
+
+    /// Returns whether a database may serve at a home of which the catalog does not know.
+    pub(super) fn may_have_unknown_homes(&self) -> bool {
+        let metadata = &self.state.metadata;
+        metadata.topology.regions.len() > 1
+            && !metadata.unscanned_regions.is_empty()
+            && !self.lost_move_scan.has_finished_pass
+    }
+
+    /// Succeeds once no lost move can have taken the database from the home of its route, or can still do so.
+    pub(super) fn confirm_home(&mut self, context: &mut dyn LeaderContext, database: &Database) -> Result<(), Failure> {
+        let Database { name, route, .. } = database;
+        let (region, task) = (route.home.shard.region, self.tasks.find_task(route.database));
+        if !self.state.metadata.unscanned_regions.contains(&region)
+            || self.lost_move_scan.home_checks.get(&route.database) == Some(&HomeCheck::Confirmed)
+            // The source's answer to a running move names any later home.
+            || task.is_some_and(|task| task.get_move().is_some())
+        {
+            return Ok(());
+        }
+        self.check_reachable(context, region)?;
+        let scan = &mut self.lost_move_scan;
+        if task.is_none() && scan.home_checks.insert(route.database, HomeCheck::Running).is_none() {
+            // This cancels the moves of all earlier histories, except one that is still queued.
+            let last_id = self.state.metadata.history.build_id(0);
+            let move_id = MoveId(database.get_first_move().map_or(last_id, |first_id| last_id.min(first_id.0 - 1)));
+            let operation = LifecycleOperation::CancelMove { move_id, source_epoch: route.home.epoch };
+            let request = Request::Lifecycle(LifecycleRequest { database: route.database, operation });
+            let call = context.start_call(route.home.shard, request, CALL_TIMEOUT);
+            scan.home_calls.insert(call, (name.clone(), route.clone()));
+        }
+        defer_command(format!("the catalog has lost commits, and is confirming the home of database {name:?}"))
+    }
+
+    fn finish_home_check(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: String,
+        route: &Route,
+        response: Option<Response>,
+    ) {
+        let scan = &mut self.lost_move_scan;
+        scan.home_checks.remove(&route.database);
+        match response {
+            Some(Response::Lifecycle(LifecycleResponse::Done | LifecycleResponse::NotHere)) => {
+                scan.home_checks.insert(route.database, HomeCheck::Confirmed);
+            }
+            Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => {
+                scan.unresumed_count += 1;
+                let kind = UnusedCopyKind::Retired { epoch: route.home.epoch, home };
+                let copy = UnusedCopy { database: route.database, name, kind };
+                self.run_work(context, Work::ResumeMove(route.home.shard, copy));
+            }
+            _ => {}
         }
     }
 
@@ -78,6 +160,9 @@ impl Catalog {
         response: Option<Response>,
     ) {
         let scan = &mut self.lost_move_scan;
+        if let Some((name, route)) = scan.home_calls.remove(&call) {
+            return self.finish_home_check(context, name, &route, response);
+        }
         let Some((shard, database)) = scan.calls.remove(&call) else { return };
         match response {
             Some(Response::Placement(PlacementResponse::Described(status))) => {
@@ -103,7 +188,14 @@ impl Catalog {
         let UnusedCopy { database: id, ref name, kind } = *copy;
         let first_own_id = self.state.metadata.history.build_id(0);
         // A move that the current leader started is not lost.
-        if !matches!(kind, UnusedCopyKind::Incoming(move_id) if move_id.0 > first_own_id) {
+        let is_own_move = matches!(kind, UnusedCopyKind::Incoming(move_id) if move_id.0 > first_own_id);
+        if let UnusedCopyKind::Arrived { epoch } = kind
+            && let Some(task) = self.tasks.find_task(id)
+        {
+            if task.home.epoch < epoch {
+                self.handle_later_home(context, task.clone(), Home { shard, epoch })?;
+            }
+        } else if !is_own_move {
             if self.tasks.find_task(id).is_some() {
                 return Err(Blocked::Temporarily(format!("database {name:?} has an operation in progress")));
             }
@@ -135,6 +227,11 @@ impl Catalog {
                 let step = Step::Activate { source: Home { shard, epoch } };
                 self.tasks.start_task(&mut self.state, &copy.name, copy.database, home, step);
             }
+            UnusedCopyKind::Arrived { epoch } if route.home.epoch >= epoch => {}
+            UnusedCopyKind::Arrived { epoch } => {
+                let kind = UnusedCopyKind::Retired { epoch: route.home.epoch, home: Home { shard, epoch } };
+                self.end_lost_move(route.home.shard, &UnusedCopy { kind, ..copy.clone() }, database);
+            }
             // The move is decided, and the source's retired copy leads to its activation.
             UnusedCopyKind::Incoming(_) if route.home.shard == shard => {}
             // The source may still decide for this copy, so it is discarded only after the source has cancelled.
@@ -147,6 +244,7 @@ impl Catalog {
         let (home, step) = match copy.kind {
             UnusedCopyKind::Retired { epoch, home } => (home, Step::Release { source: Home { shard, epoch } }),
             UnusedCopyKind::Incoming(move_id) => (Home { shard, epoch: 0 }, Step::Discard { move_id, target: shard }),
+            UnusedCopyKind::Arrived { .. } => return,
         };
         self.tasks.start_task(&mut self.state, &copy.name, copy.database, home, step);
     }

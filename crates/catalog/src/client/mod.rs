@@ -15,8 +15,8 @@ use commands::Commands;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_document::CommandError;
 use hearthdb_protocol::catalog::{
-    CatalogRequest, Command, CommandOrder, DirectoryResponse, EntryKey, Query, Reply, RevocationProof, Route, Schema,
-    User, UserId,
+    CatalogRequest, CatalogResponse, Command, CommandOrder, DirectoryResponse, EntryKey, Query, Reply, RevocationProof,
+    Route, Schema, User, UserId,
 };
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -82,6 +82,7 @@ pub struct DirectoryClient {
     commands: Commands,
     proof: ProofTracker,
     ticket_count: u64,
+    has_found_other_cluster: bool,
 }
 
 impl DirectoryClient {
@@ -93,6 +94,7 @@ impl DirectoryClient {
             commands: Commands::new(client_id),
             proof: ProofTracker::new(region),
             ticket_count: 0,
+            has_found_other_cluster: false,
         }
     }
 
@@ -103,7 +105,14 @@ impl DirectoryClient {
     /// Returns whether the front may serve. Check it when a request arrives, and again before the reply.
     #[inline]
     pub fn has_revocation_proof(&self, now: Instant) -> bool {
-        now < self.proof.expiry_time
+        now < self.proof.expiry_time && !self.has_found_other_cluster
+    }
+
+    /// Returns the reason if the front's caches and sessions belong to another cluster, so that its process must exit.
+    pub fn get_failure(&self) -> Option<&'static str> {
+        self.has_found_other_cluster.then_some(
+            "the stores hold the data of another cluster than the one that this front has served; start the front again",
+        )
     }
 
     pub fn get_cached_route(&mut self, name: &str) -> Option<&Route> {
@@ -146,12 +155,17 @@ impl DirectoryClient {
         }
     }
 
+    /// Returns a position that the catalog has reached.
+    pub fn get_catalog_position(&self) -> u64 {
+        self.proof.get_position()
+    }
+
     /// The command's client must still be waiting. The reply may be `Resubmit`.
     pub fn start_command(&mut self, now: Instant, command: Command) -> Ticket {
         self.resubmit_command(now, CommandOrder { position: self.proof.get_position(), is_reserved: false }, command)
     }
 
-    /// Follows a `Reply::Resubmit`, if the command's client was still waiting when that arrived.
+    /// The command's client must have been waiting after the catalog reached `order`.
     pub fn resubmit_command(&mut self, now: Instant, order: CommandOrder, command: Command) -> Ticket {
         let ticket = self.allocate_ticket();
         self.commands.start_command(now, ticket, self.proof.get_generation(now), order, command);
@@ -170,19 +184,27 @@ impl DirectoryClient {
     }
 
     /// Ignores a call that the client does not own.
-    pub fn handle_response(&mut self, now: Instant, call: CallId, result: Result<Response, CallError>) {
+    pub fn handle_response(&mut self, now: Instant, call: CallId, mut result: Result<Response, CallError>) {
         if let Ok(Response::Directory(response)) = &result
             && let DirectoryResponse::Entries { history, .. }
             | DirectoryResponse::Proof(RevocationProof { history, .. }) = response
-            && self.caches.follow_history(history).is_err()
         {
-            self.proof.expiry_time = Instant::default();
+            if self.caches.history.conflicts_with(history) {
+                self.has_found_other_cluster = true;
+                result = Err(CallError::OutcomeUnknown);
+            } else if self.caches.follow_history(history).is_err() {
+                self.proof.expiry_time = Instant::default();
+            }
         }
         if self.proof.owns_call(call) {
             self.proof.handle_response(call, result.ok(), &mut self.caches, &mut self.lookups);
         } else if self.lookups.owns_call(call) {
             self.lookups.handle_response(now, call, result.ok(), &mut self.caches);
         } else {
+            if let Ok(Response::Catalog(CatalogResponse::CommandCompleted { result: outcome, position })) = result {
+                self.proof.record_position(position);
+                result = Ok(Response::Catalog(CatalogResponse::Completed(outcome)));
+            }
             self.commands.handle_response(now, call, result, &mut self.caches);
         }
     }

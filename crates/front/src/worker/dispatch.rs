@@ -1,12 +1,13 @@
 //! Decodes a request, checks its credential and generic fields, and passes it to its handler.
 
 use super::activity::{self, ActivityHandler};
+use super::arrival_order::ArrivalTicket;
 use super::connection::{ActiveRequest, Login};
-use super::control::{ControlHandler, find_control_handler};
+use super::control::{ControlHandler, find_control_command_name, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
 use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
-use crate::command::{Command, DetachedCommand, TransactionRole, is_hello};
+use crate::command::{Command, DetachedCommand, TransactionRole, find_transaction_role, is_hello};
 use crate::concerns::{check_read_concern, check_write_concern};
 use crate::fail_point::InjectedFault;
 use crate::failure::{Failure, RequestKind};
@@ -31,6 +32,9 @@ const MAX_SHORT_JOB_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_LOCAL_COMMAND_BYTES: usize = 512 << 10;
 /// The same for a control command of a user who administers no other users. A schema has up to 1 MiB.
 const MAX_TENANT_CONTROL_COMMAND_BYTES: usize = 2 << 20;
+/// Drivers select fronts by the round trip of `hello`, so they avoid one that cannot serve unless they have no other. An
+/// error would make them drop their connections, and wait for a front instead of reporting the outage.
+const UNAVAILABLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(300);
 
 /// The fields of a successful reply, other than `ok`.
 pub type ReplyFields = Result<RawDocumentBuf, CommandError>;
@@ -115,6 +119,21 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
     }
 }
 
+struct ParseFailure {
+    error: CommandError,
+    control_command_name: Option<String>,
+    role: TransactionRole,
+}
+
+fn parse_command(message: &[u8]) -> Result<Command<'_>, ParseFailure> {
+    let build_failure = |error| ParseFailure {
+        error,
+        control_command_name: find_control_command_name(message),
+        role: find_transaction_role(&[message]).unwrap_or_default(),
+    };
+    Command::parse(message).map_err(build_failure)
+}
+
 fn check_command_size(command: &Command<'_>, max_length: usize) -> Result<(), Failure> {
     match command.body.as_bytes().len() {
         length if length <= max_length => Ok(()),
@@ -147,8 +166,29 @@ fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) 
 impl FrontWorker {
     pub(super) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
         if let Some(request) = self.register_request(context, id, message, None) {
-            self.dispatch_parsed_command(context, request, Command::parse(message));
+            self.dispatch_small_message(context, request, message);
         }
+    }
+
+    fn dispatch_small_message(&mut self, context: &mut dyn Context, request: ClientRequest, message: &[u8]) {
+        let result = parse_command(message);
+        match result.as_ref().ok().and_then(|command| self.record_arrival(&request, command.role, false)) {
+            None => self.dispatch_parsed_command(context, request, result),
+            arrival => self.dispatch_detached_command(context, request, arrival, result.map(Command::detach)),
+        }
+    }
+
+    fn dispatch_detached_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        arrival: Option<ArrivalTicket>,
+        result: Result<DetachedCommand, ParseFailure>,
+    ) {
+        self.dispatch_in_order(context, request, arrival, move |worker, context| match result {
+            Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
+            Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
+        });
     }
 
     pub(super) fn start_buffered_request(
@@ -162,24 +202,19 @@ impl FrontWorker {
         if let [message] = &blocks[..]
             && message.len() <= MAX_INLINE_MESSAGE_BYTES
         {
-            return self.dispatch_parsed_command(context, request, Command::parse(message));
+            return self.dispatch_small_message(context, request, message);
         }
+        let arrival = find_transaction_role(&blocks).and_then(|role| self.record_arrival(&request, role, true));
         let length = blocks.iter().map(|block| block.len()).sum();
         let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
         let parse_message = move || {
             let mut message = Vec::with_capacity(length);
             blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
-            Command::parse(&message).map(Command::detach)
+            parse_command(&message).map(Command::detach)
         };
-        self.continuations.await_job_of_class(
-            context,
-            class,
-            parse_message,
-            move |worker, context, result| match result {
-                Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
-                Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
-            },
-        );
+        self.continuations.await_job_of_class(context, class, parse_message, move |worker, context, result| {
+            worker.dispatch_detached_command(context, request, arrival, result)
+        });
     }
 
     /// Makes the message that starts with `prefix` the connection's request in progress.
@@ -196,7 +231,7 @@ impl FrontWorker {
             return None;
         };
         connection.request =
-            Some(ActiveRequest { header, extra_fields: None, max_time_timer: None, _memory_charge: memory_charge });
+            Some(ActiveRequest { header, extra_fields: None, max_time_timer: None, memory_charge, job: None });
         connection.request_count += 1;
         self.metrics.requests.increment(1);
         Some(ClientRequest {
@@ -204,7 +239,9 @@ impl FrontWorker {
             serial: connection.request_count,
             arrival_time: self.now,
             kind: RequestKind::Read,
+            driver: connection.driver,
             transaction: None,
+            commit_number: None,
         })
     }
 
@@ -212,13 +249,16 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
-        result: Result<Command<'_>, CommandError>,
+        result: Result<Command<'_>, ParseFailure>,
     ) {
         match result {
             Ok(command) => {
                 self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
             }
-            Err(error) => self.send_failure(context, &request, error.into()),
+            Err(ParseFailure { error, control_command_name, role }) => {
+                control_command_name.into_iter().for_each(|name| self.log_parse_failure(&request, name, &error));
+                self.refuse_command(context, request, role, error.into());
+            }
         }
     }
 
@@ -229,9 +269,37 @@ impl FrontWorker {
         command: Command<'_>,
         should_check_fail_point: bool,
     ) {
+        let refusal_record = self.prepare_refusal_record(&request, &command);
+        let role = command.role;
+        let is_login = matches!(command.name, "saslStart" | "saslContinue");
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
-            self.send_failure(context, &request, failure);
+            refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+            let may_follow_write = is_login
+                || (request.kind == RequestKind::RetryableWrite && failure.error.code == ErrorCode::Unauthorized);
+            let failure = if may_follow_write { failure.mark_as_unwritten() } else { failure };
+            self.refuse_command(context, request, role, failure);
         }
+    }
+
+    /// Aborts the transaction of a statement, however early it has failed.
+    fn refuse_command(
+        &mut self,
+        context: &mut dyn Context,
+        mut request: ClientRequest,
+        role: TransactionRole,
+        failure: Failure,
+    ) {
+        if let (None, Some(number)) = (request.transaction, role.get_transaction())
+            && request.kind != RequestKind::TransactionEnd
+            && let Some(Login::Active(user)) =
+                self.connections.get(&request.connection).map(|connection| &connection.login)
+        {
+            if let TransactionRole::First(_) = role {
+                let _ = self.sessions.advance_session(self.now, user, number, Some(Arc::default()));
+            }
+            request.transaction = Some((user.id, number));
+        }
+        self.send_failure(context, &request, failure);
     }
 
     fn try_dispatch_command(
@@ -265,7 +333,14 @@ impl FrontWorker {
         match handler {
             Handler::Public(run_command) => {
                 let fields = run_command(self, context, request, &command)?;
-                self.send_success(context, request, fields);
+                if is_hello(name) && request.serial > 1 && !self.directory.has_revocation_proof(self.now) {
+                    let request = *request;
+                    self.continuations.await_time(self.now + UNAVAILABLE_HEARTBEAT_DELAY, move |worker, context| {
+                        worker.send_success(context, &request, fields);
+                    });
+                } else {
+                    self.send_success(context, request, fields);
+                }
                 Ok(())
             }
             Handler::SaslStart => self.run_sasl_start(context, *request, &command),
@@ -280,8 +355,13 @@ impl FrontWorker {
         mut command: Command<'_>,
         handler: AuthenticatedHandler,
     ) -> Result<(), Failure> {
+        if let AuthenticatedHandler::EndTransaction { is_commit: true } = handler {
+            request.commit_number = command.role.get_transaction();
+        }
         let user = self.get_authenticated_user(request, command.name)?;
         if self.defer_until_shutdown(request, &command) {
+            let refusal_record = self.prepare_refusal_record(request, &command);
+            refusal_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
             return Ok(());
         }
         // The session is advanced before any check, so that a refused first statement leaves an aborted transaction.
@@ -309,7 +389,10 @@ impl FrontWorker {
             }
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return self.end_transaction(context, *request, user, command, is_commit, None);
+                return match is_commit {
+                    true => self.start_commit(context, *request, user, command),
+                    false => self.end_transaction(context, *request, user, command, false, None),
+                };
             }
             AuthenticatedHandler::Activity(start_command) => {
                 require_admin_database(command.database, command.name)?;
@@ -336,9 +419,14 @@ impl FrontWorker {
     }
 
     fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
-        match self.find_connection(request).map(|connection| &connection.login) {
-            Some(Login::Active(user)) => Ok(user.clone()),
-            Some(Login::Revoked) => Err(build_revoked_failure()),
+        match self.find_connection(request).map(|connection| (&connection.login, connection.revoked_user)) {
+            Some((Login::Active(user), _)) => Ok(user.clone()),
+            Some((Login::Revoked, user)) => Err(match user.zip(request.commit_number) {
+                Some((user, number)) if self.sessions.may_have_committed(user, number) => {
+                    Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)
+                }
+                _ => build_revoked_failure(),
+            }),
             _ => Err(Failure::new(ErrorCode::Unauthorized, format!("Command {command_name} requires authentication"))),
         }
     }

@@ -73,3 +73,47 @@ fn skip_waiting_commit_whose_time_limit_has_expired() {
     assert!(front.store_calls.is_empty());
     assert_success(&front.forward_command(second, build_commit(1), DataResponse::Committed));
 }
+
+#[test]
+fn continue_transaction_with_first_statement_that_arrives_after_a_reply() {
+    let (mut front, connection) = start_front();
+    for (index, name) in (0..).zip(["a", "b"]) {
+        front.send_command(connection, begin_transaction(build_insert_into(name), 1));
+        assert_eq!(answer_only_statement(&mut front), (index, name.into()));
+        assert_success(&front.poll_reply(connection).unwrap());
+    }
+    front.forward_command(connection, begin_transaction(build_insert(), 1), build_closed());
+    let reply = front.run_command(connection, begin_transaction(build_insert(), 1));
+    assert_failure(&reply, 251, &["TransientTransactionError"]);
+}
+
+#[test]
+fn abort_transaction_whose_first_statement_was_shed() {
+    let (mut front, connection) = start_front();
+    let reply = front.forward_command(connection, begin_transaction(build_insert(), 1), DataResponse::Overloaded);
+    assert_failure(&reply, 462, &["SystemOverloadedError", "TransientTransactionError"]);
+    let reply = front.run_command(connection, begin_transaction(build_insert_into("sibling"), 1));
+    assert_failure(&reply, 251, &["TransientTransactionError"]);
+}
+
+#[test]
+fn keep_the_position_of_a_statement_that_a_job_parses() {
+    for build_statement in [begin_transaction, continue_transaction] {
+        let (mut front, first) = start_front();
+        let [second, third] = [(); 2].map(|()| front.connect_user("alice"));
+        front.forward_command(first, begin_transaction(build_insert(), 1), build_open(true));
+        front.are_jobs_paused = true;
+        let large_insert =
+            add_fields(build_insert_into("large"), doc! { "documents": [{ "text": "x".repeat(70_000) }] });
+        front.send_command(first, build_statement(large_insert, 1));
+        front.send_command(second, build_statement(build_insert_into("small"), 1));
+        front.send_command(third, build_commit(1));
+        front.are_jobs_paused = false;
+        front.advance_time(100);
+        for (index, name) in (1..).zip(["large", "small"]) {
+            assert_eq!(answer_only_statement(&mut front), (index, name.into()));
+        }
+        let commit = front.answer_call(DataResponse::Committed).operation;
+        assert!(matches!(commit, DataOperation::Commit { statement_count: 3, .. }), "{commit:?}");
+    }
+}

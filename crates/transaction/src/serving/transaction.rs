@@ -24,11 +24,16 @@ use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
 
-/// A transaction whose commands, replies and overwritten own writes exceed this is not kept for repair.
+/// A transaction whose commands and replies exceed this is not kept for repair. Its undo logs have the same limit.
 const MAX_STATEMENT_LOG_BYTES: usize = 256 << 10;
 
 pub(crate) struct Transaction {
     number: u64,
+    /// The `cursor_id` of the first statement, which tells a resent `Begin` from that of another statement.
+    first_statement_id: i64,
+    /// Another first statement has arrived, so the transaction cannot commit. It stays open until its front ends it,
+    /// because a resent `Begin` would otherwise open it again.
+    pub is_split: bool,
     pub handle: TransactionHandle,
     pub view: View,
     pub pin: Pin,
@@ -39,6 +44,7 @@ pub(crate) struct Transaction {
     /// `None` once it has outgrown `MAX_STATEMENT_LOG_BYTES`, or the transaction has used a cursor.
     pub statement_log: Option<Vec<ExecutedStatement>>,
     statement_log_bytes: usize,
+    undo_log_bytes: usize,
     read_count: usize,
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
@@ -64,7 +70,9 @@ impl Transaction {
         self.last_reply = output.reply.into();
         self.statement_log_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
         let undo_log = std::mem::take(&mut self.read_write_set.undo_log);
-        self.statement_log_bytes += undo_log.get_memory_bytes();
+        let undo_log =
+            Some(undo_log).filter(|log| self.undo_log_bytes + log.get_memory_bytes() <= MAX_STATEMENT_LOG_BYTES);
+        self.undo_log_bytes += undo_log.as_ref().map_or(0, |log| log.get_memory_bytes());
         let uses_cursor = output.cursor.is_some() || matches!(program.kind, ProgramKind::GetMore(_));
         if uses_cursor {
             self.cursor_bytes -= self.cursors.remove(&program.cursor_id).map_or(0, |cursor| cursor.get_memory_bytes());
@@ -83,14 +91,16 @@ impl Transaction {
                 first_read_index,
                 undo_log,
             }),
-            None => self.statement_log_bytes = self.last_reply.len(),
+            None => (self.statement_log_bytes, self.undo_log_bytes) = (self.last_reply.len(), 0),
         }
         let footprint_bytes =
             self.read_write_set.reads.get_size_bytes() + self.read_write_set.writes.get_memory_bytes();
-        self.memory.set_amount(size_of::<Self>() + self.statement_log_bytes + self.cursor_bytes + footprint_bytes);
+        self.memory.set_amount(
+            size_of::<Self>() + self.statement_log_bytes + self.undo_log_bytes + self.cursor_bytes + footprint_bytes,
+        );
     }
 
-    /// Responds to the latest statement. Only the first one needs a probe, which confirms the snapshot of all.
+    /// Responds to the latest statement. A later leader may have dropped or moved the database, so each needs a probe.
     fn build_result(&self, cursor_id: i64) -> HandlerResult {
         let response = DataResponse::Executed {
             reply: self.last_reply.clone(),
@@ -100,11 +110,7 @@ impl Transaction {
                 has_writes: !self.read_write_set.writes.is_empty(),
             },
         };
-        HandlerResult::Respond(response, self.get_reply_validity())
-    }
-
-    fn get_reply_validity(&self) -> Validity {
-        if self.statement_count == 1 { Validity::CurrentTerm } else { Validity::Permanent }
+        HandlerResult::Respond(response, Validity::CurrentTerm)
     }
 }
 
@@ -115,6 +121,11 @@ pub(super) fn build_lost_transaction_response(limits: &Limits) -> DataResponse {
          max_worker_transaction_bytes={} or its share of memory_budget_bytes",
         limits.max_transaction_duration_ms, limits.max_database_version_bytes, limits.max_worker_transaction_bytes
     ))
+}
+
+fn reject_split_transaction() -> HandlerResult {
+    let response = build_no_such_transaction("its statements did not all pass through one front");
+    HandlerResult::Respond(response, Validity::Permanent)
 }
 
 pub(super) fn load_outcome(view: &View, session: SessionKey) -> Result<SessionOutcome, Blocked> {
@@ -129,8 +140,10 @@ impl ServingCopy {
         statement: &Statement,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
-        if let Some(open) = self.transactions.get(&id.session).filter(|open| open.number == id.number) {
-            return self.run_statement(shard, id, open.handle, 0, statement, progress);
+        if let Some(open) = self.transactions.get_mut(&id.session).filter(|open| open.number == id.number) {
+            open.is_split |= open.first_statement_id != statement.cursor_id;
+            let handle = open.handle;
+            return self.run_statement(shard, id, handle, 0, statement, progress);
         }
         if progress.finished.is_some() {
             return Ok(HandlerResult::Respond(
@@ -154,6 +167,8 @@ impl ServingCopy {
         };
         let transaction = Box::new(Transaction {
             number: id.number,
+            first_statement_id: statement.cursor_id,
+            is_split: false,
             handle,
             view,
             pin: self.versions.pin_applied_state(),
@@ -162,6 +177,7 @@ impl ServingCopy {
             statement_count: 0,
             statement_log: shard.resources.limits.enable_repair.then(Vec::new),
             statement_log_bytes: 0,
+            undo_log_bytes: 0,
             read_count: 0,
             last_reply: Bytes::new(),
             cursors: FxHashMap::default(),
@@ -201,6 +217,11 @@ impl ServingCopy {
                 Validity::CurrentTerm,
             ));
         };
+        if open.is_split {
+            // Another delivery of a statement may be waiting.
+            self.should_resume = true;
+            return Ok(reject_split_transaction());
+        }
         let (program, output) = match finished {
             Some(finished) => {
                 (open.read_write_set, open.running_task) = (finished.read_write_set, None);
@@ -218,8 +239,7 @@ impl ServingCopy {
                 return Err(Blocked::Wait);
             }
             None if statement_index != open.statement_count || open.is_committing => {
-                let response = build_no_such_transaction("its statements did not all pass through one front");
-                return Ok(HandlerResult::Respond(response, Validity::Permanent));
+                return Ok(reject_split_transaction());
             }
             None => {
                 if open.read_write_set.writes.is_empty() {
@@ -257,9 +277,8 @@ impl ServingCopy {
         } else {
             return Ok(open.build_result(statement.cursor_id));
         };
-        let validity = open.get_reply_validity();
         self.close_transaction(id, handle);
-        Ok(HandlerResult::Respond(response, validity))
+        Ok(HandlerResult::Respond(response, Validity::CurrentTerm))
     }
 
     pub(super) fn find_transaction(&self, id: TransactionId, handle: TransactionHandle) -> Option<&Transaction> {

@@ -2,11 +2,14 @@
 
 mod audit;
 mod databases;
+mod late_commands;
 mod listing;
 mod regions;
 mod staging;
 mod users;
 
+pub use audit::find_control_command_name;
+pub use late_commands::{RequestOrigin, resends_after_reauthentication};
 pub use users::build_role_array;
 
 use super::FrontWorker;
@@ -22,7 +25,6 @@ use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
 use hearthdb_protocol::worker::Context;
-use std::rc::Rc;
 use std::sync::Arc;
 
 const MAX_BULK_ITEMS: usize = 10_000;
@@ -87,6 +89,7 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
 }
 
 impl FrontWorker {
+    /// The caller logs an error, with `prepare_refusal_record`.
     pub(super) fn run_control_command(
         &mut self,
         context: &mut dyn Context,
@@ -95,24 +98,19 @@ impl FrontWorker {
         command: &Command<'_>,
         start_command: ControlHandler,
     ) -> Result {
-        let audit_record = Rc::new(AuditRecord::new(&user, command));
-        let respond: Responder = Box::new({
-            let audit_record = audit_record.clone();
-            move |worker, context, result| {
-                audit_record.log_outcome(&result);
-                match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
-                    Ok(fields) => worker.send_success(context, &request, fields),
-                    Err(failure) => worker.send_failure(context, &request, failure),
-                }
+        let audit_record = AuditRecord::new(&user, command);
+        let respond: Responder = Box::new(move |worker, context, result| {
+            audit_record.log_outcome(&result);
+            match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
+                Ok(fields) => worker.send_success(context, &request, fields),
+                Err(failure) => worker.send_failure(context, &request, failure),
             }
         });
-        let result = match command.name {
-            "dropDatabase" => Ok(()),
-            name => require_admin_database(command.database, name),
-        };
-        result
-            .and_then(|()| start_command(self, context, ControlRequest { user, client: request, command, respond }))
-            .inspect_err(|error| audit_record.log_outcome(&Err(error.clone())))
+        if command.name != "dropDatabase" {
+            require_admin_database(command.database, command.name)?;
+        }
+        self.start_origin_check(&request, command.name);
+        start_command(self, context, ControlRequest { user, client: request, command, respond })
     }
 
     fn run_catalog_command(
@@ -135,7 +133,8 @@ impl FrontWorker {
         command: catalog::Command,
         receive: Continuation<Result<Reply>>,
     ) {
-        self.submit_in_order(context, client, command, None, receive);
+        let order = self.take_checked_order(&client);
+        self.submit_in_order(context, client, command, order, order.is_some(), receive);
     }
 
     /// Each submission has an order that was obtained while the client was waiting, so none can follow a command that
@@ -146,6 +145,7 @@ impl FrontWorker {
         client: ClientRequest,
         command: catalog::Command,
         order: Option<CommandOrder>,
+        is_origin_checked: bool,
         receive: Continuation<Result<Reply>>,
     ) {
         if self.is_command_abandoned(context, &client) {
@@ -156,7 +156,11 @@ impl FrontWorker {
             None => self.directory.start_command(self.now, command.clone()),
         };
         self.continuations.await_ticket(ticket, move |worker, context, result| match result {
-            Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), receive),
+            Ok(Reply::Resubmit(order)) if is_origin_checked && !worker.is_command_abandoned(context, &client) => {
+                let error = worker.request_repetition(&client, order);
+                receive(worker, context, Err(error));
+            }
+            Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), false, receive),
             result => receive(worker, context, result),
         });
     }
