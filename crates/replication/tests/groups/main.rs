@@ -2,10 +2,12 @@
 
 mod cluster;
 mod context;
+mod disk_health_tests;
 mod disk_tests;
 mod election_tests;
 mod history;
 mod instance_tests;
+mod lost_frame_tests;
 mod membership_tests;
 mod node;
 mod random_tests;
