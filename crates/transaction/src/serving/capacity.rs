@@ -5,7 +5,6 @@
 //! one more row per statement. No write is rejected on an estimate, and none that leaves the database smaller.
 
 use super::ServingCopy;
-use crate::outcome::LogPosition;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use crate::view::View;
@@ -14,38 +13,27 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_query::{Maintenance, STATISTICS_KEYS, compute_size_change};
 
-/// A database that occupies this much more than its size loses its stored replies, which no other limit counts.
-const MAX_OVERHEAD_BYTES: u64 = 1 << 30;
-
 /// What is known about the size of the newest state.
 #[derive(Clone, Copy, Default)]
 pub(super) enum DatabaseSize {
     #[default]
     Unknown,
     Estimated(u64),
-    Exact {
-        size_bytes: u64,
-        /// What has been written since the overhead was checked.
-        written_bytes: u64,
-    },
+    Exact(u64),
 }
 
 impl DatabaseSize {
     pub fn from_exact_bytes(size_bytes: u64) -> Self {
-        Self::Exact { size_bytes, written_bytes: 0 }
+        Self::Exact(size_bytes)
     }
 
     pub fn record_commit(&mut self, writes: &WriteSet) {
         let added_bytes = writes.get_size_bytes() as u64;
         *self = match *self {
             Self::Estimated(size_bytes) => Self::Estimated(size_bytes + added_bytes),
-            Self::Exact { size_bytes, written_bytes } if written_bytes < MAX_OVERHEAD_BYTES / 4 => {
-                sum_size_changes(writes).map_or(Self::Unknown, |change| Self::Exact {
-                    size_bytes: size_bytes.saturating_add_signed(change),
-                    written_bytes: written_bytes + added_bytes,
-                })
-            }
-            _ => Self::Unknown,
+            Self::Exact(size_bytes) => sum_size_changes(writes)
+                .map_or(Self::Unknown, |change| Self::Exact(size_bytes.saturating_add_signed(change))),
+            Self::Unknown => Self::Unknown,
         };
     }
 }
@@ -63,7 +51,7 @@ impl ServingCopy {
         let max_estimate = shard.resources.limits.max_database_bytes / 2;
         let is_sufficient = |estimate: u64| estimate <= max_estimate && !progress.needs_exact_size;
         match self.size {
-            DatabaseSize::Exact { .. } => return Ok(()),
+            DatabaseSize::Exact(_) => return Ok(()),
             DatabaseSize::Estimated(estimate) if is_sufficient(estimate) => return Ok(()),
             _ => {}
         }
@@ -80,9 +68,6 @@ impl ServingCopy {
             return if progress.needs_exact_size { Err(Blocked::Wait) } else { Ok(()) };
         };
         self.size = DatabaseSize::from_exact_bytes(size_bytes);
-        if estimate > size_bytes + MAX_OVERHEAD_BYTES {
-            self.request_erasure(LogPosition::MAX);
-        }
         Ok(())
     }
 
@@ -96,7 +81,7 @@ impl ServingCopy {
         }
         let limit = shard.resources.limits.max_database_bytes;
         let (size_bytes, change) = match self.size {
-            DatabaseSize::Exact { size_bytes, .. } => (size_bytes, sum_size_changes(writes).unwrap_or_default()),
+            DatabaseSize::Exact(size_bytes) => (size_bytes, sum_size_changes(writes).unwrap_or_default()),
             // The margin covers an estimate that is too low.
             DatabaseSize::Estimated(estimate) if estimate + writes.get_data_bytes() as u64 <= limit / 4 * 3 => {
                 return Some(Ok(()));
