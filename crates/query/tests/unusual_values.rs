@@ -1,4 +1,4 @@
-//! Values that make a validator fail, or a collation slow.
+//! Values that make a validator fail, a collation slow, or a result large.
 
 mod support;
 
@@ -57,5 +57,18 @@ fn change_stored_documents_above_combining_mark_limit() {
         *row = encode(format!("a{}", "\u{301}".repeat(9000))).into();
         database.run_command(change);
         database.check_results(&format!("{{find: 'users', filter: {{name: 'a'}}, {COLLATION}}}"), "[]");
+    }
+}
+
+#[test]
+fn limit_distinct_values_by_their_encoded_size() {
+    for (text_bytes, is_within_limit) in [(150, true), (158, false)] {
+        let mut database = Database::default();
+        for part in 0..10 {
+            let names = Vec::from_iter((0..10_000).map(|index| format!("{:0text_bytes$}", part * 10_000 + index)));
+            database.execute_command(&bson::doc! {"insert": "users", "documents": [{"name": names}]}).unwrap();
+        }
+        let output = database.execute_command(&parse_document("{distinct: 'users', key: 'name'}")).unwrap();
+        assert_eq!(output.failed, !is_within_limit, "text_bytes={text_bytes}");
     }
 }

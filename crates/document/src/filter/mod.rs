@@ -75,12 +75,24 @@ impl<'a> Filter<'a> {
         scope.environment.charge_work(3)?;
         match self {
             Self::Field(path, predicate) => predicate.match_path(document, path, scope, &mut None),
-            Self::And(filters) => try_all(filters, |filter| filter.matches_document(document, scope)),
-            Self::Or(filters) => try_any(filters, |filter| filter.matches_document(document, scope)),
+            Self::And(filters) => Ok(!Self::has_result(filters, false, document, scope)?),
+            Self::Or(filters) => Self::has_result(filters, true, document, scope),
             Self::Not(filter) => Ok(!filter.matches_document(document, scope)?),
             Self::Expression(expression) => Ok(expression.evaluate(document, scope)?.as_value().is_truthy()),
             Self::Schema(schema) => Ok(schema.find_violation(document.into(), scope)?.is_none()),
         }
+    }
+
+    /// Returns whether any of `filters` gives `expected`. MongoDB evaluates `$expr` after the other conditions, so its
+    /// error counts only if none of them decides.
+    #[inline]
+    fn has_result(filters: &[Self], expected: bool, document: Document<'_>, scope: &Scope<'_>) -> Result<bool> {
+        let is_decisive = |filter: &Self| Ok(filter.matches_document(document, scope)? == expected);
+        let mut remaining = filters.iter();
+        try_any(&mut remaining, is_decisive).or_else(|error| {
+            let is_decided = try_any(remaining.filter(|filter| !filter.contains_expression()), is_decisive)?;
+            if is_decided { Ok(true) } else { Err(error) }
+        })
     }
 
     /// Applies the predicates to `value` itself, whatever their paths.

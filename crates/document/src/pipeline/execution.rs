@@ -5,10 +5,10 @@ use bytes::Bytes;
 
 use super::group::Groups;
 use super::lookup::JoinStrategy;
-use super::{Context, DocumentSink, Pipeline, Stage, finish_document};
+use super::{Context, DocumentSink, Pipeline, Stage, Transform, finish_document};
 use crate::filter::try_all;
 use crate::key_encoding::KeyBuffer;
-use crate::{ArrayBuilder, Document, Result, Sorter, Writer};
+use crate::{ArrayBuilder, Document, Result, Scope, Sorter, Writer};
 
 pub(super) struct Execution<'s> {
     steps: Vec<Step<'s>>,
@@ -106,8 +106,8 @@ fn push_document<'s>(
         (Stage::Match(filter), _) => !filter.matches_document(Document::new(&document), scope)? || emit(document)?,
         (Stage::Transform(transform), _) => {
             // The input is dropped first. Otherwise each stage would hold a document that no reservation covers.
-            let output = transform.apply(Document::new(&{ document }), scope)?;
-            emit(output)?
+            let output = apply_transform(transform, document, later_steps, scope)?;
+            output.map_or(Ok(true), |output| push_document(later_steps, output, context, sink))?
         }
         (Stage::Lookup(lookup), State::Join(strategy)) => {
             let output = lookup.join_document(Document::new(&{ document }), strategy, context)?;
@@ -127,6 +127,39 @@ fn push_document<'s>(
     };
     step.is_closed = !accepts_more;
     Ok(accepts_more)
+}
+
+/// Returns `None` if `transform` fails on a document that a later `$match` rejects by unchanged fields. MongoDB applies
+/// such a condition first.
+#[inline(never)]
+fn apply_transform(
+    transform: &Transform<'_>,
+    input: Bytes,
+    later_steps: &[Step<'_>],
+    scope: &Scope<'_>,
+) -> Result<Option<Bytes>> {
+    let document = Document::new(&input);
+    let (error, mut projections) = match (transform.apply(document, scope), transform) {
+        (Err(error), Transform::Project(projection)) => (error, vec![projection]),
+        (result, _) => return result.map(Some),
+    };
+    for step in later_steps {
+        match step.stage {
+            Stage::Transform(Transform::Project(projection)) => projections.push(projection),
+            Stage::Sort(_) => {}
+            Stage::Match(filter) => {
+                for condition in filter.get_conjuncts() {
+                    if try_all(&projections, |projection| projection.keeps_fields_of(condition, scope))?
+                        && !condition.matches_document(document, scope)?
+                    {
+                        return Ok(None);
+                    }
+                }
+            }
+            _ => break,
+        }
+    }
+    Err(error)
 }
 
 impl<'s> Step<'s> {

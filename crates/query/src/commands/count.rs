@@ -61,8 +61,8 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
                 // The entry of a B-tree whose nodes are two thirds full, and the value's two copies.
                 memory.grow(144 + measure_heap_bytes(entry.key()) + 2 * value.get_payload_bytes())?;
                 entry.insert(value.to_owned_value());
-                // An element's header and fixed-size part take at most this many bytes.
-                size_bytes += 25 + value.get_payload_bytes();
+                // A lower bound: a type, a name and its terminator.
+                size_bytes += 3 + value.get_payload_bytes();
             }
             statement.check_result_size(size_bytes)
         };
@@ -78,8 +78,10 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
         })
     })?;
     statement.environment.charge_work(100 * values.len() + size_bytes / 8)?;
-    let mut reply = Writer::with_capacity(size_bytes + 64);
+    // The rest of an element's header and its fixed-size part take at most 22 bytes.
+    let mut reply = Writer::with_capacity(size_bytes + 22 * values.len() + 64);
     reply.append_array("values", values.values().map(CowValue::as_value));
+    statement.check_result_size(reply.get_size_bytes())?;
     Ok(StatementOutput::from_reply(reply))
 }
 

@@ -173,6 +173,9 @@ pub(super) fn find_and_modify(statement: &Statement<'_>, command: Document<'_>) 
     modification.query.with_source(statement, |source| {
         let selection = modification.query.parse_selection(&source.scope)?;
         let projection = Projection::parse_find(projection, &source.scope)?;
+        if returns_new && projection.as_ref().is_some_and(Projection::is_positional) {
+            fail!(BadValue, "findAndModify with 'new: true' cannot have a positional projection");
+        }
         let outcome = modification.run(source, &selection)?;
         let result = if returns_new { &outcome.current } else { &outcome.previous }.as_deref().map(Document::new);
         // The previous document, the current one and the reply.
