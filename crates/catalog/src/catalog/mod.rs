@@ -187,7 +187,8 @@ impl Catalog {
                 return Ok(());
             }
         };
-        self.reply_when_applied(context, Waiter { caller, arrival_time, outcome });
+        let is_command = matches!(request, CatalogRequest::Command { .. });
+        self.reply_when_applied(context, Waiter { caller, arrival_time, is_command, outcome });
         Ok(())
     }
 
@@ -216,8 +217,9 @@ impl Catalog {
     fn advance_waiter(&mut self, context: &mut dyn LeaderContext, waiter: Waiter) {
         let is_unmet = |condition: &&Condition| match **condition {
             Condition::TaskFinished(id) => self.tasks.get_task(id).is_some(),
-            Condition::InDirectory(region, sequence) => self.regions.get_available_names_sequence(region) < sequence,
-            Condition::InAnyDirectory(sequence) => self.regions.get_highest_names_sequence() < sequence,
+            Condition::InDirectory(_, sequence) | Condition::InMajority(sequence) => {
+                self.regions.get_majority_names_sequence() < sequence
+            }
             Condition::ControlAcknowledged(sequence) => self.regions.get_acknowledged_control_sequence() < sequence,
             Condition::CommitApplied(number) => self.state.get_applied_commit_number() < number,
             Condition::MoveEnded { .. } => true,
@@ -226,7 +228,11 @@ impl Catalog {
             return self.waiters.add_waiter(*condition, waiter);
         }
         let is_read = matches!(waiter.outcome.result, Ok(Reply::Location(_)));
-        let response = Response::Catalog(CatalogResponse::Completed(waiter.outcome.result));
+        let (result, position) = (waiter.outcome.result, self.ordering.get_last_position());
+        let response = Response::Catalog(match waiter.is_command {
+            true => CatalogResponse::CommandCompleted { result, position },
+            false => CatalogResponse::Completed(result),
+        });
         if is_read {
             context.send_unconfirmed_response(waiter.caller, response);
         } else {
@@ -264,11 +270,11 @@ impl Catalog {
             topology.regions[index].stores = stores;
             self.state.publish_topology(topology);
         }
+        let sequence = self.regions.get_majority_names_sequence();
         for home in &self.state.applied_metadata.topology.clone().regions {
-            let sequence = self.regions.get_available_names_sequence(home.id);
             self.release_waiters(context, |sequence| Condition::InDirectory(home.id, sequence), sequence);
         }
-        self.release_waiters(context, Condition::InAnyDirectory, self.regions.get_sequences(region).names);
+        self.release_waiters(context, Condition::InMajority, sequence);
         self.acknowledge_control_changes(context);
     }
 
@@ -291,8 +297,9 @@ impl Catalog {
             let reason = match condition {
                 _ if now - waiter.arrival_time < MAX_REQUEST_WAIT => return false,
                 Condition::TaskFinished(id) => self.tasks.describe_wait(id),
-                Condition::InDirectory(..) | Condition::InAnyDirectory(_) => "waiting for a regional directory".into(),
-                Condition::ControlAcknowledged(_) => "waiting for a majority of the regions".into(),
+                Condition::InDirectory(..) | Condition::InMajority(_) | Condition::ControlAcknowledged(_) => {
+                    "waiting for a majority of the regions".into()
+                }
                 Condition::CommitApplied(_) => "waiting for a majority of the catalog's replicas".into(),
                 Condition::MoveEnded { .. } => "the move has not ended".into(),
             };

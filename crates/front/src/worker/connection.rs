@@ -8,13 +8,15 @@
 //!   for more work.
 
 use super::FrontWorker;
-use super::continuation::TimerId;
+use super::continuation::{RequestJob, TimerId};
+use super::control::RequestOrigin;
 use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
 use crate::driver::DriverProperties;
 use crate::fair_pool::{Charge, FairPool};
 use crate::input_buffer::InputBuffer;
 use crate::quota::Reservation;
+use crate::wire::ReplyFormat;
 use crate::wire::{HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyHeader, read_u32};
 use bson::raw::RawDocumentBuf;
 use hearthdb_base::Instant;
@@ -39,7 +41,8 @@ pub struct ActiveRequest {
     /// Added to the reply if the command succeeds.
     pub extra_fields: Option<RawDocumentBuf>,
     pub max_time_timer: Option<TimerId>,
-    pub _memory_charge: Option<Charge>,
+    pub memory_charge: Option<Charge>,
+    pub job: Option<RequestJob>,
 }
 
 pub struct Connection {
@@ -54,6 +57,7 @@ pub struct Connection {
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
     pub driver: DriverProperties,
+    pub origin: RequestOrigin,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
     pub input: InputBuffer,
@@ -119,6 +123,7 @@ impl FrontWorker {
             conversation: None,
             application_name: None,
             driver: DriverProperties::default(),
+            origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
             is_waiting_for_memory: false,
@@ -245,8 +250,12 @@ impl FrontWorker {
     /// Frees the connection for its next request.
     pub(super) fn finish_request(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if let Some(timer) = connection.request.take().and_then(|request| request.max_time_timer) {
-            self.continuations.cancel_timer(timer);
+        if connection.request.as_ref().is_some_and(|active| active.header.format != ReplyFormat::Suppressed) {
+            connection.origin.record_reply(self.directory.get_catalog_position());
+        }
+        if let Some(request) = connection.request.take() {
+            request.max_time_timer.into_iter().for_each(|timer| self.continuations.cancel_timer(timer));
+            request.job.into_iter().for_each(|job| self.continuations.cancel_job(job));
         }
         connection.last_progress_time = self.now;
         if connection.is_closed {

@@ -11,6 +11,7 @@
 use super::continuation::Continuation;
 use super::reply::ClientRequest;
 use super::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
+use super::session_checks::DuplicateCheck;
 use super::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
 use crate::command::{GenericFields, SessionId};
 use crate::failure::{Failure, RequestKind};
@@ -40,6 +41,8 @@ pub struct Operation {
     /// The cursor of a `getMore`.
     pub continued_cursor_id: Option<i64>,
     pub adds_data: bool,
+    /// A missing database is an error even for a user with `autoCreateRegion`.
+    pub requires_database: bool,
     /// A `Recover` on behalf of `abortTransaction`.
     pub is_abort: bool,
     /// Set if a database that was created later under the same name must not receive the operation.
@@ -50,6 +53,9 @@ pub struct Operation {
     pub may_have_applied: bool,
     /// The catalog has confirmed the staged name since the last delivery.
     pub is_name_confirmed: bool,
+    pub duplicate_check: DuplicateCheck,
+    /// The `owner` of a first statement, until the database's home region has it too.
+    pub local_owner: Option<u64>,
     pub comment: Option<Arc<str>>,
     pub first_send_time: Option<Instant>,
     /// From the last response that had one.
@@ -82,11 +88,14 @@ impl Operation {
             action,
             continued_cursor_id: None,
             adds_data: false,
+            requires_database: false,
             is_abort: false,
             required_database: None,
             was_sent: false,
             may_have_applied: false,
             is_name_confirmed: false,
+            duplicate_check: DuplicateCheck::None,
+            local_owner: None,
             comment: generic.comment.clone(),
             first_send_time: None,
             trace: None,
@@ -141,6 +150,7 @@ impl Operation {
 pub struct CallOutcome {
     pub result: Result<Response, CallError>,
     pub was_resent: bool,
+    pub has_unanswered_delivery: bool,
     pub lost_leader_count: u8,
     pub was_withheld: bool,
 }
@@ -234,7 +244,7 @@ impl FrontWorker {
 
     fn handle_missing_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
         let name = operation.database_name.to_string();
-        let Some(region) = operation.user.auto_create_region.clone() else {
+        let Some(region) = operation.user.auto_create_region.clone().filter(|_| !operation.requires_database) else {
             let message = format!("the database '{name}' does not exist; create it with createDatabase");
             return self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
         };
@@ -353,7 +363,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
-        CallOutcome { result, was_resent, lost_leader_count, was_withheld }: CallOutcome,
+        CallOutcome { result, was_resent, has_unanswered_delivery, lost_leader_count, was_withheld }: CallOutcome,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let result = result.map(|response| match response {
@@ -370,7 +380,6 @@ impl FrontWorker {
             (Err(CallError::NotSent), _)
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
-        let has_unanswered_delivery = was_resent || matches!(result, Err(CallError::OutcomeUnknown));
         if (has_unanswered_delivery || matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))))
             && matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. })
         {

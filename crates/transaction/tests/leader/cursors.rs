@@ -20,13 +20,13 @@ fn read_one_snapshot_despite_writes_and_resends() {
     while let Some(operation) = next_operation {
         let response = shard.run_operation(operation.clone());
         writer.run_write(shard, &build_increment(29));
-        let repeated = shard.run_operation(operation);
+        let repeated = shard.run_operation(operation.clone());
         actual.extend(decode_documents(&response));
         next_operation = build_get_more(&response);
-        match next_operation {
-            Some(_) => assert_eq!(decode_documents(&repeated), decode_documents(&response)),
-            // The last batch frees the cursor.
-            None => assert_eq!(get_error_code(&repeated), Some(43)),
+        assert_eq!(decode_documents(&repeated), decode_documents(&response));
+        if next_operation.is_none() {
+            shard.send_operation(DataOperation::KillCursor { cursor_id: CURSOR_ID });
+            assert_eq!(get_error_code(&shard.run_operation(operation)), Some(43));
         }
     }
     assert_eq!(actual, expected);
@@ -40,4 +40,22 @@ fn never_continue_on_another_snapshot() {
     shard.replace_leader();
     shard.run_operation(find);
     assert_eq!(get_error_code(&shard.run_operation(build_get_more(&response).unwrap())), Some(43));
+}
+
+#[test]
+fn claim_the_term_for_every_read_of_an_open_snapshot() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 20), Session::new(1));
+    let run_with_claim = |shard: &mut crate::harness::TestShard, operation| {
+        let caller = shard.send_operation(operation);
+        shard.run_until_idle();
+        assert!(shard.context.responses[&caller].1);
+        shard.get_response(caller).unwrap()
+    };
+    session.begin_transaction(shard, &build_find(doc! {}));
+    run_with_claim(shard, session.build_continue(&build_find(doc! {})));
+    let mut response = shard.run_operation(build_read(&doc! {"find": "habits", "batchSize": 7}));
+    while let Some(operation) = build_get_more(&response) {
+        run_with_claim(shard, operation.clone());
+        response = run_with_claim(shard, operation);
+    }
 }
