@@ -104,7 +104,10 @@ def test_previous_version_does_not_outlast_the_adoption(cluster: Cluster, tmp_pa
     database.entries.insert_one(build_entry(2 * HOUR_S))
     database.entries.delete_one({"title": "same"})
     wait_until(lambda: "by_title" in database.entries.index_information(), "the database adopts the schema")
-    assert (set(database.entries.index_information()), database.entries.count_documents({})) == ({"_id_", "by_title"}, 2)
+    assert (set(database.entries.index_information()), database.entries.count_documents({})) == (
+        {"_id_", "by_title"},
+        2,
+    )
 
 
 def test_equivalent_indexes_are_restored(cluster: Cluster, tmp_path: Path) -> None:
