@@ -11,6 +11,10 @@ and the Node.js driver then log in again and resend the command by themselves, w
 The command line resends it too. This covers all single commands on databases, users and schemas. `$clusterTime` adds
 nothing: PyMongo takes it only from replies to commands, so an idle client's is as old as a delayed request's.
 
+The first fix also refused a repetition that conflicted again, and a model-run test saw error 391 reach applications during
+catalog restarts and on slow links. A repetition is now ordered from its arrival, unless it arrives over 1 s later than its
+login suggests.
+
 **Tests.** `tests/test_delayed_commands.py`.
 
 **Cost.** A command that follows another connection's command on its name, or a catalog election, costs a login and a

@@ -19,7 +19,7 @@ REGION = "us-east"
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
-    with run_cluster([REGION]) as running_cluster:
+    with run_cluster([REGION], ["--set", "front.enable_test_commands=true"]) as running_cluster:
         yield running_cluster
 
 
@@ -76,6 +76,20 @@ def test_delayed_drop_spares_a_user_that_was_updated_since(cluster: Cluster) -> 
     with delay_command(cluster, "admin", "dropUser", user):
         client.admin.command("updateUser", user, pwd="new password")
     assert client.admin.command("usersInfo", user)["users"]
+
+
+def test_repetition_succeeds_although_another_command_runs_during_the_login(cluster: Cluster) -> None:
+    admin, slow_admin = (cluster.connect_client(front_index=0, appname=name).admin for name in ("fast", "slow"))
+    command = {"createDatabase": generate_name(), "region": REGION}
+    slow_admin.command(command)
+    admin.command(command)
+    delay = {"failCommands": ["saslStart"], "appName": "slow", "blockConnection": True, "blockTimeMS": 3000}
+    admin.command("configureFailPoint", "failCommand", mode={"times": 1}, data=delay)
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(lambda: slow_admin.command(command))
+        while not reply.done():
+            admin.command(command)
+    assert reply.result()["region"] == REGION
 
 
 def test_driver_repeats_commands_that_follow_those_of_other_clients(cluster: Cluster) -> None:

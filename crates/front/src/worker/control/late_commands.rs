@@ -29,12 +29,15 @@ const CHECKED_COMMANDS: [&str; 8] = [
 const RESENDING_DRIVERS: [(&str, [u32; 2]); 3] = [("PyMongo", [4, 4]), ("nodejs", [6, 0]), ("hearthdb-client", [0, 0])];
 /// As long as the catalog keeps a reserved position.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A repetition that the network has delayed by less than this is ordered from its arrival.
+const MAX_REPETITION_DELAY: Duration = Duration::from_secs(1);
+const MAX_LOGIN_DURATION: Duration = Duration::from_secs(10);
 
 /// When the current or next request of a connection can have been sent.
 pub struct RequestOrigin {
     /// The catalog had reached this before the previous reply.
     position: u64,
-    /// The position for the repetition of a refused command, and when it expires.
+    /// The position for the repetition of a refused command, and the time of the refusal.
     reservation: Option<(CommandOrder, Instant)>,
     /// The serial of the last request that is subject to the check.
     checked_serial: u64,
@@ -74,20 +77,25 @@ impl FrontWorker {
         }
     }
 
-    /// Returns the order of a command that is subject to the check.
-    pub(super) fn take_checked_order(&mut self, request: &ClientRequest) -> Option<CommandOrder> {
-        let origin = &mut self.find_connection(request)?.origin;
-        (origin.checked_serial == request.serial).then(|| match origin.reservation.take() {
-            Some((order, expiry_time)) if request.arrival_time < expiry_time => order,
-            _ => CommandOrder { position: origin.position, is_reserved: false },
-        })
+    /// Returns the order of a command that is subject to the check, and whether a conflict must go to its client.
+    pub(super) fn take_checked_order(&mut self, request: &ClientRequest) -> Option<(CommandOrder, bool)> {
+        let connection =
+            self.find_connection(request).filter(|connection| connection.origin.checked_serial == request.serial)?;
+        let (origin, reply_time) = (&mut connection.origin, connection.last_progress_time);
+        let order = CommandOrder { position: origin.position, is_reserved: false };
+        let Some((reserved_order, refusal_time)) = origin.reservation.take() else { return Some((order, true)) };
+        // A driver repeats a command only once. Its login shows how long an undelayed request takes to arrive.
+        let login_duration = (reply_time - refusal_time).min(MAX_LOGIN_DURATION);
+        let may_be_delayed = request.arrival_time - reply_time > login_duration + MAX_REPETITION_DELAY;
+        let is_reserved = request.arrival_time - refusal_time < RESERVATION_TIMEOUT;
+        Some((if is_reserved { reserved_order } else { order }, may_be_delayed))
     }
 
     /// Keeps `order` for the repetition of the command, and returns the error that asks for it.
     pub(super) fn request_repetition(&mut self, request: &ClientRequest, order: CommandOrder) -> CommandError {
-        let expiry_time = self.now + RESERVATION_TIMEOUT;
+        let now = self.now;
         if let Some(connection) = self.find_connection(request) {
-            connection.origin.reservation = Some((order, expiry_time));
+            connection.origin.reservation = Some((order, now));
         }
         let message = "the command was not executed, because it may be older than another command on the same name: \
                        send it again";

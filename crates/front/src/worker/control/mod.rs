@@ -134,8 +134,8 @@ impl FrontWorker {
         command: catalog::Command,
         receive: Continuation<Result<Reply>>,
     ) {
-        let order = self.take_checked_order(&client);
-        self.submit_in_order(context, client, command, order, order.is_some(), receive);
+        let (order, may_be_delayed) = self.take_checked_order(&client).unzip();
+        self.submit_in_order(context, client, command, order, may_be_delayed == Some(true), receive);
     }
 
     /// Each submission has an order that was obtained while the client was waiting, so none can follow a command that
@@ -146,7 +146,7 @@ impl FrontWorker {
         client: ClientRequest,
         command: catalog::Command,
         order: Option<CommandOrder>,
-        is_origin_checked: bool,
+        may_be_delayed: bool,
         receive: Continuation<Result<Reply>>,
     ) {
         if self.is_command_abandoned(context, &client) {
@@ -157,7 +157,7 @@ impl FrontWorker {
             None => self.directory.start_command(self.now, command.clone()),
         };
         self.continuations.await_ticket(ticket, move |worker, context, result| match result {
-            Ok(Reply::Resubmit(order)) if is_origin_checked && !worker.is_command_abandoned(context, &client) => {
+            Ok(Reply::Resubmit(order)) if may_be_delayed && !worker.is_command_abandoned(context, &client) => {
                 let error = worker.request_repetition(&client, order);
                 receive(worker, context, Err(error));
             }
