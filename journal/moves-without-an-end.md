@@ -10,6 +10,8 @@ link it froze writes with more changes than one second could carry.
 fails if its changes stop shrinking above 16 MiB, and writes freeze only once the changes are small or have stopped
 shrinking.
 
+A large document is sent once for all its updates since the last round. Before, each version was queued.
+
 **Tests.** `crates/transaction/tests/leader/moves/obstacles.rs`, and the fault case `regions.move_across_cut_link`.
 
 **Cost.** A waiting move fails with 133 after 20 s of overload at its target, and with 117 after three attempts that

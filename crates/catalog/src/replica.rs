@@ -117,13 +117,14 @@ impl Replica {
         }
     }
 
-    pub fn build_claim_report(&self) -> ClaimReport {
+    pub fn build_claim_report(&self, is_unverified: bool) -> ClaimReport {
         ClaimReport {
             promise: self.promise,
             history: self.history.clone(),
             sequences: self.get_sequences(),
             highest_sequences: self.get_highest_sequences(),
             early_user_changes: self.early_user_changes.iter().cloned().collect(),
+            is_unverified,
         }
     }
 

@@ -515,6 +515,8 @@ pub struct ClaimReport {
     pub highest_sequences: FeedSequences,
     /// The changes of users that the directory has only from the control feed.
     pub early_user_changes: Vec<Change>,
+    /// The directory may have lost changes in a quorum override, and no catalog has answered since.
+    pub is_unverified: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

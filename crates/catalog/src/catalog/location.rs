@@ -19,11 +19,6 @@ impl Catalog {
         name: &str,
         id: DatabaseId,
     ) -> Result<Outcome, Blocked> {
-        if self.may_have_unknown_homes() {
-            let message =
-                "the catalog has lost commits too, and has not yet read the shards of every region".to_owned();
-            return Ok(Outcome::from_refusal(build_refusal(ErrorCode::FailedToSatisfyReadPreference, message)));
-        }
         let task = self.tasks.find_task(id).cloned();
         let other_name = task.as_ref().map(|task| task.name.clone()).or_else(|| self.find_staged_name(id));
         let mut database = None;
@@ -39,6 +34,10 @@ impl Catalog {
             }
             return Ok(Outcome::new(Reply::Location(None), []));
         };
+        if let Some(source) = self.find_unread_source(database.route.home.shard.region) {
+            let message = format!("the catalog has lost commits too, and has not yet read {source}");
+            return Ok(Outcome::from_refusal(build_refusal(ErrorCode::FailedToSatisfyReadPreference, message)));
+        }
         let location = DatabaseLocation {
             home: database.route.home,
             running_move: task.as_ref().and_then(Task::get_move),

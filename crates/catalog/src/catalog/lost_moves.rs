@@ -1,6 +1,6 @@
 //! Ends the moves that began in commits that the catalog has lost.
 //!
-//! No directory knows of a move until the catalog has recorded its end. The data shards do: the source keeps its copy
+//! No directory knows the target of a move until the catalog has recorded its end. The data shards do: the source keeps its copy
 //! until `Release`, and the target until `Discard`. So after a loss the catalog lists the unused copies of every data
 //! shard. It finishes the moves that their sources have decided, and cancels the others.
 //!
@@ -21,10 +21,10 @@ use hearthdb_protocol::lifecycle::{
     LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionStatus, StoreState};
 use hearthdb_protocol::service::LeaderContext;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// When the shards are read, from the start of the term. A source starts no attempt 5 s after the catalog's last request,
@@ -47,7 +47,13 @@ pub struct LostMoveScan {
     calls: FxHashMap<CallId, (ShardId, DatabaseId)>,
     /// Counts the `Work::ResumeMove` that are blocked.
     unresumed_count: usize,
-    has_finished_pass: bool,
+    /// The shards that are still being read, if all earlier pages are merged. Once empty, it stays so.
+    pending_shards: Option<BTreeSet<ShardId>>,
+    failed_shards: BTreeSet<ShardId>,
+    /// Shards without a leader, all of whose stores the operator has decommissioned.
+    abandoned_shards: BTreeSet<ShardId>,
+    /// The calls that only update `abandoned_shards`, at most one for each region.
+    status_calls: BTreeMap<RegionId, CallId>,
     home_checks: FxHashMap<DatabaseId, HomeCheck>,
     /// The name and the route of the database whose home each call confirms.
     home_calls: FxHashMap<CallId, (String, Route)>,
@@ -59,7 +65,24 @@ impl LostMoveScan {
     }
 
     pub fn owns_call(&self, call: CallId) -> bool {
-        self.calls.contains_key(&call) || self.home_calls.contains_key(&call)
+        self.calls.contains_key(&call)
+            || self.home_calls.contains_key(&call)
+            || self.status_calls.values().any(|other| *other == call)
+    }
+
+    fn update_abandoned_shards(&mut self, status: &RegionStatus) {
+        let stores = status.stores.iter().filter(|store| store.state == StoreState::Decommissioning);
+        let names = BTreeSet::from_iter(stores.map(|store| &store.node));
+        for shard in &status.shards {
+            if shard.leader.is_none()
+                && !shard.replicas.is_empty()
+                && shard.replicas.iter().all(|replica| names.contains(&replica.node))
+            {
+                self.abandoned_shards.insert(shard.id);
+            } else {
+                self.abandoned_shards.remove(&shard.id);
+            }
+        }
     }
 
     fn request_page(&mut self, context: &mut dyn LeaderContext, shard: ShardId, database: DatabaseId) {
@@ -84,10 +107,11 @@ impl Catalog {
         // A copy that waits for its database's task does not count, because that task may wait for the end of the pass.
         let count_deferred_copies =
             || self.deferred_work.iter().filter(|work| matches!(work, Work::ResumeMove(..))).count();
-        scan.has_finished_pass = scan.has_finished_pass
-            || (scan.pass_times.len() < PASS_DELAYS.len()
-                && scan.calls.is_empty()
-                && scan.unresumed_count == count_deferred_copies());
+        if !scan.pending_shards.as_ref().is_some_and(BTreeSet::is_empty) {
+            let has_merged_pages =
+                scan.pass_times.len() < PASS_DELAYS.len() && scan.unresumed_count == count_deferred_copies();
+            scan.pending_shards = has_merged_pages.then(|| scan.calls.values().map(|(shard, _)| *shard).collect());
+        }
         if scan.pass_times.is_empty() && scan.unresumed_count == 0 {
             let is_being_read = |region: &RegionId| scan.calls.values().any(|(shard, _)| shard.region == *region);
             self.state.metadata.unscanned_regions.retain(is_being_read);
@@ -97,12 +121,19 @@ impl Catalog {
         }
     }
 
-    /// Returns whether a database may serve at a home of which the catalog does not know.
-    pub(super) fn may_have_unknown_homes(&self) -> bool {
-        let metadata = &self.state.metadata;
-        metadata.topology.regions.len() > 1
-            && !metadata.unscanned_regions.is_empty()
-            && !self.lost_move_scan.has_finished_pass
+    /// Names what the scan must still read to exclude a lost move out of `home_region`.
+    pub(super) fn find_unread_source(&self, home_region: RegionId) -> Option<String> {
+        let (metadata, scan) = (&self.state.metadata, &self.lost_move_scan);
+        if metadata.topology.regions.len() == 1 || metadata.unscanned_regions.is_empty() {
+            return None;
+        }
+        let Some(pending_shards) = &scan.pending_shards else { return Some("the data shards".to_owned()) };
+        // A shard without a survivor never answers. One in the same region was not the target of such a move.
+        let is_skipped = |shard: &ShardId| {
+            scan.failed_shards.contains(shard) && (shard.region == home_region || scan.abandoned_shards.contains(shard))
+        };
+        let shard = pending_shards.iter().find(|shard| !is_skipped(shard))?;
+        Some(format!("shard {shard}; if that has no survivor, decommission its stores"))
     }
 
     /// Succeeds once no lost move can have taken the database from the home of its route, or can still do so.
@@ -163,6 +194,10 @@ impl Catalog {
         if let Some((name, route)) = scan.home_calls.remove(&call) {
             return self.finish_home_check(context, name, &route, response);
         }
+        scan.status_calls.retain(|_, other| *other != call);
+        if let Some(Response::Placement(PlacementResponse::Described(status))) = &response {
+            scan.update_abandoned_shards(status);
+        }
         let Some((shard, database)) = scan.calls.remove(&call) else { return };
         match response {
             Some(Response::Placement(PlacementResponse::Described(status))) => {
@@ -170,11 +205,21 @@ impl Catalog {
                 scan.unread_shards.extend(data_shards.map(|shard| (shard, DatabaseId(0))));
             }
             Some(Response::Lifecycle(LifecycleResponse::UnusedCopies { copies, next_database })) => {
+                scan.failed_shards.remove(&shard);
                 next_database.into_iter().for_each(|database| scan.request_page(context, shard, database));
                 scan.unresumed_count += copies.len();
                 copies.into_iter().for_each(|copy| self.run_work(context, Work::ResumeMove(shard, copy)));
             }
-            _ => drop(scan.unread_shards.insert(shard, database)),
+            _ => {
+                scan.unread_shards.insert(shard, database);
+                if shard.is_data() {
+                    scan.failed_shards.insert(shard);
+                    scan.status_calls.entry(shard.region).or_insert_with(|| {
+                        let request = Request::Placement(PlacementRequest::Describe);
+                        context.start_call(ShardId::for_placement(shard.region), request, CALL_TIMEOUT)
+                    });
+                }
+            }
         }
     }
 

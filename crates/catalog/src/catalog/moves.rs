@@ -315,6 +315,8 @@ impl Catalog {
                 && self.tasks.find_task(route.database).is_none()
             {
                 let Some(target) = self.regions.choose_shard(regions.1) else { break };
+                // From this change in the directories, a catalog on old disks can tell that it has lost the move.
+                self.state.publish_entry(EntryKey::Route(name.clone()), Some(Entry::Route(route.clone())));
                 self.tasks.start_task(
                     &mut self.state,
                     &name,

@@ -264,6 +264,12 @@ impl Recovery {
         let override_term = get_last_override_term(context);
         self.metadata.has_lost_commits |=
             std::mem::replace(&mut self.metadata.override_term, override_term) < override_term;
+        // Directories that have lost commits themselves cannot show that the catalog has lost no move.
+        let regions = &self.metadata.get_known_topology(context).regions;
+        let is_verified = |region| reports.get(&region).is_some_and(|report| !report.is_unverified);
+        if regions.len() > 1 && find_majority_value(regions, is_verified) != Some(true) {
+            self.metadata.unscanned_regions = regions.iter().map(|region| region.id).collect();
+        }
         let (number, sequences) = (self.metadata.claimed_number, self.metadata.get_sequences());
         let start = HistoryStart { number, sequences, nonce: context.generate_random() };
         self.propose_update(context, |replica, writes| {

@@ -158,19 +158,21 @@ impl Directory {
         Some(changes)
     }
 
-    fn build_report(&self, report: Report) -> Response {
+    fn build_report(&self, context: &dyn LeaderContext, report: Report) -> Response {
         Response::Directory(match report {
             Report::Position { receiver_number } => {
                 DirectoryResponse::Position(self.applied_state.build_position(receiver_number))
             }
-            Report::Claim => DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report())),
+            Report::Claim => {
+                DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report(self.is_unverified(context))))
+            }
         })
     }
 
     fn report_when_applied(&mut self, context: &mut dyn LeaderContext, caller: Caller, report: Report) {
         match self.proposals.back_mut() {
             Some(proposal) => proposal.callers.push((caller, report)),
-            None => context.send_response(caller, self.build_report(report)),
+            None => context.send_response(caller, self.build_report(context, report)),
         }
     }
 
@@ -359,7 +361,7 @@ impl ShardService for Directory {
             }
             DirectoryRequest::GetPosition { .. } if self.is_unverified(context) => {}
             DirectoryRequest::GetPosition { history_number } => {
-                let response = self.build_report(Report::Position { receiver_number: history_number });
+                let response = self.build_report(context, Report::Position { receiver_number: history_number });
                 context.send_unconfirmed_response(caller, response);
             }
             DirectoryRequest::Push(push) => self.handle_push(context, caller, *push),
@@ -390,7 +392,7 @@ impl ShardService for Directory {
         while let Some(proposal) = self.proposals.pop_front_if(|proposal| proposal.id <= applied_id) {
             self.set_applied_state(context, proposal.state);
             for (caller, report) in proposal.callers {
-                context.send_response(caller, self.build_report(report));
+                context.send_response(caller, self.build_report(context, report));
             }
         }
     }

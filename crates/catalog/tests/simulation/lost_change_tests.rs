@@ -8,8 +8,8 @@ use crate::requests::{
 };
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_protocol::catalog::{
-    Command, DatabaseDescription, DirectoryRequest, Feed, Reply, Role, RoleGrant, StagedName, StagingRequest,
-    UserChange,
+    CatalogRequest, Command, DatabaseDescription, DirectoryRequest, Feed, Reply, Role, RoleGrant, StagedName,
+    StagingRequest, UserChange,
 };
 use hearthdb_protocol::message::Request;
 
@@ -183,6 +183,42 @@ fn a_move_that_only_its_target_knows_is_found() {
     wipe_catalog(&mut cluster, 1);
     cluster.run_for_ms(15_000);
     assert_eq!(cluster.check_converged()[0].region, "3");
+}
+
+#[test]
+fn the_directories_learn_that_a_move_has_started() {
+    let mut cluster = Cluster::new(3, 7);
+    cluster.copy_completion_probability = 0.0;
+    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+    withhold_feed(&mut cluster, Feed::Names, &[2]);
+    execute_commands(&mut cluster, 1, [build_move("journal", 3, false)]);
+    assert_eq!(Vec::from_iter(cluster.get_status().regions.iter().map(|region| region.lag.names)), [0, 1, 0]);
+}
+
+#[test]
+fn a_home_is_confirmed_only_once_every_possible_target_has_been_read() {
+    for (is_catalog_wiped, silent_region, is_confirmed) in [(true, 1, true), (true, 2, false), (false, 2, false)] {
+        let mut cluster = Cluster::new(2, 8);
+        let database = get_description(&mut cluster, 1, build_create("journal", 1)).route.database;
+        if is_catalog_wiped {
+            wipe_catalog(&mut cluster, 1);
+        } else {
+            // An overridden directory cannot tell whether the catalog's disks are old.
+            let directory = ShardId::for_directory(RegionId(1));
+            stop_catalog(&mut cluster);
+            cluster.roll_back(directory, cluster.get_applied_index(directory));
+            cluster.elect_leader(ShardId::CATALOG);
+        }
+        cluster.filter_request = Box::new(move |shard, request| {
+            if let Request::Catalog(request) = request {
+                *request = CatalogRequest::LocateDatabase { name: "journal".to_owned(), database };
+            }
+            (shard.region, shard.index) != (RegionId(silent_region), 4)
+        });
+        assert!(cluster.run_command(1, build_drop("replaced by the filter")).is_err());
+        cluster.run_for_ms(20_000);
+        assert_eq!(cluster.run_command(1, build_drop("replaced by the filter")).is_ok(), is_confirmed);
+    }
 }
 
 #[test]
