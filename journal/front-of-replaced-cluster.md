@@ -18,3 +18,7 @@ exits. The catalog and the directories ignore a region that has outlived its clu
 **Remains.** A front notices a rebuild under the same `cluster_id` at its first answer from the new directory, or else
 stops when its proof expires after 8 s. After more than 64 catalog elections no common number is left; the front then
 refuses requests but does not exit.
+
+So a cluster that is rebuilt under the same `cluster_id` and serves again within those 8 s can receive a request of the old
+one: a model-run test saw a pending `deleteMany` reach another database. Data requests would have to carry the nonce, and
+data shards store it. That was not attempted.
