@@ -178,3 +178,31 @@ def test_database_that_its_schema_took_past_the_size_limit_is_restored(tmp_path:
         apply_indexes(client, schema, UNIQUE_TITLE)
         wait_until(lambda: "by_title" in database.entries.index_information(), "the database adopts the schema")
         assert_round_trip(cluster, tmp_path, database)
+
+
+@pytest.mark.parametrize("indexes", [[build_ttl_index(YEAR_S)], []])
+def test_older_schema_of_the_target_deletes_nothing(
+    cluster: Cluster, target: Cluster, tmp_path: Path, indexes: list[Document]
+) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    for schema_client in (client, target.connect_client()):
+        apply_indexes(schema_client, schema)
+        apply_indexes(schema_client, schema, build_ttl_index(HOUR_S))
+    apply_indexes(client, schema, *indexes)
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    restore_backup(target, write_backup(cluster, tmp_path, database))
+    assert read_contents(target.connect_client()[database.name]) == read_contents(database)
+
+
+def test_schema_changes_a_repeated_index_after_the_restore(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    index = {"key": {"title": 1}, "name": "by_title", "collation": {"locale": "de"}}
+    apply_indexes(client, schema, index, build_ttl_index(YEAR_S))
+    database = cluster.create_database(schema=schema)
+    database.command("createIndexes", "entries", indexes=[index])
+    path = write_backup(cluster, tmp_path, database)
+    apply_indexes(client, schema, {**index, "unique": True}, build_ttl_index(HOUR_S))
+    restore_backup(cluster, path, "--drop")
+    indexes = database.entries.index_information()
+    assert (indexes["by_title"].get("unique"), indexes["retention"]["expireAfterSeconds"]) == (True, HOUR_S)

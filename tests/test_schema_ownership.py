@@ -82,3 +82,28 @@ def test_full_definitions_do_not_disable_a_new_validator(database: Database, sch
     wait_until(lambda: describe_after_use(database)["schemaVersion"] == 2, "the database adopts the schema")
     with expect_error(121):
         database.entries.insert_one({})
+
+
+def test_skipped_version_has_declared_an_own_ttl_index(database: Database, schema: str) -> None:
+    database.command("createIndexes", "entries", indexes=[build_ttl_index(HOUR_S)])
+    database.entries.insert_one(build_entry(HOUR_S - 3))
+    for seconds in (HOUR_S, YEAR_S):
+        apply_indexes(database.client, schema, build_ttl_index(seconds))
+    wait_until(lambda: get_adopted_version(database) == 3, "expiry has adopted the schema", 30)
+    assert database.entries.count_documents({}) == 1
+
+
+def test_create_does_not_override_later_versions(database: Database, schema: str) -> None:
+    apply_indexes(database.client, schema, {"key": {"day": 1}, "unique": True}, validator={"day": 2})
+    with expect_error(48):
+        database.command("create", "entries", collation={"locale": "en", "strength": 2})
+    database.command("create", "entries", validator={"day": 1})
+    apply_indexes(database.client, schema)
+    assert database.entries.options() == {}
+
+
+def test_full_definitions_refuse_no_write_without_a_new_validator(database: Database, schema: str) -> None:
+    database.create_collection("padding", validator={"text": {"$ne": "x" * ((1 << 20) - 250)}})
+    database.client.admin.command("applySchema", schema, collections={"x" * 250: {}})
+    wait_until(lambda: describe_after_use(database).get("schemaError"), "the adoption has failed")
+    assert database.padding.insert_one({}).acknowledged

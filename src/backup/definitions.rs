@@ -2,7 +2,7 @@
 
 use super::{CollectionDefinition, DatabaseHeader};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
-use hearthdb_document::{Document, Value, compare_values};
+use hearthdb_document::{Document, Value, Writer, compare_values};
 use std::collections::BTreeMap;
 
 /// The arguments of `restoreCollection`.
@@ -74,21 +74,31 @@ impl CollectionView<'_> {
         self.declaration.get("indexes").iter_flattened().filter_map(Value::as_document)
     }
 
-    fn is_own_index(&self, index: Document<'_>) -> bool {
-        self.own.indexes.iter().any(|own| has_equal_fields(to_document(own), index, &["name"]))
+    fn find_own_index(&self, index: Document<'_>) -> Option<Document<'_>> {
+        self.own.indexes.iter().map(|own| to_document(own)).find(|own| has_equal_fields(*own, index, &["name"]))
     }
 
+    /// Returns whether the adopted version declared one of the database's own indexes too.
     fn is_declared_index(&self, index: Document<'_>) -> bool {
+        if let Value::Boolean(is_from_schema) = index.get("isFromSchema") {
+            return is_from_schema;
+        }
         self.iter_declared_indexes().any(|declared| {
-            has_equal_fields(declared, index, &["key", "unique", "sparse", "partialFilterExpression", "collation"])
-                && get_ttl_seconds(declared) == get_ttl_seconds(index)
+            // A listing adds the defaults of a collation.
+            let [declared_collation, collation] =
+                [declared, index].map(|index| index.get("collation").as_document().unwrap_or_default());
+            has_equal_fields(declared, index, &["key", "unique", "sparse", "partialFilterExpression"])
+                && declared_collation
+                    .iter()
+                    .all(|(name, value)| compare_values(value, collation.get(name), None).is_eq())
+                && get_ttl_seconds(declared) <= get_ttl_seconds(index)
                 && (declared.get("name").is_missing() || has_equal_fields(declared, index, &["name"]))
         })
     }
 
-    fn has_extended_ttl(&self, index: Document<'_>) -> bool {
+    fn find_declared_ttl(&self, index: Document<'_>) -> Option<i64> {
         let declared = self.iter_declared_indexes().filter(|declared| has_same_expiry_scope(*declared, index));
-        declared.filter_map(get_ttl_seconds).any(|seconds| Some(seconds) < get_ttl_seconds(index))
+        declared.filter_map(get_ttl_seconds).min()
     }
 
     fn find_mismatch(&self) -> Option<SchemaMismatch> {
@@ -100,12 +110,15 @@ impl CollectionView<'_> {
         }
         let is_kept = |index| {
             let names = ["key", "unique", "sparse", "partialFilterExpression"];
-            self.is_own_index(index) || self.iter_declared_indexes().any(|other| has_equal_fields(other, index, &names))
+            self.find_own_index(index).is_some()
+                || self.iter_declared_indexes().any(|other| has_equal_fields(other, index, &names))
         };
         let [declared, own, effective] =
             [self.declaration, to_document(&self.own.options), to_document(&self.effective.options)]
                 .map(|options| options.get("validator").as_document().filter(|validator| !validator.is_empty()));
-        (!self.iter_indexes().all(is_kept) || declared.or(own) != effective).then_some(SchemaMismatch::Definitions)
+        // Earlier releases listed no validator if the schema had only a level or an action.
+        let has_validator = declared.or(own) == effective || declared == effective;
+        (!self.iter_indexes().all(is_kept) || !has_validator).then_some(SchemaMismatch::Definitions)
     }
 }
 
@@ -114,20 +127,39 @@ pub fn find_schema_mismatch(header: &DatabaseHeader, schema: &RawDocument) -> Op
     list_collections(header, Some(schema)).iter().filter_map(CollectionView::find_mismatch).max()
 }
 
-/// Returns the database's own definitions, and of its schema's indexes either all or only those whose TTL is longer
-/// than declared. The first adoption replaces these indexes like those of a previous version.
-pub fn list_restored_collections(header: &DatabaseHeader, includes_all_indexes: bool) -> Vec<RestoredCollection<'_>> {
+fn replace_ttl(index: Document<'_>, seconds: Option<i64>) -> RawDocumentBuf {
+    let mut writer = Writer::default();
+    for (name, value) in index.iter_named() {
+        writer.append(name, seconds.filter(|_| name == "expireAfterSeconds").map_or(value, Value::from));
+    }
+    RawDocumentBuf::from_bytes(writer.into_bytes()).expect("the writer produces a document")
+}
+
+/// Returns the database's own definitions, and of its schema's indexes either all or only those that keep a longer TTL
+/// than the definition `target` declares. The first adoption replaces these indexes, and shortens no TTL. A TTL
+/// is shortened here, if `is_target_newer` than the entry's copy of the schema and has changed it.
+pub fn list_restored_collections<'a>(
+    header: &'a DatabaseHeader,
+    target: Option<&'a RawDocument>,
+    is_target_newer: bool,
+    includes_all_indexes: bool,
+) -> Vec<RestoredCollection<'a>> {
+    let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
     let mut collections = Vec::new();
-    for view in list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections)) {
-        let build_index = |specification: &RawDocumentBuf| {
-            let index = to_document(specification);
-            let is_own = view.is_own_index(index);
-            let is_from_schema = !is_own || view.is_declared_index(index);
-            (is_own || includes_all_indexes || view.has_extended_ttl(index)).then(
-                || rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own},
+    for (view, target_view) in views.into_iter().zip(list_collections(header, target)) {
+        let build_index = |index| {
+            let own_index = view.find_own_index(index);
+            let (is_own, is_from_schema) =
+                (own_index.is_some(), own_index.is_none_or(|own| view.is_declared_index(own)));
+            let shorter_ttl = target_view
+                .find_declared_ttl(index)
+                .filter(|seconds| is_from_schema && Some(*seconds) < get_ttl_seconds(index));
+            let new_ttl = shorter_ttl.filter(|_| is_target_newer && shorter_ttl != view.find_declared_ttl(index));
+            (is_own || includes_all_indexes || new_ttl != shorter_ttl).then(
+                || rawdoc! {"specification": replace_ttl(index, new_ttl), "isFromSchema": is_from_schema, "isFromCommand": is_own},
             )
         };
-        let indexes = view.effective.indexes.iter().filter_map(build_index).collect();
+        let indexes = view.iter_indexes().filter_map(build_index).collect();
         collections.push(RestoredCollection { name: &view.own.name, options: &view.own.options, indexes });
     }
     collections

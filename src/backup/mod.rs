@@ -33,6 +33,7 @@ struct DatabaseHeader {
     schema: Option<SchemaDefinition>,
     collections: Vec<CollectionDefinition>,
     /// With a schema: `collections` without what the schema contributes, so that its later versions replace that part.
+    /// From format version 3, `isFromSchema` in each index tells whether the schema declares it too.
     own_collections: Vec<CollectionDefinition>,
     /// The latest timestamp that the database has generated. Absent before format version 3.
     latest_timestamp: Option<Timestamp>,

@@ -71,19 +71,25 @@ enum FillError {
 /// A schema of the cluster.
 struct TargetSchema {
     collections: RawDocumentBuf,
-    /// Only such a definition can have come from a backup.
-    is_first_version: bool,
-    /// Its version in the backup, if this restore has created it.
-    backup_version: Option<i64>,
+    /// The version that it has in the backup if this restore has created it, and otherwise the one in the cluster.
+    version: Option<i64>,
+    is_created: bool,
 }
 
 impl TargetSchema {
-    /// Returns whether this definition may be older than the one that a database had, given the copy in its entry.
-    fn may_be_outdated(&self, copy: &SchemaDefinition) -> bool {
-        match copy.version {
-            None => self.is_first_version && self.collections == copy.collections,
-            Some(version) => self.backup_version.is_some_and(|created_version| created_version < version),
-        }
+    /// Returns whether this definition is at least as new as the one that a database had, given the copy in its entry.
+    /// A copy without a version may be older than its database, and a restore may have created version 1 from it.
+    fn is_current_for(&self, copy: &SchemaDefinition) -> bool {
+        self.version > copy.version.or(Some(1)) || (copy.version.is_some() && self.collections == copy.collections)
+    }
+
+    /// Returns what the database must not lose to this definition. A database follows the indexes and validators of an
+    /// existing schema that differs from the backup.
+    fn find_mismatch(&self, header: &DatabaseHeader) -> Option<SchemaMismatch> {
+        let copy = header.schema.as_ref().filter(|copy| !self.is_current_for(copy))?;
+        let is_from_backup = self.is_created || self.collections == copy.collections;
+        find_schema_mismatch(header, &self.collections)
+            .filter(|mismatch| is_from_backup || *mismatch == SchemaMismatch::Documents)
     }
 }
 
@@ -164,8 +170,17 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
         Some(names) => Box::new(select_entries(archive, names)),
         None => archive.entries,
     };
-    let entries = stream::iter(entries.take_while(|_| restorer.fatal_error.get().is_none()));
-    entries.for_each_concurrent(args.concurrency.get(), |entry| restorer.restore_or_report(entry)).await;
+    // A schema's first entry is older than the copies in the databases' entries, so those create it.
+    let mut schema_entries = Vec::new();
+    let other_entries = entries.filter_map(|entry| match entry {
+        Ok(entry) if entry.label.kind == EntryKind::Schema => {
+            schema_entries.push(Ok(entry));
+            None
+        }
+        entry => Some(entry),
+    });
+    restorer.restore_entries(other_entries).await;
+    restorer.restore_entries(schema_entries.into_iter()).await;
     restorer.progress.finish_and_clear();
 
     let summary = restorer.summary.into_inner();
@@ -231,6 +246,11 @@ async fn open_entry(entry: &Entry) -> anyhow::Result<EntryReader> {
 }
 
 impl Restorer<'_> {
+    async fn restore_entries(&self, entries: impl Iterator<Item = Result<Entry, Corruption>>) {
+        let entries = stream::iter(entries.take_while(|_| self.fatal_error.get().is_none()));
+        entries.for_each_concurrent(self.args.concurrency.get(), |entry| self.restore_or_report(entry)).await;
+    }
+
     async fn restore_or_report(&self, entry: Result<Entry, Corruption>) {
         let (label, result) = match entry {
             Ok(entry) => (Some(entry.label.clone()), self.restore_entry(&entry).await),
@@ -284,7 +304,7 @@ impl Restorer<'_> {
 
     async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
         let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
-        let mut is_schema_outdated = false;
+        let (mut is_schema_outdated, mut violates_schema) = (false, false);
         let document_count = loop {
             let mut reader = open_entry(entry).await?;
             let mut header: DatabaseHeader = reader.read_value()?;
@@ -292,10 +312,11 @@ impl Restorer<'_> {
             if header.schema.is_none() && order == FillOrder::SchemaFirst {
                 order = FillOrder::IndexesFirst;
             }
-            let error = match self.copy_and_switch(&header, reader, order).await {
+            let error = match self.copy_and_switch(&header, reader, order, violates_schema).await {
                 Ok(document_count) => break document_count,
                 Err(error) => error,
             };
+            violates_schema |= has_cause(&error, &[ErrorCode::DuplicateKey]);
             order = match order {
                 _ if matches!(error.downcast_ref(), Some(FillError::OutdatedSchema)) => {
                     is_schema_outdated = true;
@@ -323,8 +344,8 @@ impl Restorer<'_> {
         }
         if is_schema_outdated {
             self.print_warning(format_args!(
-                "{} has no schema, and the validators and indexes of the backup as its own, because the backup's copy \
-                 of the schema does not match them; to keep the schema, apply its newest version and restore again",
+                "{} has no schema, and the validators and indexes of the backup as its own, because the schema \
+                 may be older than they are; to keep the schema, apply its newest version and restore again",
                 entry.label
             ));
         }
@@ -340,15 +361,20 @@ impl Restorer<'_> {
         header: &DatabaseHeader,
         reader: EntryReader,
         order: FillOrder,
+        violates_schema: bool,
     ) -> anyhow::Result<i64> {
-        let mut mismatch = None;
+        let (mut target, mut is_target_newer) = (None, false);
         if let Some(copy) = &header.schema {
-            let schema = self.create_missing_schema(copy).await?;
-            if schema.may_be_outdated(copy) {
-                mismatch = find_schema_mismatch(header, &schema.collections);
-            }
+            is_target_newer = target.insert(self.create_missing_schema(copy).await?).is_current_for(copy);
         }
-        ensure!(mismatch != Some(SchemaMismatch::Documents), FillError::OutdatedSchema);
+        let (target, adopts_schema) = (target.as_deref(), order == FillOrder::SchemaFirst);
+        let mismatch = target.and_then(|target| target.find_mismatch(header));
+        // A violated index explains why the database lacks a TTL index. The operator must have provided the schema.
+        let is_explained = violates_schema && target.is_some_and(|target| !target.is_created);
+        ensure!(
+            adopts_schema || is_explained || mismatch != Some(SchemaMismatch::Documents),
+            FillError::OutdatedSchema
+        );
         let options = StagingOptions {
             name: self.args.new_name.as_ref().unwrap_or(&header.name),
             region: self.args.region.as_deref(),
@@ -357,8 +383,8 @@ impl Restorer<'_> {
             should_replace: self.args.drop,
         };
         let (client, staged) = (&self.connection.client, StagedDatabase::create(self.connection, &options).await?);
-        let adopts_schema = order == FillOrder::SchemaFirst;
-        let collections = list_restored_collections(header, !adopts_schema);
+        let definition = target.map(|target| &*target.collections);
+        let collections = list_restored_collections(header, definition, is_target_newer, !adopts_schema);
         let database = if adopts_schema { &staged.name } else { &staged.name_without_schema };
         let fill = async {
             // A collection's collation is fixed at its creation, so the schema must not create the collection first.
@@ -423,7 +449,7 @@ impl Restorer<'_> {
                         "schema {name:?} differs from the backup, and keeps its current definition"
                     ));
                 }
-                break TargetSchema { collections, is_first_version: version == Some(1), backup_version: None };
+                break TargetSchema { collections, version, is_created: false };
             }
             let read_schemas = || read_newest_schemas(self.args.input.clone());
             let newest = self.newest_backup_schemas.get_or_try_init(read_schemas).await?.get(name);
@@ -435,7 +461,7 @@ impl Restorer<'_> {
             if ignore_error(result, ErrorCode::WriteConflict)?.is_some() {
                 self.summary.borrow_mut().schemas += 1;
                 let SchemaDefinition { collections, version, .. } = newest.clone();
-                break TargetSchema { collections, is_first_version: true, backup_version: version };
+                break TargetSchema { collections, version, is_created: true };
             }
         };
         Ok(schemas.entry(name.clone()).or_insert(Rc::new(schema)).clone())

@@ -121,7 +121,8 @@ async fn read_collection_definitions(
     let command = rawdoc! {"listCollections": 1, "excludeSchema": excludes_schema};
     for collection in read_cursor(session, database, command).await? {
         let (name, options) = (collection.get_str("name")?.to_owned(), collection.get_document("options")?.to_owned());
-        let command = rawdoc! {"listIndexes": name.as_str(), "excludeSchema": excludes_schema};
+        let command =
+            rawdoc! {"listIndexes": name.as_str(), "excludeSchema": excludes_schema, "markSchema": excludes_schema};
         let mut indexes = read_cursor(session, database, command).await?;
         indexes.retain(|index| index.get_str("name").ok() != Some("_id_"));
         collections.push(CollectionDefinition { name, options, indexes });

@@ -126,7 +126,9 @@ fn check_utf16_line(line: &str, encoder: Utf16Encoder) -> Result<(), String> {
         let Ok(text) = String::from_utf8(run.iter().copied().flat_map(encoder).collect()) else { continue };
         let is_allowed = |character| is_letter_or_digit(character) || "_-@+ \t\r\n\u{feff}".contains(character);
         let has_name = text.split_whitespace().any(|name| name.len() > 1);
-        if has_name && text.chars().all(is_allowed) && (index == 0 || text.ends_with('\n')) {
+        let is_line =
+            text.ends_with('\n') && text.chars().all(|character| is_allowed(character) || character.is_ascii_graphic());
+        if has_name && (is_line || (index == 0 && text.chars().all(is_allowed))) {
             return Err("looks like UTF-8 text inside a UTF-16 file".into());
         }
     }
@@ -196,7 +198,8 @@ mod tests {
         for encoder in [u16::to_le_bytes, u16::to_be_bytes] {
             let encode = |text: &str| text.encode_utf16().flat_map(encoder).collect::<Vec<u8>>();
             for first_line in ["\u{feff}user_41\r\n", "\u{feff}user_41"] {
-                for (appended, rest) in [("user_42\n", ""), ("user_4", ""), ("zoë_1", ""), ("user_42\n", "user_43\n")]
+                for (appended, rest) in
+                    [("user_42\n", ""), ("user_4", ""), ("user:12\n", ""), ("zoë_1", ""), ("user_42\n", "user_43\n")]
                 {
                     let contents = [&encode(first_line), appended.as_bytes(), &encode(rest)].concat();
                     let names = read_file(contents, false);

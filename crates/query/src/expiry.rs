@@ -17,7 +17,7 @@ use crate::writer::CollectionWriter;
 pub struct ExpiryForecast {
     /// Milliseconds since the Unix epoch. `None` if no document will expire.
     pub time_ms: Option<i64>,
-    /// The same for only the indexes of the schema, and for only the others.
+    /// The same for only the indexes that a schema version may change, and for only the others.
     pub schema_time_ms: Option<i64>,
     own_time_ms: Option<i64>,
     /// The part of each TTL index up to its oldest date.
@@ -30,6 +30,11 @@ impl ExpiryForecast {
 
     pub fn is_due(&self, now_ms: i64) -> bool {
         self.time_ms.is_some_and(|time_ms| time_ms <= now_ms)
+    }
+
+    /// Adapts a forecast that was made without a `SchemaContext` to a database that has adopted a schema.
+    pub fn assign_all_to_schema(&mut self) {
+        (self.schema_time_ms, self.own_time_ms) = (self.time_ms, None);
     }
 
     /// Returns whether a step at `now_ms` deletes a document, given `SchemaContext::confirmed_time_ms`.
@@ -61,11 +66,17 @@ fn build_date_range(index: &Index<'_>, max_date_ms: i64) -> KeyRange {
 }
 
 impl Statement<'_> {
+    /// A newer version may also have declared one of the database's own indexes, and lengthened its TTL.
+    fn needs_confirmation(&self, index: &Index<'_>) -> bool {
+        index.is_from_schema || self.context.schema.adopted_version > 0
+    }
+
     /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.
     pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
         let metadata = self.get_metadata();
         for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
-            let limit_ms = if index.is_from_schema { self.context.schema.confirmed_time_ms } else { Some(i64::MAX) };
+            let limit_ms =
+                if self.needs_confirmation(index) { self.context.schema.confirmed_time_ms } else { Some(i64::MAX) };
             let Some(time_ms) = limit_ms.min(Some(self.context.now_ms)) else { continue };
             let writer = CollectionWriter { deletion_budget: Some(budget), ..CollectionWriter::new(self, collection) };
             let mut range = build_date_range(index, time_ms.saturating_sub(lifetime_ms));
@@ -99,7 +110,7 @@ impl Statement<'_> {
             })?;
             let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms));
             let owner_time_ms =
-                if index.is_from_schema { &mut forecast.schema_time_ms } else { &mut forecast.own_time_ms };
+                if self.needs_confirmation(index) { &mut forecast.schema_time_ms } else { &mut forecast.own_time_ms };
             for time_ms in [&mut forecast.time_ms, owner_time_ms] {
                 *time_ms = time_ms.iter().copied().chain(expiry_ms).min();
             }

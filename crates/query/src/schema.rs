@@ -10,8 +10,8 @@ use hearthdb_document::{
 use crate::StatementOutput;
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    Collection, CollectionRecord, Definitions, IndexRecord, VALIDATION_OPTIONS, check_index_options, merge_options,
-    normalize_index_specification,
+    Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS, check_index_options,
+    merge_options, normalize_index_specification,
 };
 use crate::statement::Statement;
 
@@ -29,10 +29,10 @@ const DOCUMENT_KEYS_FIELD: &str = "documentKeys";
 /// What the caller knows about the database's schema.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SchemaContext {
-    /// The version that `apply_schema` replaces, or 0.
+    /// The version that the database has adopted, or 0.
     pub adopted_version: u64,
-    /// A time at which the schema had no version that keeps documents longer than the stored definitions do. The
-    /// schema's TTL indexes delete only the documents that were due by then, and none without it.
+    /// A time at which the schema had no version that keeps documents longer than the stored definitions do. Under a
+    /// schema, TTL indexes delete only the documents that were due by then, and none without it.
     pub confirmed_time_ms: Option<i64>,
 }
 
@@ -112,7 +112,9 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         let versions = ttl_versions.get(record.name.as_str()).and_then(|versions| versions.as_array());
         let get_ttl_version = |position| versions?.iter_values().nth(position)?.as_integer();
         let adopted_version = statement.context.schema.adopted_version as i64;
-        apply_declaration(record, declaration, |position| get_ttl_version(position) > Some(adopted_version))
+        // Before the first adoption, only a restore can have given the database an index of the schema.
+        let has_ttl_changed = |position| adopted_version > 0 && get_ttl_version(position) > Some(adopted_version);
+        apply_declaration(record, declaration, has_ttl_changed)
     };
     let mut records = Vec::new();
     for record in metadata.get_records().iter().filter(|record| !declarations.contains_key(record.name.as_str())) {
@@ -123,6 +125,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         statement.environment.charge_work(2000)?;
         records.push(apply(metadata.copy_record(name), Some(declaration.require_document(name)?))?);
     }
+    records.retain(|record| record.id != UNASSIGNED_ID || record.schema_options.is_some());
     if probed_schema.is_some() {
         let get_key = |value| if let Value::Binary(_, key) = value { Some(key) } else { None };
         let keys: Vec<_> = input.get(DOCUMENT_KEYS_FIELD).iter_flattened().filter_map(get_key).collect();
@@ -151,14 +154,17 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
 
 /// Lengthens or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.
 fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
-    let is_schema_ttl = |index: &IndexRecord| index.is_from_schema && index.get_ttl_seconds().is_some();
-    if !record.indexes.iter().any(is_schema_ttl) {
+    let has_ttl = |index: &IndexRecord| index.get_ttl_seconds().is_some();
+    if !record.indexes.iter().any(has_ttl) {
         return Ok(record);
     }
     let declared = parse_declared_indexes(&record, declaration.unwrap_or_default())?;
-    for index in record.indexes.iter_mut().filter(|index| is_schema_ttl(index)) {
+    for index in record.indexes.iter_mut().filter(|index| has_ttl(index)) {
         let declared = declared.iter().map(|(_, other)| other);
-        if index.is_from_command && declared.clone().all(|other| other.get_name() != index.get_name()) {
+        let is_replacement = |other: &IndexRecord| {
+            other.get_name() == index.get_name() && (index.is_from_schema || other.has_same_signature(index))
+        };
+        if index.is_from_command && !declared.clone().any(is_replacement) {
             continue;
         }
         let successors = declared.filter(|other| other.has_same_expiry_scope(index));
@@ -191,6 +197,9 @@ fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) 
     let has_declared_index = record.indexes.iter().any(|index| index.is_from_schema);
     let declaration = declaration.or(has_declared_index.then_some(Document::EMPTY));
     let schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
+    // A new declaration without a validator must not make this step exceed a limit.
+    let schema_options =
+        schema_options.filter(|options| record.schema_options.is_some() || !Document::new(options).is_empty());
     Ok(CollectionRecord { schema_options, ..record })
 }
 
@@ -216,6 +225,13 @@ fn apply_declaration(
         if index.get_ttl_seconds().is_some() && previous_seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(previous_seconds)?;
         }
+    }
+    for index in record.indexes.iter_mut().filter(|index| index.get_ttl_seconds().is_some()) {
+        // A version that the database has skipped may have declared this index before a later one lengthened its TTL.
+        index.is_from_schema |= declared.iter().any(|(_, other)| {
+            let is_longer = other.get_ttl_seconds().is_none() || other.get_ttl_seconds() > index.get_ttl_seconds();
+            is_longer && other.get_name() == index.get_name() && other.has_same_signature(index)
+        });
     }
     for index in record.indexes.iter_mut().filter(|index| index.is_from_schema) {
         // The schema changes an index that it declares, also if `createIndexes` has made the same one.

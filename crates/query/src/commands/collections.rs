@@ -26,6 +26,14 @@ fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord) -> Res
         && !statement.keyspace.has_rows(record.id)?)
 }
 
+/// A unique index that has no collation would inherit that of `options` only at the next adoption, which could then fail.
+/// An index that has it shows that the collection had it before `drop`.
+fn accepts_collation(collection: &Collection<'_>, options: &[u8]) -> bool {
+    let (collation, indexes) = (Document::new(options).get("collation"), collection.get_secondary_indexes());
+    indexes.iter().any(|index| index.get_collation_specification() == collation)
+        || indexes.iter().all(|index| !index.is_unique || index.collation.is_some())
+}
+
 pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let name = parse_collection_name(command)?;
     let options = merge_options(Document::EMPTY, command)?;
@@ -46,7 +54,13 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
         Some(existing) if are_equal_options(&options, &existing.record.options) => {}
         Some(existing) if are_equal_options(&options, &existing.build_options()?) => {}
         // The schema has created the collection, or kept it after `drop`, so for the client it does not exist yet.
-        Some(existing) if is_only_declared(statement, existing.record)? => {
+        Some(existing) if is_only_declared(statement, existing.record)? && accepts_collation(existing, &options) => {
+            // A dump's validator is one of the schema's versions, so it must not outlast the schema's.
+            let collation = build_document! { "collation" => Document::new(&options).get("collation") };
+            let options = match existing.record.has_schema_validator() {
+                true => merge_options(Document::EMPTY, collation.as_document())?,
+                false => options,
+            };
             statement.define_collection(CollectionRecord { options, ..existing.record.clone() })?
         }
         Some(existing) => {

@@ -106,11 +106,18 @@ pub(super) fn drop_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
 }
 
 pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &["cursor", "excludeSchema"])?;
+    check_option_names(command, &["cursor", "excludeSchema", "markSchema"])?;
     let (name, metadata) = (parse_collection_name(command)?, statement.get_metadata());
     let (collection, excludes_schema) = (metadata.require_collection(name)?, parse_flag(command, "excludeSchema")?);
     let is_only_from_schema =
         |id| collection.record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
     let indexes = collection.indexes.iter().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));
-    open_list_cursor(statement, command, name, indexes.map(Index::build_specification))
+    let marks_schema = parse_flag(command, "markSchema")?;
+    let build_listing = |index: &Index<'_>| {
+        let mut listing = Writer::default();
+        listing.append_fields(index.build_specification().as_document());
+        listing.append("isFromSchema", if marks_schema { index.is_from_schema.into() } else { Value::Missing });
+        listing.into_value()
+    };
+    open_list_cursor(statement, command, name, indexes.map(build_listing))
 }

@@ -28,7 +28,7 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         let fields = fields.require_document("indexes")?;
         let specification = fields.get("specification").require_document("specification")?;
         // A listed index without a collation has the simple one, not the collection's.
-        let Some(specification) = normalize_index_specification(specification, Document::EMPTY, false)? else {
+        let Some(specification) = normalize_index_specification(specification, Document::EMPTY, true)? else {
             continue;
         };
         let mut index = IndexRecord::new(specification, parse_flag(fields, "isFromSchema")?);

@@ -63,6 +63,7 @@ impl ServingCopy {
         if shard.state.is_draining {
             return Ok(());
         }
+        self.load_schema_state(shard)?;
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
         let program = Program {

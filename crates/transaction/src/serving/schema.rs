@@ -40,7 +40,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct SchemaState {
+pub(super) struct SchemaState {
     version: u64,
     /// A newer version that the data violates, and how.
     failure: Option<(u64, String)>,
@@ -117,6 +117,11 @@ impl Failure {
 }
 
 impl SchemaAdoption {
+    /// Returns 0 also until `load_schema_state` has run.
+    pub fn get_adopted_version(&self) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.version)
+    }
+
     /// Returns whether no known version may keep documents longer than the stored definitions do.
     pub fn has_current_ttls(&self) -> bool {
         self.ttl_version >= self.newest_version
@@ -276,7 +281,7 @@ impl ServingCopy {
         Ok(())
     }
 
-    fn load_schema_state(&mut self, shard: &mut Shard<'_>) -> Result<&SchemaState, Blocked> {
+    pub(super) fn load_schema_state(&mut self, shard: &mut Shard<'_>) -> Result<&SchemaState, Blocked> {
         if self.schema.state.is_none() {
             let value = read_or_prefetch(&self.get_applied_view(shard), |view, mode| view.get(SCHEMA_STATE_KEY, mode))?;
             let state: SchemaState = decode_value(value);

@@ -3,7 +3,7 @@
 //! Only the deletion makes a document invisible, so the wait affects how soon that happens and never serializability.
 //!
 //! # Invariants
-//! - A TTL index of the schema deletes only documents that were due when its version was confirmed to be the current one,
+//! - A database with a schema deletes only documents that were due when its version was confirmed to be the current one,
 //!   by the directory, or by a request that the directory does not contradict. Otherwise it deletes nothing.
 //! - It deletes nothing while a newer version is known whose longer and removed TTLs are not stored yet.
 
@@ -62,7 +62,7 @@ impl ServingCopy {
     /// Returns the context of a program that may delete expired documents.
     pub(super) fn build_expiry_context(&self) -> SchemaContext {
         let confirmed_time_ms = self.expiry.confirmed_time_ms.filter(|_| self.schema.has_current_ttls());
-        SchemaContext { confirmed_time_ms, ..SchemaContext::default() }
+        SchemaContext { confirmed_time_ms, adopted_version: self.schema.get_adopted_version() }
     }
 
     /// Returns whether a step at `time_ms` may delete a document.
@@ -170,6 +170,9 @@ impl ServingCopy {
         if self.expiry.forecast.is_none() {
             let view = self.get_newest_view(shard);
             self.expiry.forecast = self.executor.read_inline(shard, &view, hearthdb_query::forecast_expiry);
+            if self.schema.get_adopted_version() > 0 {
+                self.expiry.forecast.iter_mut().for_each(ExpiryForecast::assign_all_to_schema);
+            }
         }
     }
 }
