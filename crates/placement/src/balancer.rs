@@ -26,7 +26,7 @@ pub fn select_founders(stores: &[NodeDescriptor], settings: &PlacementSettings) 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Eligibility {
     Accepting,
-    /// Down for a short time, or out of disk space.
+    /// Down for a short time, or unable to write.
     Retaining,
     /// Dead or decommissioned.
     Leaving,
@@ -126,8 +126,10 @@ impl Balancer {
         let (leaving, mut target): (NodeList, NodeList) =
             current.iter().copied().partition(|node| self.is_losing_replicas(*node));
         while target.len() > self.replica_count {
-            let get_cost =
-                |index: &usize| self.get_cost(class, self.get_store(target[*index]), &self.list_zones(&target));
+            let get_cost = |index: &usize| {
+                let store = self.get_store(target[*index]);
+                (store.eligibility, self.get_cost(class, store, &self.list_zones(&target)))
+            };
             target.remove((0..target.len()).max_by_key(get_cost).expect("the target is not empty"));
         }
         while target.len() < self.replica_count
@@ -138,6 +140,18 @@ impl Balancer {
         }
         let missing_count = self.replica_count - target.len();
         target.extend(leaving.into_iter().take(missing_count));
+        self.finish_target(class, target)
+    }
+
+    /// Returns `current` with another store instead of `blocked_node`, if one accepts the copy.
+    pub fn replace_destination(&mut self, class: ShardClass, current: &NodeList, blocked_node: NodeId) -> NodeList {
+        self.count_target(class, current, -1);
+        let mut target: NodeList = current.iter().copied().filter(|node| *node != blocked_node).collect();
+        let Some(node) = self.find_copy_destination(class, &target).map(|store| store.node) else {
+            return self.finish_target(class, current.clone());
+        };
+        self.get_store_mut(node).copy_count += 1;
+        target.push(node);
         self.finish_target(class, target)
     }
 

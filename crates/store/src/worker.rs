@@ -4,11 +4,12 @@ mod maintenance;
 
 use crate::applier::{Applier, Role};
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
-use crate::founding::Founding;
+use crate::founding::{Founding, answer_founding_query};
 use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use crate::leader::send_response;
 use crate::leaders::Leaders;
+use crate::loss_declaration::LossDeclaration;
 use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
@@ -16,7 +17,7 @@ use crate::rebuild::RebuildArbiter;
 use crate::settings::StoreSettings;
 use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
-use crate::status::{WorkerGauges, describe_waiting_shards};
+use crate::status::{WorkerGauges, describe_catalog_group, describe_waiting_shards};
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::message::{Message, Request, Response};
@@ -44,9 +45,12 @@ pub struct StoreWorker {
     handover: Handover,
     rebuild_arbiter: RebuildArbiter,
     quorum_override: QuorumOverride,
+    declaration: LossDeclaration,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
     view_cache: ViewCache,
+    /// On a catalog node, the last version that it has sent to the others.
+    shared_topology_version: u64,
     gauges: WorkerGauges,
     status: WorkerStatus,
     shutdown: Option<Shutdown>,
@@ -67,6 +71,7 @@ impl StoreWorker {
         let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
         let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
         let mut host = Host::open(context, settings, file_system, &directory)?;
+        let declaration = LossDeclaration::load(&host, directory.clone())?;
         let view_cache = ViewCache::load(context, &mut host, directory)?;
         let now = context.get_time();
         Ok(Self {
@@ -78,9 +83,11 @@ impl StoreWorker {
             handover: Handover::default(),
             rebuild_arbiter: RebuildArbiter::default(),
             quorum_override: QuorumOverride::default(),
+            declaration,
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             view_cache,
+            shared_topology_version: 0,
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
             shutdown: None,
@@ -107,9 +114,6 @@ impl StoreWorker {
             Message::Probe(Probe { id, shards }) => {
                 let answers = shards.iter().map(|shard| host.replication.get_probe_answer(*shard)).collect();
                 context.send_message(from, &Message::ProbeReply { shards, reply: ProbeReply { id, answers } });
-            }
-            Message::ProbeReply { reply, .. } if self.founding.as_ref().is_some_and(|own| own.probe_id == reply.id) => {
-                self.founding.take_if(|founding| founding.handle_reply(host, from.node, &reply));
             }
             Message::Replication(message) => {
                 // After a restart, the placement shard may be led by a store that is newer than the cached map.
@@ -146,6 +150,17 @@ impl StoreWorker {
             PlacementRequest::Heartbeat(report) if report.topology_version != host.router.get_topology().version => {
                 send_topology(context, host, caller.address);
             }
+            PlacementRequest::Describe if shard == ShardId::CATALOG => {
+                let Some(status) = describe_catalog_group(host) else {
+                    return host.send_not_leader(context, shard, caller);
+                };
+                return send_response(
+                    context,
+                    caller,
+                    Response::Placement(PlacementResponse::Described(Box::new(status))),
+                    None,
+                );
+            }
             PlacementRequest::Describe if matches!(get_wait_reason(), Some(WaitReason::Quorum { .. })) => {
                 let response =
                     Response::Placement(PlacementResponse::Described(Box::new(describe_waiting_shards(host))));
@@ -163,16 +178,30 @@ impl StoreWorker {
             StoreMessage::SnapshotReply { transfer_id, progress } => {
                 self.snapshot_sender.handle_reply(host, transfer_id, progress, now);
             }
-            StoreMessage::RebuildRequest { shard } => {
-                self.rebuild_arbiter.handle_request(context, host, shard, from.node)
+            StoreMessage::SnapshotKeepalive { shard, transfer_id } => {
+                self.snapshot_receiver.handle_keepalive(context, host, from.node, shard, transfer_id);
             }
-            StoreMessage::RebuildGrant { shard } if host.is_damaged(shard) => self.discard_replica(context, shard),
+            StoreMessage::ImportNotice { shard, index } => {
+                self.snapshot_sender.handle_import_notice(host, shard, from.node, index, now);
+            }
+            StoreMessage::RebuildRequest { shard, max_size_bytes } => {
+                self.rebuild_arbiter.handle_request(context, host, shard, from.node, max_size_bytes)
+            }
+            StoreMessage::RebuildGrant { shard } if self.rebuild_arbiter.accept_grant(host, shard, now) => {
+                self.discard_replica(context, shard)
+            }
             StoreMessage::RebuildGrant { .. } => {}
             StoreMessage::OverrideQuery { .. } | StoreMessage::OverrideReply { .. } => {
                 self.quorum_override.handle_message(context, host, from.node, message);
             }
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)
+            }
+            StoreMessage::FoundingQuery { id, shard } => answer_founding_query(context, host, from, id, shard),
+            StoreMessage::FoundingReply(reply) => {
+                self.founding.take_if(|founding| {
+                    founding.query_id == reply.id && founding.handle_reply(context, host, from.node, reply)
+                });
             }
             StoreMessage::Topology(topology) if topology.version < host.router.get_topology().version => {
                 send_topology(context, host, from);
@@ -200,6 +229,7 @@ impl StoreWorker {
             Some(JobOwner::SnapshotExport { transfer_id }) => {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
+            Some(JobOwner::LossDeclaration) => self.declaration.handle_job(output, context.get_time()),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }
     }
@@ -220,7 +250,9 @@ impl StoreWorker {
                     self.leaders.stop_service(context, host, shard);
                     self.handover.handle_leadership_ended(shard);
                 }
-                ReplicationEvent::SnapshotNeeded { shard, node } => self.snapshot_sender.queue_transfer(shard, node),
+                ReplicationEvent::SnapshotNeeded { shard, node } => {
+                    self.snapshot_sender.queue_transfer(shard, node, context.get_time())
+                }
                 ReplicationEvent::CheckpointNeeded { shard } if host.replicas.contains_key(&shard) => {
                     host.engine.request_checkpoint(shard);
                 }
@@ -313,6 +345,7 @@ impl Worker for StoreWorker {
                 self.host.replication.handle_peer_disconnected(context, node);
                 self.host.router.handle_peer_disconnected(context, node);
                 self.snapshot_sender.handle_peer_disconnected(node, context.get_time());
+                self.snapshot_receiver.handle_peer_disconnected(context, &mut self.host, node);
             }
             Event::ShutdownRequested => self.start_shutdown(context.get_time()),
             Event::ClientConnected(connection) => context.close_client(connection),
@@ -360,6 +393,7 @@ impl Worker for StoreWorker {
     fn get_status(&self) -> WorkerStatus {
         let Host { failure, replication, router, .. } = &self.host;
         match failure.as_deref().or(replication.get_failure()).or(router.get_failure()) {
+            Some(reason) if replication.is_superseded() => WorkerStatus::Superseded { reason: reason.to_owned() },
             Some(reason) => WorkerStatus::Failed { reason: reason.to_owned() },
             None => self.status.clone(),
         }

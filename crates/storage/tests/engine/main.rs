@@ -4,6 +4,8 @@ mod damage;
 mod driver;
 mod erasure;
 mod fuzz;
+mod long_keys;
 mod model;
 mod resource_use;
+mod shortages;
 mod staging;
