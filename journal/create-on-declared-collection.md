@@ -8,4 +8,9 @@
 - **Fix:** `create` sets the options of a declared collection that is empty and has none of its own. The schema's
   validator still takes precedence.
 - **Tests:** `test_schema_ownership.py::test_dropped_collection_is_created_with_the_options_of_a_dump`.
-- **Cost:** The dump's validator becomes the collection's own, and applies if the schema later has none.
+- **Cost:** `create` ignores its validator if the schema has one.
+- **Later:** A model-run check of this fix found that the dump's validator outlasted the schema's, and that a new
+  collation made a later adoption fail on a unique index. The first is now ignored, and the second refused
+  (`test_create_does_not_override_later_versions`). If the schema has changed an index since the dump, `mongorestore`
+  still exits with 1 after the documents, without that collection's other indexes: accepting its `createIndexes` would
+  acknowledge an index that does not exist.

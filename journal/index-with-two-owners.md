@@ -11,3 +11,7 @@
 - **Tests:** The first two tests of `test_schema_ownership.py`.
 - **Cost:** The first repetition writes the definitions. Such an index needs `dropIndexes` after its declaration is
   gone.
+- **Later:** A model-run check of this fix found that a restore guessed the second owner wrongly, so backups now record
+  it (`test_schema_changes_a_repeated_index_after_the_restore`). A database that had skipped the declaring version still
+  deleted by its old TTL. A version may now lengthen the TTL of an otherwise equal own index, and all TTL indexes of a
+  database with a schema need the version confirmed (`test_skipped_version_has_declared_an_own_ttl_index`).

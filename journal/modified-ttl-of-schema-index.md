@@ -14,3 +14,5 @@
 - **Cost:** A new stored form of schemas. A shorter TTL that an earlier release accepted, and that a database had not
   adopted at the upgrade, is indistinguishable from `collMod`: it applies only once a later version changes that TTL
   again.
+- **Later:** A model-run check of this fix showed that a restored copy took any recorded TTL change for a new one. A
+  first adoption now shortens no TTL; the restore decides that.

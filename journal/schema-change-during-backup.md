@@ -13,3 +13,8 @@
 - **Cost:** Backup format 3. One catalog read per database, which concurrent databases share. Creating a schema reads
   all entry headers once. In an older file, a database that had not finished adopting the copy can look the same, and is
   then restored without its schema too.
+- **Later:** A model-run check of this fix lost documents under a schema that an older file, or an older entry of the
+  same file, had created. Schema entries are now restored last. Unless the cluster's definition equals the backup's or
+  has a higher version, no TTL becomes shorter, and a TTL index that the database lacked makes it lose its schema
+  instead of its documents (`test_older_schema_of_the_target_deletes_nothing`). Schemas have no identity across
+  clusters, so a higher version always counts as newer.

@@ -10,3 +10,5 @@
 - **Tests:** `queue_a_short_burst_without_refusals` in `crates/front/src/admission/tests.rs`.
 - **Cost:** At the start of a lasting overload, requests wait up to about 3 s. Closed-loop clients above the capacity
   wait instead of being refused.
+- **Later:** The simulator's load spikes then caused no 462, and its coverage check failed. The wait became the setting
+  `max_burst_wait_ms`, which is 0 in the simulator's layouts with one thread, so that both paths run.

@@ -9,3 +9,6 @@
   cause.
 - **Tests:** `test_schema_ownership.py::test_full_definitions_do_not_disable_a_new_validator`.
 - **Cost:** Such a database accepts no new document until its owner drops a definition.
+- **Later:** A model-run check of this fix found that a version without any validator could block inserts. The
+  validators-only step no longer creates collections that have no validation option
+  (`test_full_definitions_refuse_no_write_without_a_new_validator`).

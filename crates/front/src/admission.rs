@@ -15,7 +15,7 @@ mod fair_queue;
 mod rate_limiter;
 
 use crate::settings::FrontOptions;
-use burst::{BurstDetector, MAX_BURST_WAIT};
+use burst::BurstDetector;
 use fair_queue::FairQueue;
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::data::SessionKey;
@@ -108,6 +108,7 @@ pub struct AdmissionControl<T> {
     /// Zero disables admission control.
     overload_target: Duration,
     fairness_target: Duration,
+    max_burst_wait: Duration,
     /// The shards with a recent delay above `fairness_target`.
     shards: FxHashMap<ShardId, ShardControl<T>>,
     /// The databases that are concurrent or have requests in flight.
@@ -135,6 +136,7 @@ impl<T> AdmissionControl<T> {
         Self {
             overload_target,
             fairness_target,
+            max_burst_wait: Duration::from_millis(options.max_burst_wait_ms.into()),
             shards: FxHashMap::default(),
             databases: FxHashMap::default(),
             conflicts: FxHashMap::default(),
@@ -228,7 +230,7 @@ impl<T> AdmissionControl<T> {
             (control.leader_delay, control.leader_delay_expires_at) = (leader_delay, leader_delay_expires_at);
         } else if leader_delay.max(self.worker_delay) > self.fairness_target && !self.overload_target.is_zero() {
             let (sequential, concurrent) = (TrafficClass::new(now), TrafficClass::new(now));
-            let bursts = BurstDetector::default();
+            let bursts = BurstDetector::new(self.max_burst_wait);
             self.shards
                 .insert(shard, ShardControl { sequential, concurrent, bursts, leader_delay, leader_delay_expires_at });
         }
@@ -288,8 +290,9 @@ impl<T> AdmissionControl<T> {
         self.databases.retain(|_, activity| activity.in_flight_count > 0 || now < activity.concurrent_until);
         self.conflicts.retain(|_, time| now - *time < HISTORY_DURATION);
         let mut expired_requests = Vec::new();
+        let sequential_timeout = self.max_burst_wait.max(MAX_SEQUENTIAL_WAIT) * TIMEOUT_MULTIPLE;
         for ShardControl { sequential, concurrent, .. } in self.shards.values_mut() {
-            sequential.queue.remove_expired(now, MAX_BURST_WAIT * TIMEOUT_MULTIPLE, &mut expired_requests);
+            sequential.queue.remove_expired(now, sequential_timeout, &mut expired_requests);
             concurrent.queue.remove_expired(now, MAX_CONCURRENT_WAIT * TIMEOUT_MULTIPLE, &mut expired_requests);
         }
         expired_requests

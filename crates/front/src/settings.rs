@@ -36,6 +36,8 @@ pub struct FrontOptions {
     pub overload_target_delay_ms: u64,
     /// The lower target for databases with concurrent requests, which applies beside other databases. 0 disables it.
     pub fairness_target_delay_us: u64,
+    /// A backlog of new transactions is queued instead of refused, if admitting it takes at most this long.
+    pub max_burst_wait_ms: u16,
     /// The PBKDF2 iterations for new passwords. At least 4096 are used.
     pub scram_iteration_count: u32,
     /// Accepts `configureFailPoint`, which the drivers' test suites need. Off because it lets a `root` user make the
@@ -55,6 +57,7 @@ impl Default for FrontOptions {
             request_timeout_ms: 30_000,
             slow_request_threshold_ms: 100,
             overload_target_delay_ms: 3,
+            max_burst_wait_ms: 3000,
             fairness_target_delay_us: 500,
             scram_iteration_count: 15_000,
             enable_test_commands: false,

@@ -141,7 +141,12 @@ impl Layout {
             region: topology.find_region(&node.region).expect("the topology lists the node's region").id,
             topology,
             limits: self.limits.clone(),
-            options: FrontOptions { scram_iteration_count: SCRAM_ITERATION_COUNT, ..FrontOptions::default() },
+            options: FrontOptions {
+                scram_iteration_count: SCRAM_ITERATION_COUNT,
+                // A load spike is shorter than the default, so only layouts without this wait refuse requests.
+                max_burst_wait_ms: if self.thread_count == 1 { 0 } else { FrontOptions::default().max_burst_wait_ms },
+                ..FrontOptions::default()
+            },
         }
     }
 
