@@ -1,10 +1,28 @@
 //! Reclaims abandoned transactions and cursors, and aborts the oldest snapshots at the memory limits.
 
 use super::ServingCopy;
+use super::read::OpenCursor;
 use super::transaction::Transaction;
 use crate::shard::Shard;
 use hearthdb_base::Instant;
 use std::time::Duration;
+
+/// Freeing this many snapshots takes about half a millisecond.
+const MAX_INLINE_SNAPSHOT_COUNT: usize = 256;
+
+fn free_snapshots(allocations: impl Iterator<Item = impl Send + 'static>) {
+    let allocations = Vec::from_iter(allocations);
+    if allocations.len() > MAX_INLINE_SNAPSHOT_COUNT {
+        hearthdb_base::drop_in_background(allocations);
+    }
+}
+
+impl Drop for ServingCopy {
+    fn drop(&mut self) {
+        self.remove_cursors(|_| true);
+        self.remove_transactions(|_| true);
+    }
+}
 
 impl ServingCopy {
     pub fn has_snapshots(&self) -> bool {
@@ -25,7 +43,7 @@ impl ServingCopy {
     pub fn remove_expired(&mut self, shard: &Shard<'_>) {
         let (limits, now) = (&shard.resources.limits, shard.now);
         let cursor_idle_timeout = Duration::from_millis(limits.cursor_idle_timeout_ms);
-        self.cursors.retain(|_, open| now - open.last_used_at < cursor_idle_timeout);
+        self.remove_cursors(|open| now - open.last_used_at >= cursor_idle_timeout);
         self.retry_queues.remove_expired(now);
         let timeout = Duration::from_millis(limits.max_transaction_duration_ms);
         self.abort_transactions(shard, |open| now - open.timeout_started_at >= timeout);
@@ -40,7 +58,7 @@ impl ServingCopy {
         }
         let cursor_bytes: usize = self.cursors.values().map(|open| open.memory.get_amount()).sum();
         if cursor_bytes > self.compute_memory_bytes() / 2 {
-            self.cursors.retain(|_, open| shard.now - open.opened_at < max_age);
+            self.remove_cursors(|open| shard.now - open.opened_at >= max_age);
         } else {
             self.evict_snapshots(shard, max_age);
         }
@@ -57,7 +75,7 @@ impl ServingCopy {
 
     /// Ends the transactions and cursors that are at least `max_age` old.
     fn evict_snapshots(&mut self, shard: &Shard<'_>, max_age: Duration) {
-        self.cursors.retain(|_, open| shard.now - open.opened_at < max_age);
+        self.remove_cursors(|open| shard.now - open.opened_at >= max_age);
         self.abort_transactions(shard, |open| shard.now - open.started_at >= max_age);
     }
 
@@ -81,8 +99,20 @@ impl ServingCopy {
         }
     }
 
+    fn remove_cursors(&mut self, is_removed: impl Fn(&OpenCursor) -> bool) {
+        free_snapshots(self.cursors.extract_if(|_, open| is_removed(open)).map(|(_, open)| open.into_allocations()));
+    }
+
+    /// Returns the number of removed transactions.
+    fn remove_transactions(&mut self, is_removed: impl Fn(&Transaction) -> bool) -> usize {
+        let initial_count = self.transactions.len();
+        let removed = self.transactions.extract_if(|_, open| is_removed(open));
+        free_snapshots(removed.map(|(_, open)| (open.view, open.read_write_set, open.statement_log)));
+        initial_count - self.transactions.len()
+    }
+
     fn abort_transactions(&mut self, shard: &Shard<'_>, is_expired: impl Fn(&Transaction) -> bool) {
-        let aborted_count = self.transactions.extract_if(|_, open| is_expired(open)).count();
+        let aborted_count = self.remove_transactions(is_expired);
         self.should_resume |= aborted_count > 0;
         shard.resources.expired_snapshots.increment(aborted_count as u64);
         self.versions.prune_history();

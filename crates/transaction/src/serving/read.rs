@@ -34,6 +34,11 @@ pub(super) struct OpenCursor {
 }
 
 impl OpenCursor {
+    /// Releases the pin and the charges, and returns the parts that any thread can free.
+    pub fn into_allocations(self) -> impl Send + 'static {
+        (self.next_batch.map(|next_batch| (next_batch.view, next_batch.cursor)), self.last_reply)
+    }
+
     /// A later leader may have dropped or moved the database, so every batch needs a probe.
     fn repeat_last_batch(&self) -> HandlerResult {
         let position = self.next_batch.as_ref().map(|next_batch| next_batch.position);

@@ -3,6 +3,7 @@
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::{Document, doc};
+use hearthdb_protocol::data::DataOperation;
 use hearthdb_protocol::limits::Limits;
 use std::time::Duration;
 
@@ -82,5 +83,31 @@ fn keep_snapshot_and_conflicts_across_repeated_large_commits() {
         }
         assert!(is_open(shard, &mut session), "document_count={document_count}");
         assert_eq!(session.commit_transaction(shard), Some(112));
+    }
+}
+
+#[test]
+fn free_many_snapshots_in_the_background() {
+    let deferred = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = deferred.clone();
+    hearthdb_base::set_drop_handler(move |_| counter.update(|count| count + 1));
+    for (in_transaction, is_expired) in [(false, false), (false, true), (true, false), (true, true)] {
+        let shard = &mut create_habits(Limits::default(), 2);
+        let find = doc! {"find": "habits", "batchSize": 1};
+        for index in 1..=1000 {
+            let mut statement = build_statement(&find);
+            statement.cursor_id = index;
+            match in_transaction {
+                true => Session::new(index as u64).begin_transaction(shard, &find),
+                false => shard.run_operation(DataOperation::Read { statement, schema: Default::default() }),
+            };
+        }
+        deferred.set(0);
+        if is_expired {
+            shard.advance_time(Duration::from_secs(700))
+        } else {
+            shard.replace_leader()
+        }
+        assert!(deferred.get() > 0, "in_transaction={in_transaction} is_expired={is_expired}");
     }
 }
