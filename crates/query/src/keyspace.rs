@@ -23,7 +23,7 @@ use crate::metadata::{END_POSITION, Position};
 use crate::{Interrupt, KeyValueAccess};
 
 pub(crate) const TIMESTAMP_KEY: &[u8] = &[0x00, 0x03];
-pub(crate) const METADATA_KEY: &[u8] = &[0x01];
+pub const METADATA_KEY: &[u8] = &[0x01];
 pub(crate) const MAX_KEY_BYTES: usize = 16 << 10;
 pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;
 

@@ -16,6 +16,8 @@ pub(crate) struct ReadSet {
     keys: Vec<u8>,
     ranges: Vec<(Range<usize>, Range<usize>)>,
     is_merged: bool,
+    /// A key whose newest value is equivalent to the one that was read, so that writes to it are no conflict.
+    pub revalidated_key: Option<&'static [u8]>,
 }
 
 impl ReadSet {

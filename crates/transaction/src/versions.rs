@@ -191,10 +191,14 @@ impl Versions {
         let first_large_index = self.large_commits.partition_point(|(sequence, _)| *sequence <= pin.sequence);
         for (read_index, (start, end)) in reads.iter().enumerate().skip(position.read_index) {
             let bounds = to_bounds(start, end);
-            let key = self.find_overwritten_key(bounds, pin, &mut position.key, meter)?;
+            let key = self.find_overwritten_key(bounds, (reads, pin), &mut position.key, meter)?;
             let mut large_commits = self.large_commits.range(first_large_index..);
             let lookup_count = 1 + large_commits.len() as u64;
-            let key = key.or_else(|| large_commits.find_map(|(_, writes)| Some(writes.iter_range(bounds).next()?.0)));
+            let key = key.or_else(|| {
+                large_commits.find_map(|(_, writes)| {
+                    writes.iter_range(bounds).map(|(key, _)| key).find(|key| Some(&key[..]) != reads.revalidated_key)
+                })
+            });
             if let Some(key) = key {
                 *position = ValidationPosition::default();
                 return Ok(Some(Conflict { key: key.clone(), read_index, start: start.to_vec(), end: end.to_vec() }));
@@ -208,13 +212,13 @@ impl Versions {
     fn find_overwritten_key(
         &self,
         (start, end): (Bound<&[u8]>, Bound<&[u8]>),
-        pin: &Pin,
+        (reads, pin): (&ReadSet, &Pin),
         last_visited_key: &mut Option<Bytes>,
         meter: &WorkMeter,
     ) -> Result<Option<&Bytes>, TimeLimitExceeded> {
         let resume_key = last_visited_key.take();
         for (key, write) in self.history.range::<[u8], _>((resume_key.as_deref().map_or(start, Bound::Excluded), end)) {
-            if write.sequence > pin.sequence {
+            if write.sequence > pin.sequence && Some(&key[..]) != reads.revalidated_key {
                 return Ok(Some(key));
             }
             meter.charge_work_ns(HISTORY_ENTRY_NS).inspect_err(|_| *last_visited_key = Some(key.clone()))?;

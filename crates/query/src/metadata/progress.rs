@@ -1,12 +1,13 @@
 //! The stored state of work that spans several commits: index builds, deletions after a drop, and statistics.
 //!
-//! It is part of the definitions, which every statement reads. A concurrent writer therefore conflicts with each step,
-//! and always knows which keys the work has passed.
+//! It is part of the definitions, which every statement reads. A writer therefore knows which keys the work has passed, and
+//! conflicts with a concurrent step that passes one of its own.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::IndexRecord;
+use super::{Definitions, IndexRecord};
+use crate::keyspace::{ID_RANGE, KeyRange, encode_prefix};
 
 /// The first key that has not been processed yet.
 pub(crate) type Position = Bytes;
@@ -35,4 +36,27 @@ pub(crate) struct IndexBuild {
 pub(crate) struct StatisticsState {
     pub position: Position,
     pub started_at_ms: i64,
+}
+
+/// Returns whether the encoded definitions differ only by progress that has passed no row of a transaction, so that its
+/// statements would do the same under `current`. `has_write` tells whether it writes a key in `start..end`.
+pub fn is_unaffected_by_progress(previous: &[u8], current: &[u8], has_write: impl Fn(&[u8], &[u8]) -> bool) -> bool {
+    let (Ok(previous), Ok(current)) = (Definitions::decode(previous), Definitions::decode(current)) else {
+        return false;
+    };
+    let has_write_between = |positions: [&[u8]; 2], start: &[u8], end: &[u8]| {
+        has_write(positions[0].min(positions[1]).max(start), positions[0].max(positions[1]).min(end))
+    };
+    let states = [&previous.progress, &current.progress];
+    let affects_writes = |build: &IndexBuild| {
+        let is_same = |other: &&IndexBuild| (other.collection_id, &other.index) == (build.collection_id, &build.index);
+        let positions =
+            states.map(|state| state.index_builds.iter().find(is_same).map_or(&[][..], |build| &build.position));
+        let documents = KeyRange::from_prefix(encode_prefix(build.collection_id));
+        has_write_between(positions, &documents.start, documents.end.as_deref().unwrap_or(END_POSITION))
+    };
+    let counted_positions = states.map(|state| state.statistics.as_ref().map_or(&[][..], |state| &state.position));
+    previous.collections == current.collections
+        && !states.iter().flat_map(|state| &state.index_builds).any(affects_writes)
+        && !has_write_between(counted_positions, &encode_prefix(ID_RANGE.start), END_POSITION)
 }

@@ -7,18 +7,19 @@
 //! The statements before the first overwritten read would read and write the same again, so their writes are kept.
 //! A repair that needs the disk or more time runs all statements in a job, and moves the transaction to that state.
 
-use super::ServingCopy;
 use super::statement::{FinishedStatement, build_program};
+use super::{ServingCopy, Transaction};
 use crate::execution::{Access, Interruption, ProgramKind, ReadWriteSet};
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
-use crate::task::{Blocked, Progress, Reservation, TaskId};
+use crate::task::{Blocked, Progress, Reservation, TaskId, read_or_prefetch};
 use crate::versions::Conflict;
 use crate::view::View;
 use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::data::{DataResponse, SessionKey};
+use hearthdb_query::{METADATA_KEY, is_unaffected_by_progress};
 
 /// Larger writes take too long to copy on the worker's thread.
 const MAX_INLINE_REPAIR_BYTES: usize = 256 << 10;
@@ -27,6 +28,19 @@ pub(super) enum Repair {
     NotNeeded,
     Succeeded(WriteSet),
     Failed(Conflict),
+}
+
+/// Returns whether the definitions in `view` differ from the transaction's by background steps that do not affect it.
+fn has_only_unrelated_progress(open: &Transaction, view: &View) -> Result<bool, Blocked> {
+    let read_definitions = |view| read_or_prefetch(view, |view: &View, mode| view.get(METADATA_KEY, mode));
+    let (Some(previous), Some(current)) = (read_definitions(&open.view)?, read_definitions(view)?) else {
+        return Ok(false);
+    };
+    let writes = &open.read_write_set.writes;
+    Ok(previous.len().max(current.len()) <= MAX_INLINE_REPAIR_BYTES
+        && previous != current
+        && writes.get(METADATA_KEY).is_none()
+        && is_unaffected_by_progress(&previous, &current, |start, end| writes.overlaps_range(start, end)))
 }
 
 impl ServingCopy {
@@ -40,6 +54,9 @@ impl ServingCopy {
     ) -> Result<Repair, Blocked> {
         // A commit that misses its time limit delays its database's other commits, so it gets the longest one.
         shard.time_limit = MAX_INLINE_DURATION;
+        let open = self.transactions.get_mut(&session).expect("the transaction is open");
+        let skips_definitions = open.statement_log.is_none() && has_only_unrelated_progress(open, view)?;
+        open.read_write_set.reads.revalidated_key = skips_definitions.then_some(METADATA_KEY);
         let open = &self.transactions[&session];
         let (reads, task) = ((&open.read_write_set.reads, &open.pin), (progress.id, &mut progress.validation));
         let Some(conflict) = self.write_priority.validate_reads(shard, &mut self.versions, reads, task)? else {
