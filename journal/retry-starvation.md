@@ -7,5 +7,7 @@
 - **Fix.** Every commit, including single writes and maintenance, passes `wait_for_contended_keys`. It also waits while a retry is
   queued for its range, until the next slot ends. No slot starts while the range's writer has the write priority, and one such
   writer of another range extends the slot.
+- **Failed attempt.** With only that, a model-run check starved an `updateMany` of four contended documents, whose slots were never
+  free together. A delayed commit now keeps new slots off all its ranges.
 - **Test.** `crates/transaction/tests/leader/fairness.rs`.
 - **Cost.** A write to a contended key can wait for one replication and one slot.

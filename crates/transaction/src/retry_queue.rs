@@ -34,6 +34,8 @@ const SLOT_TIMEOUT_DECAY: f64 = 0.99;
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A session's next transaction within this time counts as a retry. Drivers back off for at most 500 ms.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A delayed commit keeps its ranges for this long after the slots that delay it expire, in case it has been cancelled.
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_QUEUE_COUNT: usize = 64;
 
 /// Entitles a session's next transaction to a position in the queues of its contended ranges.
@@ -79,6 +81,9 @@ struct Queue {
     last_writer: TaskId,
     /// The holder of the write priority for which the current slot has been extended.
     extended_for: Option<TaskId>,
+    /// A commit to this range that waits for a holder, possibly of another range. No slot is given before it runs or
+    /// this time passes, because its ranges might otherwise never be free together.
+    reserved_for: Option<(TaskId, Instant)>,
 }
 
 impl Queue {
@@ -88,7 +93,7 @@ impl Queue {
 
     /// Returns the session that is next, if the slot is free.
     fn get_next_session(&self) -> Option<SessionKey> {
-        self.waiting.values().next().copied().filter(|_| matches!(self.slot, Slot::Free))
+        self.waiting.values().next().copied().filter(|_| matches!(self.slot, Slot::Free) && self.reserved_for.is_none())
     }
 }
 
@@ -149,6 +154,7 @@ impl RetryQueues {
                     last_conflict_at: now,
                     last_writer: TaskId::default(),
                     extended_for: None,
+                    reserved_for: None,
                 });
                 self.queues.len() - 1
             }
@@ -212,10 +218,18 @@ impl RetryQueues {
         let own_priority =
             list_held_slots().find(|(_, holder, _)| Some(*holder) == session).map_or(u64::MAX, |slot| slot.2);
         let follows_waiting_retries = own_priority == u64::MAX && task > self.last_admitted_task;
-        let mut is_delayed = false;
-        for queue in self.queues.iter_mut().filter(|queue| writes.overlaps_range(&queue.start, &queue.end)) {
-            is_delayed |= matches!(queue.slot, Slot::Held { priority, expires_at, .. } if now < expires_at && priority < own_priority)
-                || (follows_waiting_retries && !queue.waiting.is_empty());
+        let get_blocking_expiry = |queue: &Queue| match queue.slot {
+            Slot::Held { priority, expires_at, .. } if now < expires_at && priority < own_priority => Some(expires_at),
+            _ => None,
+        };
+        let queues: SmallVec<[_; 4]> =
+            self.queues.iter_mut().filter(|queue| writes.overlaps_range(&queue.start, &queue.end)).collect();
+        let blocked_until = queues.iter().filter_map(|queue| get_blocking_expiry(queue)).max();
+        let mut is_delayed = blocked_until.is_some();
+        for queue in queues {
+            is_delayed |= follows_waiting_retries && !queue.waiting.is_empty();
+            let other_reservation = queue.reserved_for.filter(|(other, _)| *other != task);
+            queue.reserved_for = blocked_until.map(|time| (task, time + RESERVATION_TIMEOUT)).or(other_reservation);
             queue.last_writer = task;
         }
         if is_delayed {
@@ -238,6 +252,7 @@ impl RetryQueues {
     pub fn take_slot_end_signal(&mut self, write_priority_holder: Option<TaskId>, now: Instant) -> bool {
         self.write_priority_holder = write_priority_holder;
         for queue in &mut self.queues {
+            queue.reserved_for.take_if(|(_, expires_at)| *expires_at <= now);
             let Slot::Held { expires_at, .. } = &mut queue.slot else { continue };
             // The retry cannot commit while another task has the write priority. Only one such task extends a slot.
             if write_priority_holder.is_some_and(|holder| *queue.extended_for.get_or_insert(holder) == holder) {
@@ -299,7 +314,7 @@ impl RetryQueues {
     pub fn get_deadline(&self) -> Option<Instant> {
         let get_expiry = |queue: &Queue| match queue.slot {
             Slot::Held { expires_at, .. } => Some(expires_at),
-            _ => None,
+            _ => queue.reserved_for.map(|(_, expires_at)| expires_at),
         };
         self.queues.iter().filter_map(get_expiry).min()
     }

@@ -110,3 +110,27 @@ fn repair_repeated_updates_of_a_large_document() {
         assert_eq!([read_count(shard, 0), read_count(shard, 1)], [update_count + 1, 1]);
     }
 }
+
+#[test]
+fn commit_a_write_to_several_contended_ranges_after_their_current_slots() {
+    let shard = &mut create_habits(Limits::default(), 2);
+    let mut sessions = [0, 1, 2, 3].map(|seed| (Session::new(seed), seed as i32 % 2));
+    for (session, id) in &mut sessions {
+        session.begin_transaction(shard, &build_find(doc! {"_id": *id}));
+        session.run_statement(shard, &build_increment(*id));
+    }
+    Session::new(10).run_write(shard, &build_increment_all());
+    let mut retries = sessions.map(|(mut session, id)| {
+        assert_eq!(session.commit_transaction(shard), Some(112));
+        (session.build_begin(&build_find(doc! {"_id": id})), session, id)
+    });
+    let callers = retries.each_ref().map(|(begin, ..)| shard.send_operation(begin.clone()));
+    shard.run_until_idle();
+    let write = send_write(shard, 11, &build_increment_all());
+    for (index, (_, session, id)) in retries.iter_mut().enumerate() {
+        assert_eq!(shard.get_response(write).is_some(), index >= 2, "index={index}");
+        session.accept_response(shard.get_response(callers[index]).unwrap());
+        session.run_statement(shard, &build_increment(*id));
+        assert_eq!(session.commit_transaction(shard), None);
+    }
+}
