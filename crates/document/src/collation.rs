@@ -27,6 +27,10 @@ impl PartialEq for Collation {
 /// The `version` that MongoDB's own builds require, so that they can restore a dump.
 const COMPATIBLE_VERSION: &str = "57.1";
 
+/// The collator backs up over a common prefix of digits or of parts of contractions in quadratic time. Strings with a
+/// longer common prefix are compared by their sort keys.
+const MAX_COMMON_PREFIX_BYTES: usize = 256;
+
 /// Returns the sum of the squared lengths of the runs of combining marks in `text`. Collating it can take time in
 /// proportion to that, because the collator searches the rest of a run at each mark.
 pub(crate) fn count_combining_mark_pairs(text: &[u8]) -> usize {
@@ -131,6 +135,9 @@ impl Collation {
     }
 
     pub(crate) fn compare_strings(&self, left: &[u8], right: &[u8]) -> Ordering {
+        if left.get(..MAX_COMMON_PREFIX_BYTES).is_some_and(|prefix| right.starts_with(prefix)) && left != right {
+            return self.build_sort_key(left).cmp(&self.build_sort_key(right));
+        }
         self.collator.compare_utf8(left, right)
     }
 

@@ -72,3 +72,16 @@ fn limit_distinct_values_by_their_encoded_size() {
         assert_eq!(output.failed, !is_within_limit, "text_bytes={text_bytes}");
     }
 }
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "no meter sees the time inside the collator")]
+fn compare_long_common_prefixes_in_linear_time() {
+    let (mut database, prefix) = (Database::default(), "1".repeat(600_000));
+    database.run_command(&build_insert(&format!("{prefix}10")));
+    let options = "projection: {_id: 1}, collation: {locale: 'en', numericOrdering: true}";
+    let started_at = std::time::Instant::now();
+    database
+        .check_results(&format!("{{find: 'users', filter: {{name: {{$gt: '{prefix}9'}}}}, {options}}}"), "[{_id: 1}]");
+    // It takes 0.1 s, and over a minute in quadratic time.
+    assert!(started_at.elapsed().as_secs() < 20);
+}
