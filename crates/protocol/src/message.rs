@@ -10,6 +10,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
 use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
+use crate::session_registry::SessionRecord;
 use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{NodeId, RegionId, ShardId};
@@ -43,6 +44,10 @@ pub enum Message {
         call: CallId,
         leader: Option<NodeId>,
     },
+    /// Precedes a `NotLeader` if this delivery of the request has not reached a service, and so has no effect.
+    NotAccepted {
+        call: CallId,
+    },
     Probe(Probe),
     /// Repeats the probed `shards`, so that the sender keeps no state per probe.
     ProbeReply {
@@ -59,6 +64,16 @@ pub enum Message {
     MapReply {
         region: RegionId,
         delta: Box<RegionMapDelta>,
+    },
+    /// Adds `record` to the session registry of a store.
+    RegisterSession {
+        call: CallId,
+        record: SessionRecord,
+    },
+    /// `record` is all that the store now knows about the session.
+    SessionRegistered {
+        call: CallId,
+        record: SessionRecord,
     },
 }
 

@@ -157,6 +157,11 @@ impl<T> Router<T> {
         }
     }
 
+    /// Returns the tokens of the calls in flight.
+    pub fn iterate_tokens(&self) -> impl Iterator<Item = &T> {
+        self.calls.values().map(|call| &call.token)
+    }
+
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
         self.completions.pop_front()
     }
@@ -167,11 +172,15 @@ impl<T> Router<T> {
             Message::Response { call, response, claim, queue_delay_us } => {
                 self.handle_response(context, from.node, call, response, claim, queue_delay_us)
             }
+            Message::NotAccepted { call } => {
+                self.calls.entry(call).and_modify(|call| call.is_accepted &= call.recipient != Some(from.node));
+            }
             Message::NotLeader { call, leader } => self.handle_not_leader(context, from.node, call, leader),
             Message::ProbeReply { shards, reply } => self.handle_probe_reply(context, from.node, &shards, reply),
             Message::MapReply { region, delta } => {
                 self.update_region_map(context, region, *delta);
                 let region_index = self.resolve_region(region);
+                self.regions[region_index].restore_map_addresses(context);
                 self.regions[region_index].record_answer();
             }
             Message::Store(StoreMessage::Topology(topology)) => self.update_topology(context, &topology),
@@ -214,6 +223,7 @@ impl<T> Router<T> {
             self.next_region_check_time = now + REGION_CHECK_INTERVAL;
             self.exchange_topology(context, now);
             for region in self.regions.iter_mut().filter(|region| self.topology.get_region(region.id).is_some()) {
+                region.alternate_addresses(context, &self.topology);
                 region.check_reachability(context, now);
             }
         }
@@ -230,6 +240,12 @@ impl<T> Router<T> {
     /// Returns the term in which the presumed leader of `shard` was last seen to lead, or 0.
     pub fn get_leader_term(&self, shard: ShardId) -> u64 {
         self.route_indexes.get(&shard).map_or(0, |index| self.routes[*index].leader_term)
+    }
+
+    /// Returns the voters of `shard`, as of its latest response with a claim, or else as the region's map lists them.
+    pub fn list_voters(&mut self, context: &mut dyn Context, shard: ShardId) -> NodeList {
+        let route_index = self.resolve_route(context, shard);
+        self.routes[route_index].voters.clone()
     }
 
     pub fn get_topology(&self) -> &Topology {
@@ -265,13 +281,18 @@ impl<T> Router<T> {
     pub fn update_region_map(&mut self, context: &mut dyn Context, region: RegionId, delta: RegionMapDelta) {
         self.initialize(context);
         let region_index = self.resolve_region(region);
-        let region = &mut self.regions[region_index];
-        if region.map.is_advanced_by(&delta) {
+        if self.regions[region_index].map.is_advanced_by(&delta) {
             for (node, store) in &delta.changes.stores {
-                context.register_peer(&store.record.node);
-                region.add_node(*node);
+                // A decommissioned store keeps its record, also after it has joined another region under its name.
+                let has_joined = |other: &Region| {
+                    other.id != region && other.map.get_store(*node).is_some_and(|record| !record.is_decommissioned)
+                };
+                if !(store.record.is_decommissioned && self.regions.iter().any(has_joined)) {
+                    context.register_peer(&store.record.node);
+                    self.regions[region_index].add_node(*node);
+                }
             }
-            region.map.apply_delta(delta);
+            self.regions[region_index].map.apply_delta(delta);
         }
     }
 

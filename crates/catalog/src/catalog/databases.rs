@@ -64,8 +64,10 @@ impl Catalog {
             let message = format!("database {name:?} does not exist, and only the catalog creates names with '*'");
             return refuse_command(ErrorCode::InvalidNamespace, message);
         }
-        if let Some(route) = self.read_route(context, name)? {
-            return self.repeat_create(context, name, route, region, schema);
+        if self.read_route(context, name)?.is_some() {
+            let database = self.read_existing_database(context, name)?;
+            self.confirm_home(context, &database)?;
+            return self.repeat_create(context, name, database.route, region, schema);
         }
         let route = self.allocate_route(context, region, schema)?;
         self.state.metadata.database_count += 1;
@@ -155,7 +157,7 @@ impl Catalog {
         call: CallId,
         response: &LifecycleResponse,
     ) -> Result<(), Blocked> {
-        use LifecycleResponse::{Done, Moved, Moving, NotHere};
+        use LifecycleResponse::{Done, MoveBlocked, Moved, Moving, NotHere};
         let Some(task) = self.tasks.find_caller(call).cloned() else { return Ok(()) };
         match (task.step.clone(), response) {
             (Step::Create, Done) if task.is_dropping() => {
@@ -165,23 +167,13 @@ impl Catalog {
                 self.finish_task(context, task.id, &[]);
             }
             (Step::Drop, Done | NotHere) => self.finish_drop(context, task)?,
-            (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop, Moved(home)) if home.epoch > task.home.epoch => {
-                // Any other answer is the result of a move that the catalog has lost. The task's own work then follows.
-                let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
-                let cause = if let Step::CancelMove { cause, .. } = &task.step { Some(cause.clone()) } else { None };
-                let mut database = self.read_task_database(context, &task)?;
-                self.record_new_home(&mut database, task, *home);
-                if is_own_move || cause.is_some() {
-                    self.end_running_move(context, &mut database, cause.filter(|_| !is_own_move).as_ref());
-                }
+            (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop | Step::Activate { .. }, Moved(home))
+                if home.epoch > task.home.epoch =>
+            {
+                self.handle_later_home(context, task, *home)?;
             }
             // The shard has lost the move that brought the database back to it.
             (Step::Drop, Moved(_)) => self.finish_drop(context, task)?,
-            (Step::Activate { .. }, Moved(home)) if home.epoch > task.home.epoch => {
-                let mut database = self.read_task_database(context, &task)?;
-                self.record_new_home(&mut database, task.clone(), *home);
-                self.fail_move_waiters(context, &task);
-            }
             (Step::Move { move_id, target }, NotHere) => {
                 let message = format!(
                     "shard {} does not hold database {:?}, or has cancelled its move",
@@ -201,11 +193,36 @@ impl Catalog {
                 self.finish_move_task(context, task, Step::Release { source });
                 self.schedule_next_move(context, &mut database);
             }
+            (_, MoveBlocked(cause)) => {
+                let mut database = self.read_task_database(context, &task)?;
+                self.tasks.repeat_step(call, format!("retrying, because {}", cause.message));
+                self.cancel_waiting_moves(context, &mut database, cause);
+            }
             (_, Moving { reason }) => self.tasks.repeat_step(call, reason.clone()),
             (step, response) => {
                 tracing::warn!(database = ?task.name, ?step, ?response, "unexpected response from a data shard");
                 self.tasks.repeat_step(call, format!("a shard answered {step:?} with {response:?}"));
             }
+        }
+        Ok(())
+    }
+
+    /// Continues `task`, whose database has moved on to `home`.
+    pub(super) fn handle_later_home(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        task: Task,
+        home: Home,
+    ) -> Result<(), Blocked> {
+        // Any other home is the result of a move that the catalog has lost. The task's own work then follows.
+        let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
+        let mut database = self.read_task_database(context, &task)?;
+        self.record_new_home(&mut database, task.clone(), home);
+        match &task.step {
+            _ if is_own_move => self.end_running_move(context, &mut database, None),
+            Step::CancelMove { cause, .. } => self.end_running_move(context, &mut database, Some(cause)),
+            Step::Activate { .. } => self.fail_move_waiters(context, &task),
+            _ => {}
         }
         Ok(())
     }

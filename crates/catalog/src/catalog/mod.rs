@@ -14,6 +14,7 @@ mod location;
 mod lost_moves;
 mod moves;
 mod ordering;
+mod presence;
 mod queries;
 mod recovery;
 mod regions;
@@ -186,7 +187,8 @@ impl Catalog {
                 return Ok(());
             }
         };
-        self.reply_when_applied(context, Waiter { caller, arrival_time, outcome });
+        let is_command = matches!(request, CatalogRequest::Command { .. });
+        self.reply_when_applied(context, Waiter { caller, arrival_time, is_command, outcome });
         Ok(())
     }
 
@@ -216,7 +218,7 @@ impl Catalog {
         let is_unmet = |condition: &&Condition| match **condition {
             Condition::TaskFinished(id) => self.tasks.get_task(id).is_some(),
             Condition::InDirectory(region, sequence) => self.regions.get_available_names_sequence(region) < sequence,
-            Condition::InAnyDirectory(sequence) => self.regions.get_highest_names_sequence() < sequence,
+            Condition::InMajority(sequence) => self.regions.get_majority_names_sequence() < sequence,
             Condition::ControlAcknowledged(sequence) => self.regions.get_acknowledged_control_sequence() < sequence,
             Condition::CommitApplied(number) => self.state.get_applied_commit_number() < number,
             Condition::MoveEnded { .. } => true,
@@ -225,7 +227,11 @@ impl Catalog {
             return self.waiters.add_waiter(*condition, waiter);
         }
         let is_read = matches!(waiter.outcome.result, Ok(Reply::Location(_)));
-        let response = Response::Catalog(CatalogResponse::Completed(waiter.outcome.result));
+        let (result, position) = (waiter.outcome.result, self.ordering.get_last_position());
+        let response = Response::Catalog(match waiter.is_command {
+            true => CatalogResponse::CommandCompleted { result, position },
+            false => CatalogResponse::Completed(result),
+        });
         if is_read {
             context.send_unconfirmed_response(waiter.caller, response);
         } else {
@@ -267,7 +273,7 @@ impl Catalog {
             let sequence = self.regions.get_available_names_sequence(home.id);
             self.release_waiters(context, |sequence| Condition::InDirectory(home.id, sequence), sequence);
         }
-        self.release_waiters(context, Condition::InAnyDirectory, self.regions.get_sequences(region).names);
+        self.release_waiters(context, Condition::InMajority, self.regions.get_majority_names_sequence());
         self.acknowledge_control_changes(context);
     }
 
@@ -290,8 +296,10 @@ impl Catalog {
             let reason = match condition {
                 _ if now - waiter.arrival_time < MAX_REQUEST_WAIT => return false,
                 Condition::TaskFinished(id) => self.tasks.describe_wait(id),
-                Condition::InDirectory(..) | Condition::InAnyDirectory(_) => "waiting for a regional directory".into(),
-                Condition::ControlAcknowledged(_) => "waiting for a majority of the regions".into(),
+                Condition::InDirectory(..) => "waiting for a regional directory".into(),
+                Condition::InMajority(_) | Condition::ControlAcknowledged(_) => {
+                    "waiting for a majority of the regions".into()
+                }
                 Condition::CommitApplied(_) => "waiting for a majority of the catalog's replicas".into(),
                 Condition::MoveEnded { .. } => "the move has not ended".into(),
             };
@@ -354,6 +362,7 @@ impl ShardService for Catalog {
     }
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
+        self.regions.iterate_salvages().for_each(|(_, salvage)| salvage.handle_response(call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),

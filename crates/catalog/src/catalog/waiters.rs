@@ -17,7 +17,8 @@ pub enum Condition {
     /// The names feed up to this sequence number is in the region's directory, or in a majority of the directories.
     /// Either way the region can obtain it without the catalog; the majority avoids waiting for a snapshot load.
     InDirectory(RegionId, u64),
-    InAnyDirectory(u64),
+    /// The names feed up to this sequence number is in a majority of the directories. A recovering catalog finds it there.
+    InMajority(u64),
     /// The control feed is acknowledged up to this sequence number.
     ControlAcknowledged(u64),
     /// Never stored, because commits are numbered per term.
@@ -39,7 +40,7 @@ pub struct Outcome {
 define_enum_layout!(Condition {
     0 => TaskFinished(task),
     1 => InDirectory(region, sequence),
-    2 => InAnyDirectory(sequence),
+    2 => InMajority(sequence),
     3 => ControlAcknowledged(sequence),
     else Self::CommitApplied(_) | Self::MoveEnded { .. }
 });
@@ -60,6 +61,7 @@ impl Outcome {
 pub struct Waiter {
     pub caller: Caller,
     pub arrival_time: Instant,
+    pub is_command: bool,
     pub outcome: Outcome,
 }
 

@@ -36,10 +36,6 @@ pub struct StatementQueue {
 }
 
 impl StatementQueue {
-    pub fn is_empty(&self) -> bool {
-        self.tickets.is_empty()
-    }
-
     /// Returns `None` if the request may start now. `busy_duration` is set while another statement runs.
     pub fn poll_request(&mut self, ticket: Option<Ticket>, busy_duration: Option<Duration>) -> Option<Wait> {
         let known_index = ticket.and_then(|ticket| self.tickets.binary_search(&ticket).ok());
@@ -49,13 +45,22 @@ impl StatementQueue {
             return None;
         }
         if known_index.is_none() {
-            self.ticket_count += 1;
-            self.tickets.push_back(Ticket(self.ticket_count));
+            self.add_ticket();
         }
         Some(Wait {
             ticket: Some(self.tickets[index]),
             delay: compute_poll_interval(index, busy_duration.unwrap_or_default()),
         })
+    }
+
+    pub fn add_ticket(&mut self) -> Ticket {
+        self.ticket_count += 1;
+        self.tickets.push_back(Ticket(self.ticket_count));
+        Ticket(self.ticket_count)
+    }
+
+    pub fn get_first_ticket(&self) -> Option<Ticket> {
+        self.tickets.front().copied()
     }
 
     pub fn remove_ticket(&mut self, ticket: Ticket) {
@@ -69,6 +74,6 @@ impl StatementQueue {
     }
 }
 
-fn compute_poll_interval(index: usize, elapsed: Duration) -> Duration {
+pub fn compute_poll_interval(index: usize, elapsed: Duration) -> Duration {
     (POLL_INTERVAL_PER_POSITION * (index as u32 + 1) + elapsed / BACKOFF_DIVISOR).min(MAX_POLL_INTERVAL)
 }

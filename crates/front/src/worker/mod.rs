@@ -2,6 +2,7 @@
 //! `connection` frames it, `dispatch` authenticates it and selects a handler, and `reply` answers it.
 
 mod activity;
+mod arrival_order;
 mod connection;
 mod continuation;
 mod control;
@@ -12,12 +13,17 @@ mod forwarding;
 mod handshake;
 mod outcome;
 mod overload;
+mod registry;
 mod reply;
 mod reply_memory;
+mod session_checks;
 mod session_commands;
 mod shard_calls;
 mod shutdown;
+mod stale_routes;
 mod statement;
+
+pub(crate) use control::resends_after_reauthentication;
 
 use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
 use crate::cursors::CursorTable;
@@ -31,6 +37,7 @@ use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
 use crate::wire::MAX_MESSAGE_BYTES;
 use activity::ListingSchedule;
+use arrival_order::ArrivalQueues;
 use connection::Connection;
 use continuation::{Continuation, Continuations};
 use forwarding::{CallOutcome, Operation};
@@ -42,6 +49,7 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
 use hearthdb_routing::{CallOptions, Router};
 use parking_lot::Mutex;
+use registry::RegistryClient;
 use reply::ReplyEncoder;
 use rustc_hash::FxHashMap;
 use shutdown::Shutdown;
@@ -63,6 +71,7 @@ const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories of a 
 pub struct SharedState {
     settings: FrontSettings,
     sessions: Arc<SessionMap>,
+    arrival_queues: ArrivalQueues,
     cursors: CursorTable,
     connection_quota: Quota,
     created_connection_count: AtomicI32,
@@ -82,6 +91,7 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
+            arrival_queues: ArrivalQueues::default(),
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
             created_connection_count: AtomicI32::new(0),
@@ -113,6 +123,7 @@ pub struct FrontWorker {
     router: Router<CallOwner>,
     directory: DirectoryClient,
     sessions: SessionTable,
+    registry: RegistryClient,
     /// The idle sessions under which writes without a `txnNumber` are sent.
     internal_sessions: Vec<TransactionId>,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
@@ -144,6 +155,7 @@ impl FrontWorker {
             router,
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
             sessions: SessionTable::new(shared.sessions.clone(), settings),
+            registry: RegistryClient::default(),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
             resumable_connections: Vec::new(),
@@ -176,6 +188,7 @@ impl FrontWorker {
                         let outcome = CallOutcome {
                             result: completion.result,
                             was_resent: completion.was_resent,
+                            has_unanswered_delivery: completion.has_unanswered_delivery,
                             lost_leader_count: completion.lost_leader_count,
                             was_withheld: completion.was_withheld,
                         };
@@ -206,12 +219,16 @@ impl FrontWorker {
         }
     }
 
-    /// A write or commit continues without its client, which may have sent it with `w: 0`.
+    /// A write or commit continues without its client, which may have sent it with `w: 0`. Nothing continues without its
+    /// credential, because the router would resend it.
     fn cancel_abandoned_operations(&mut self) {
+        let has_proof = self.should_await_proof() || self.directory.has_revocation_proof(self.now);
         self.router.expire_matching_calls(|owner| {
             let CallOwner::Operation(operation) = owner else { return false };
-            !operation.request.kind.has_durable_effect()
-                && self.connections.get(&operation.request.connection).is_some_and(|connection| connection.is_closed)
+            let request = &operation.request;
+            let connection = self.connections.get(&request.connection).map(Box::as_ref);
+            (!request.kind.has_durable_effect() && connection.is_some_and(|connection| connection.is_closed))
+                || reply::check_credential(self.now, request, connection, has_proof).is_err()
         });
     }
 
@@ -224,6 +241,7 @@ impl FrontWorker {
         }
         self.shared.quarantine.sweep_suspects(now);
         self.cancel_abandoned_operations();
+        self.refresh_slow_routes();
         self.sessions.sweep_sessions(now);
         self.reply_encoder.set_cluster_time(context.get_unix_time_ms());
         let SharedState { settings, cursors, .. } = &*self.shared;
@@ -246,6 +264,9 @@ impl Worker for FrontWorker {
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
                 self.router.record_long_run(call);
             }
+            Event::Message { from, message: Message::SessionRegistered { call, record } } => {
+                self.handle_registry_reply(context, from.node, call, record);
+            }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
             Event::ClientDisconnected(connection) => self.release_connection(connection),
@@ -267,6 +288,7 @@ impl Worker for FrontWorker {
             self.next_control_time = now + CONTROL_INTERVAL;
             self.finish_control_interval(context);
             self.poll_memory_waiters(context);
+            self.resend_registrations(context);
             self.advance_shutdown(context);
         }
         self.resume_due_continuations(context);
@@ -286,7 +308,10 @@ impl Worker for FrontWorker {
         if self.handle_completions(context) || !self.resumable_connections.is_empty() {
             return now;
         }
-        let needs_control = !self.admission.is_idle() || !self.memory_waiters.is_empty() || self.shutdown.is_some();
+        let needs_control = !self.admission.is_idle()
+            || !self.registry.is_idle()
+            || !self.memory_waiters.is_empty()
+            || self.shutdown.is_some();
         [
             self.continuations.get_next_deadline(),
             self.admission.get_deadline(),
@@ -298,7 +323,7 @@ impl Worker for FrontWorker {
     }
 
     fn get_status(&self) -> WorkerStatus {
-        if let Some(reason) = self.router.get_failure() {
+        if let Some(reason) = self.router.get_failure().or(self.directory.get_failure()) {
             return WorkerStatus::Failed { reason: reason.into() };
         }
         match &self.shutdown {

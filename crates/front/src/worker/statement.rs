@@ -2,6 +2,7 @@
 
 use super::forwarding::Operation;
 use super::reply::ClientRequest;
+use super::reply_memory::attach_charge;
 use super::{FrontWorker, generate_random_bytes};
 use crate::arguments::Arguments;
 use crate::authorization::{is_reserved_database, require_admin_database, require_role};
@@ -11,19 +12,26 @@ use crate::origin::Origin;
 use crate::recovery_token::RecoveryToken;
 use crate::sessions::{
     EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
+    derive_version_1_key,
 };
 use bson::raw::RawDocumentBuf;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, User, UserId};
-use hearthdb_protocol::data::{DataOperation, SchemaHint, SessionKey, Statement, TransactionId};
+use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
 use hearthdb_protocol::worker::Context;
-use hearthdb_query::CommandClass;
+use hearthdb_query::{CommandClass, classify_command};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 enum SessionUse {
     /// Has the id from the driver for a retryable write and for the first statement of a transaction.
     New(Option<TransactionId>),
     Continued(Transaction),
+}
+
+/// The options of a command, such as `bypassDocumentValidation`, can raise its class but do not change this.
+fn adds_data(command_name: &str) -> bool {
+    classify_command(command_name, RawDocumentBuf::new().as_bytes()) == Some(CommandClass::Write)
 }
 
 /// Returns the name of the database on which `command` runs, if `user` may run it there.
@@ -48,7 +56,7 @@ fn authorize_statement<'a>(
     } else if command.role.get_transaction().is_some() {
         let message = format!("Cannot run command against the '{database_name}' database in a transaction.");
         return Err(CommandError::new(ErrorCode::OperationNotSupportedInTransaction, message));
-    } else if class == CommandClass::Write {
+    } else if adds_data(command.name) {
         let message = format!("the database '{database_name}' is reserved and cannot hold data");
         return Err(CommandError::new(ErrorCode::InvalidNamespace, message));
     }
@@ -158,7 +166,7 @@ impl FrontWorker {
             ((context.generate_random() >> 1).max(1) as i64, None)
         };
 
-        let Command { body, role, generic, .. } = command;
+        let Command { name, body, role, generic, .. } = command;
         // The store keeps the origin of a transaction's first statement.
         let origin = (store.is_none() || generic.comment.is_some()).then(|| Origin {
             user_name: &user.name,
@@ -171,7 +179,18 @@ impl FrontWorker {
             comment: generic.comment.as_deref(),
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
-        let statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        // A send queue or a wait can hold the command after its request has timed out.
+        if let Some(charge) =
+            self.find_connection(&request).and_then(|connection| connection.request.as_mut()?.memory_charge.take())
+        {
+            statement.command = attach_charge(statement.command, charge.into());
+        }
+        if let TransactionRole::RetryableWrite(number) = role {
+            let version_1_session = derive_version_1_key(user.id, number.session);
+            statement.retry_identity =
+                Some(RetryIdentity { command_hash: xxh3_64(&statement.command), version_1_session });
+        }
         let schema = SchemaHint::default();
         let is_empty =
             is_reserved_database(&database_name) || (matches!(role, TransactionRole::Later(_)) && store.is_none());
@@ -193,11 +212,12 @@ impl FrontWorker {
         };
         let mut operation = Operation::new(request, user, database_name, action, &generic);
         operation.continued_cursor_id = continued_cursor_id;
-        operation.adds_data = class == CommandClass::Write;
+        operation.requires_database = name == "getLatestTimestamp";
+        operation.adds_data = class != CommandClass::Read && adds_data(name);
         match route {
             Some(route) => self.send_operation(context, operation, route),
             None if is_empty => self.answer_as_empty_database(context, operation),
-            None => self.route_operation(context, operation),
+            None => self.register_transaction(context, operation, Self::route_operation),
         }
         Ok(())
     }
@@ -234,23 +254,34 @@ impl FrontWorker {
                 self.metrics.commits.increment(is_commit.into());
                 self.send_success(context, &request, RawDocumentBuf::new());
             }
-            EndAction::SendCommit { database_name, store } => {
+            EndAction::SendCommit { database_name, store, is_repeated } => {
                 let action = DataOperation::Commit {
                     id: store.id,
                     handle: store.handle,
                     statement_count: store.statement_count,
                 };
-                let operation = Operation::new(request, user, database_name, action, &command.generic);
+                let mut operation = Operation::new(request, user, database_name, action, &command.generic);
+                operation.may_have_applied = is_repeated;
                 self.send_operation(context, operation, store.route);
             }
             EndAction::Recover => {
                 let token = token.ok_or_else(|| build_missing_token_failure(number, is_commit))?;
-                require_role(&user, Role::Read, token.database_name, command.name)?;
-                let action =
-                    DataOperation::Recover { id: derive_transaction_id(user.id, number), handle: token.handle };
+                let mut id = derive_transaction_id(&user.name, number);
+                if let Err(error) = require_role(&user, Role::Read, token.database_name, command.name) {
+                    let is_own_token = token.session.is_none_or(|session| session == id.session);
+                    // A refusal would tell the application that its transaction has not committed.
+                    return Err(match is_commit && is_own_token && error.code == ErrorCode::Unauthorized {
+                        true => Failure::for_lost_reply(request.kind, &error.message),
+                        false => error.into(),
+                    });
+                }
+                if token.session.is_none() {
+                    id.session = derive_version_1_key(user.id, number.session);
+                }
+                let action = DataOperation::Recover { id, handle: token.handle };
                 let mut operation = Operation::new(request, user, token.database_name.into(), action, &command.generic);
                 operation.required_database = Some(token.database);
-                operation.is_abort = !is_commit;
+                (operation.is_abort, operation.may_have_applied) = (!is_commit, is_commit);
                 self.route_operation(context, operation);
             }
         }

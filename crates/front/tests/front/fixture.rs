@@ -7,14 +7,18 @@ use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
 use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
-use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
+use hearthdb_protocol::catalog::{DirectoryResponse, Entry};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home, SessionKey, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
+use hearthdb_protocol::session_registry::SessionRecord;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worker};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,6 +116,12 @@ pub struct Fixture {
     /// Each region has one store, with the region's name.
     pub unreachable_nodes: Vec<&'static str>,
     pub catalog: FakeCatalog,
+    /// Changes each entry that a lookup returns. `None` leaves the lookup without a response.
+    pub change_entry: fn(Entry) -> Option<Entry>,
+    /// Jobs wait while this is set.
+    pub are_jobs_paused: bool,
+    /// The registry of each store.
+    session_records: Rc<RefCell<BTreeMap<(NodeId, SessionKey), SessionRecord>>>,
     term: u64,
     connection_count: u64,
     key_cache: KeyCache,
@@ -148,7 +158,13 @@ impl Fixture {
 
     /// Returns another worker of the same front.
     pub fn start_sibling(&self) -> Self {
-        Self::start_worker(self.shared.clone(), 2)
+        Self { session_records: self.session_records.clone(), ..Self::start_worker(self.shared.clone(), 2) }
+    }
+
+    /// Returns another front of the same region.
+    pub fn start_other_front(&self) -> Self {
+        let shared = Self::new(FrontOptions::default()).shared;
+        Self { session_records: self.session_records.clone(), ..Self::start_worker(shared, 3) }
     }
 
     fn start_worker(shared: Arc<SharedState>, seed: u64) -> Self {
@@ -170,6 +186,9 @@ impl Fixture {
             store_calls: VecDeque::new(),
             unreachable_nodes: Vec::new(),
             catalog: FakeCatalog::default(),
+            change_entry: Some,
+            are_jobs_paused: false,
+            session_records: Rc::default(),
             term: 1,
             connection_count: 0,
             key_cache: KeyCache::default(),
@@ -287,9 +306,9 @@ impl Fixture {
     fn run_until_idle(&mut self) {
         while self.worker.flush(&mut self.context) <= self.context.now
             || !self.context.messages.is_empty()
-            || !self.context.jobs.is_empty()
+            || !(self.context.jobs.is_empty() || self.are_jobs_paused)
         {
-            while let Some((id, job)) = self.context.jobs.pop_front() {
+            while let Some((id, job)) = self.context.jobs.pop_front_if(|_| !self.are_jobs_paused) {
                 self.worker.handle_event(&mut self.context, Event::JobCompleted { job: id, output: job.run() });
             }
             while let Some((to, message)) = self.context.messages.pop_front() {
@@ -305,6 +324,12 @@ impl Fixture {
     fn answer_message(&mut self, store: Address, message: Message) -> Option<Message> {
         match message {
             Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
+            Message::RegisterSession { call, record } => {
+                let mut records = self.session_records.borrow_mut();
+                let known_record = records.entry((store.node, record.id.session)).or_insert_with(|| record.clone());
+                known_record.merge_record(record);
+                Some(Message::SessionRegistered { call, record: known_record.clone() })
+            }
             Message::Probe(probe) => {
                 let answer = Some(ProbeAnswer {
                     term: self.term,
@@ -321,7 +346,12 @@ impl Fixture {
                 None
             }
             Message::Request { call, request, .. } => {
-                let response = self.catalog.answer_request(request)?;
+                let mut response = self.catalog.answer_request(request)?;
+                if let Response::Directory(DirectoryResponse::Entries { entries, .. }) = &mut response {
+                    for entry in entries.iter_mut().flatten() {
+                        *entry = (self.change_entry)(entry.clone())?;
+                    }
+                }
                 Some(Message::Response { call, response, claim: None, queue_delay_us: 0 })
             }
             _ => None,
@@ -342,6 +372,10 @@ pub fn encode_message(opcode: u32, payload: &[u8]) -> Vec<u8> {
 
 pub fn encode_command(command: &Document) -> Vec<u8> {
     encode_message(2013, &[vec![0; 5], command.to_vec().unwrap()].concat())
+}
+
+pub fn build_handshake(driver_name: &str) -> Document {
+    doc! { "hello": 1, "client": { "driver": { "name": driver_name } }, "$db": "admin" }
 }
 
 pub fn build_find() -> Document {

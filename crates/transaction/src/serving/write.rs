@@ -9,9 +9,14 @@ use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
 use crate::view::View;
 use crate::write_set::WriteSet;
 use bytes::Bytes;
+use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_query::{Maintenance, StatementOutput, get_command_properties};
+use std::time::Duration;
+
+/// The second run of a faster write may delay all commits of its database.
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(100);
 
 fn build_response(reply: Bytes) -> DataResponse {
     DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
@@ -36,13 +41,23 @@ impl ServingCopy {
             return Err(Blocked::Wait);
         }
         let view = self.get_newest_view(shard);
+        let identity = statement.retry_identity;
         let (outcome, recorded_reply) = read_or_prefetch(&view, move |view, mode| {
-            let outcome = SessionOutcome::load(view, id.session, mode)?;
-            let reply = if outcome.get_number() == Some(id.number) { outcome.load_reply(view, mode)? } else { None };
+            let outcome = SessionOutcome::load_for_write(view, id, identity, mode)?;
+            let is_recorded = outcome.get_number() == Some(id.number) && !outcome.has_other_command();
+            let reply = if is_recorded { outcome.load_reply(view, mode)? } else { None };
             Ok((outcome, reply))
         })?;
         if let Some(reply) = recorded_reply {
             return Ok(HandlerResult::RespondWhenApplied(build_response(reply), Validity::Permanent));
+        }
+        if outcome.get_number() == Some(id.number) && outcome.has_other_command() {
+            let message = format!(
+                "txnNumber {} belongs to another write of this session; a session takes one write at a time",
+                id.number
+            );
+            let error = CommandError::new(ErrorCode::ConflictingOperationInProgress, message);
+            return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::Permanent));
         }
         // The write has run, and its reply has been erased.
         if outcome.get_number() == Some(id.number) && !outcome.is_transaction() {
@@ -58,6 +73,7 @@ impl ServingCopy {
             ));
         }
         self.refresh_size(shard, &view, progress)?;
+        self.refresh_reply_size(shard, &view)?;
 
         let program = Program {
             is_retryable_write: has_driver_id,
@@ -66,19 +82,24 @@ impl ServingCopy {
             ..build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id)
         };
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
-        // Applications repeat these at every start, and they are idempotent. Any other command gets a record even if
-        // it wrote nothing, so that a delayed duplicate cannot write later.
-        if writes.is_empty() && properties.is_idempotent {
+        // A command gets a record even if it wrote nothing, so that a delayed duplicate cannot write later. A full disk
+        // takes none, but must not fail the commands that applications repeat at every start.
+        if writes.is_empty()
+            && properties.is_idempotent
+            && shard.context.get_write_pressure() == WritePressure::DiskFull
+        {
+            shard.resources.rejected_writes.borrow_mut().add_write(id);
             return Ok(HandlerResult::RespondWhenApplied(build_response(output.reply.into()), Validity::CurrentTerm));
         }
         // The target of a running move would keep the rows that its copy already has.
         if output.requests_erasure && self.captured_changes.is_some() {
             return Err(Blocked::Wait);
         }
-        let Some(admission) = self.check_capacity(shard, &writes) else {
+        let is_exempt = properties.ignores_size_limit && !self.is_rejected_for_full_disk(shard, &writes);
+        let Some(admission) = is_exempt.then_some(Ok(())).or_else(|| self.check_capacity(shard, &writes)) else {
             return Err(self.request_exact_size(shard, progress));
         };
-        if let Err(error) = admission {
+        if let Err(error) = admission.and_then(|()| self.check_reply_capacity(shard, output.reply.len())) {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
                 shard.resources.rejected_writes.borrow_mut().add_write(id);
                 return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::CurrentTerm));
@@ -102,7 +123,8 @@ impl ServingCopy {
     /// caller must propose them or give up the write priority.
     ///
     /// While a job runs the program, other commits continue. If one of them conflicts, the program runs again, this
-    /// time ahead of other commits, so that it finishes however busy the database is.
+    /// time ahead of other commits, so that it finishes however busy the database is. A slow one first runs ahead of
+    /// only the commits that change what it has read.
     pub(super) fn run_on_newest_state(
         &mut self,
         shard: &mut Shard<'_>,
@@ -110,10 +132,20 @@ impl ServingCopy {
         program: &Program,
         progress: &mut Progress,
     ) -> Result<(StatementOutput, WriteSet), Blocked> {
+        let mut reserved_reads = None;
         if let Some((execution, reservation)) = &progress.finished {
             let ReadWriteSet { reads, writes, .. } = &execution.read_write_set;
+            self.write_priority.wait_for_contended_keys(
+                &mut self.retry_queues,
+                (progress.id, None),
+                writes,
+                shard.now,
+            )?;
             let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
             if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
+                if progress.retry_count == 0 && shard.now - progress.timer.received_at >= SLOW_WRITE_DURATION {
+                    reserved_reads = Some(reads.0.merge_ranges());
+                }
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
             } else if !(matches!(program.kind, ProgramKind::Command) && self.is_rejected_for_full_disk(shard, writes)) {
                 // Only commands are rejected. Schema and maintenance steps are proposed on a full disk too.
@@ -123,15 +155,22 @@ impl ServingCopy {
         if let Some(finished) = take_finished_statement(progress)? {
             return Ok((finished.output, finished.read_write_set.writes));
         }
+        if reserved_reads.is_some() {
+            self.release_write_priority(shard, progress.id);
+        }
         let reserve = || {
             let has_write_priority = progress.retry_count > 0 || self.write_priority.get_holder() == Some(progress.id);
-            if has_write_priority {
+            if let Some(reads) = reserved_reads {
+                self.write_priority.reserve_reads(progress.id, reads);
+            } else if has_write_priority {
                 self.write_priority.acquire(progress.id);
             }
             Reservation { pin: self.versions.pin_newest_state(), has_write_priority }
         };
         let mut read_write_set = ReadWriteSet::default();
         let output = self.executor.run_program(shard, &view, program, &mut read_write_set, reserve)?;
-        Ok((output, read_write_set.writes))
+        let writes = read_write_set.writes;
+        self.write_priority.wait_for_contended_keys(&mut self.retry_queues, (progress.id, None), &writes, shard.now)?;
+        Ok((output, writes))
     }
 }

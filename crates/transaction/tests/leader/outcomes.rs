@@ -46,6 +46,21 @@ fn run_a_resent_statement_once() {
 }
 
 #[test]
+fn abort_a_transaction_with_two_first_statements() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    let first_begin = session.build_begin(&build_increment(0));
+    let mut second_begin = first_begin.clone();
+    let DataOperation::Begin { statement, .. } = &mut second_begin else { unreachable!() };
+    statement.cursor_id += 1;
+    session.accept_response(shard.run_operation(first_begin.clone()));
+    for operation in [second_begin.clone(), second_begin, first_begin] {
+        assert_eq!(get_error_code(&shard.run_operation(operation)), Some(251));
+    }
+    assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 0));
+}
+
+#[test]
 fn refuse_a_commit_that_missed_a_statement() {
     let shard = &mut create_habits(Limits::default(), 1);
     let mut session = Session::new(1);
@@ -138,5 +153,22 @@ fn repeat_the_reply_until_the_session_timeout() {
         assert_eq!(read_count(shard, 0), 1 + minute);
         shard.advance_time(Duration::from_secs(60));
         neighbour.run_write(shard, &build_increment(0));
+    }
+}
+
+#[test]
+fn never_run_the_duplicate_of_a_write_that_changed_nothing() {
+    let create_index = doc! {"createIndexes": "habits", "indexes": [{"key": {"title": 1}, "name": "title"}]};
+    let drop_index = doc! {"dropIndexes": "habits", "index": "title"};
+    for pressure in [WritePressure::None, WritePressure::DiskFull] {
+        let (shard, mut other_session) = (&mut create_habits(Limits::default(), 1), Session::new(2));
+        other_session.run_write(shard, &create_index);
+        let write = Session::new(1).build_write(&create_index, Default::default());
+        shard.context.pressure = pressure;
+        assert_eq!(get_error_code(&shard.run_operation(write.clone())), None);
+        shard.context.pressure = WritePressure::None;
+        assert_eq!(get_error_code(&other_session.run_write(shard, &drop_index)), None);
+        shard.run_operation(write);
+        assert_eq!(get_error_code(&other_session.run_write(shard, &drop_index)), Some(27));
     }
 }
