@@ -7,7 +7,7 @@ import pytest
 
 from harness import Cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
-from node_status import get_unreadiness
+from node_status import get_unreadiness, wait_until_serving
 from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
 
 # An override starts after 3 s of uptime.
@@ -27,6 +27,7 @@ def override_and_rebuild(cluster: Cluster) -> None:
     wait_until_ready(cluster, survivor)
     for store in other_stores:
         cluster.restart_node(store)
+    wait_until_serving(cluster)
     wait_for_members(cluster, list_stores(cluster))
     cluster.wait_for_replicas(REGION)
 
@@ -49,6 +50,8 @@ def test_flag_that_stays_in_the_arguments_loses_no_commit(has_record: bool) -> N
         reason = get_unreadiness(cluster, survivor)
         for store in other_stores:
             cluster.restart_node(store)
+        wait_until_ready(cluster, survivor)
+        wait_until_serving(cluster)
         check_entries(database, acknowledged)
         assert "--lost-nodes is ignored" in (reason or "")
 
@@ -65,4 +68,5 @@ def test_same_nodes_can_be_declared_lost_after_a_start_without_the_flag() -> Non
         wait_until(lambda: "shard" in (get_unreadiness(cluster, survivor) or ""), "the survivor has opened its data")
         restart_with_lost_nodes(cluster)
         wait_until_ready(cluster, survivor)
+        wait_until_serving(cluster)
         check_entries(database, acknowledged)

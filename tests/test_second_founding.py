@@ -7,7 +7,7 @@ import pytest
 
 from harness import Cluster, Database, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
-from node_status import get_unreadiness, read_log
+from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, add_store, list_stores, run_region, wait_for_members, wait_until_ready
 
 FOUNDING_MESSAGE = "creating the group"
@@ -55,6 +55,7 @@ def test_empty_founders_wait_for_the_stores_that_replaced_them(founder_count: in
         for store in [*members, *founders]:
             wait_until_ready(cluster, store)
         assert [count_foundings(cluster, founder) for founder in founders] == [1] * founder_count
+        wait_until_serving(cluster)
         check_entries(database, acknowledged)
 
 
@@ -65,5 +66,8 @@ def test_founders_create_the_region_again_if_its_stores_are_declared_lost() -> N
             run_hearthdb("cluster", "restart", founder, "--dir", cluster.directory, "--lost-nodes", ",".join(members))
         for founder in founders:
             wait_until_ready(cluster, founder)
+        # A restart makes the front obtain its proof from the new directory.
+        cluster.restart_node(cluster.list_nodes("front")[0].name)
+        wait_until_serving(cluster)
         wait_for_members(cluster, founders)
         assert count_foundings(cluster, founders[0]) == 2
