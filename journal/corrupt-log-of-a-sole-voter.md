@@ -8,6 +8,9 @@ and served 846 of 990 acknowledged documents.
 shows an override whose membership is unreadable. A sole voter also refuses a log whose oldest needed segments are missing.
 Damage in the last frame remains indistinguishable from a torn write.
 
-**Cost.** A replica that has gained peers since its last checkpoint refuses a corrupt log too.
+The first version also refused a replica that had gained peers since its checkpoint, as a model-run test of the fix showed. Such a replica
+now starts. If its surviving state names only itself, it becomes a tombstone that its peers refill.
 
-**Tests.** The three `refuse_` tests in `lost_frame_tests.rs`.
+**Cost.** After corruption, the start reads the rest of the log.
+
+**Tests.** The tests of corrupt frames in `lost_frame_tests.rs`.

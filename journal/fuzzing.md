@@ -52,4 +52,4 @@ No run under libFuzzer failed. They used four cores of a busy machine. The targe
 | `write_batches` | 2 | 3,361 | 2,795 |
 
 No target covers the postcard records of the catalog, placement and transaction layers, the data directory's identity, or
-the client's side of SCRAM. The transaction layer panics on a record that passes storage's checksum but does not decode.
+the client's side of SCRAM.

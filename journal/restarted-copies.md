@@ -15,4 +15,4 @@ the only copy of a commit.
 
 **Cost.** A few small messages per second and transfer.
 
-**Tests.** `tests/test_replica_copies.py` and `send_a_copy_elsewhere_when_its_destination_is_full`.
+**Tests.** `tests/test_replica_copies.py`, `tests/test_unequal_disks.py` and `send_a_copy_elsewhere_when_its_destination_is_full`.

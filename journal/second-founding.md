@@ -7,10 +7,13 @@ store, one new disk was enough.
 
 **Fix.** It also asks the catalog nodes for the region's stores, and waits until each of those has answered that it holds neither data
 nor a map. It asks the nodes and not the catalog's service, which needs the regions first. The catalog nodes now pass a new topology
-to each other at once. `--lost-nodes` names stores that will never answer. If the founders and the catalog nodes all lose their
-disks at once, no node that a founder can name knows the other stores, until one of those reaches a catalog node.
+to each other at once. `--lost-nodes` names stores that will never answer.
 
-**Cost.** A region's first start needs a majority of the catalog nodes or their leader, and waits 3 s for the others. The first
+A model-run test of the fix found two faults. With empty catalog nodes too, a running region was still created again: stores now
+announce themselves, and an empty catalog node listens for 2 s before it answers. If the other stores are down as well, no node knows
+of them. And a region that was added with a wrong address never started: addresses now count only once the region has been heard.
+
+**Cost.** A new cluster starts 2 s later. A region's first start needs a majority of the catalog nodes or their leader, and waits 3 s for the others. The first
 version required the majority, and the simulator showed that no region could then be added after an override of the catalog.
 
 **Test.** `tests/test_second_founding.py`.

@@ -6,8 +6,8 @@ hung. A single full store never recovered after the drop. Deletes, and stores wi
 it never reached the drop.
 
 **Fix.** A leader refuses writes when no reachable majority has space. A full follower applies while its memory allows, and gives up
-its spare log segments. If it is blocked, it discards a replica whose leader's copy is smaller, under the rule for damaged replicas.
-Deletes are refused once the log cannot grow. The reserve counts the changes of all workers. Followers that refuse appends were not
+its spare log segments. If it is blocked, it discards a replica whose leader's copy is smaller, or would fit after a truncation of
+the log, under the rule for damaged replicas. Deletes are refused once the log cannot grow. The reserve counts the changes of all workers. Followers that refuse appends were not
 chosen, because they would block the drop.
 
 **Cost.** With one store full and another down, writes are refused.

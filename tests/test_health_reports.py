@@ -16,9 +16,9 @@ def is_healthy(cluster: Cluster) -> bool:
 
 
 @contextlib.contextmanager
-def run_with_full_disk(cluster: Cluster, store: str) -> Iterator[None]:
-    cluster.kill_nodes(store)
-    command = [str(BINARY_PATH), "store", "--config", f"{cluster.directory}/config/{store}.toml"]
+def run_with_full_disk(cluster: Cluster, name: str) -> Iterator[None]:
+    cluster.kill_nodes(name)
+    command = [str(BINARY_PATH), cluster.get_node(name).role, "--config", f"{cluster.directory}/config/{name}.toml"]
     with subprocess.Popen([*command, f"--set=storage.min_free_disk_bytes={10**15}"]) as process:
         try:
             yield
@@ -56,6 +56,21 @@ def test_full_disk_is_unhealthy() -> None:
             wait_until(is_settled, "only the store waits")
             assert not is_healthy(cluster)
             wait_until(lambda: "disk is full" in (get_unreadiness(cluster, store) or ""), "/ready names the full disk")
+
+
+def test_full_disk_of_a_catalog_node_is_unhealthy() -> None:
+    with run_region() as cluster:
+        wait_until(lambda: is_healthy(cluster), "the cluster is healthy")
+        name, admin = cluster.list_nodes("catalog")[-1].name, cluster.connect_client().admin
+
+        def is_settled() -> bool:
+            catalog = admin.command("describeCatalog")
+            is_recovered = all(replica["state"] == "healthy" for replica in catalog["replicas"])
+            return is_recovered and catalog["waitingFor"] == f"{name} to have free disk space"
+
+        with run_with_full_disk(cluster, name):
+            wait_until(is_settled, "the catalog waits only for disk space")
+            assert not is_healthy(cluster)
 
 
 def test_decommissioned_voter_without_a_leader_is_not_ready() -> None:

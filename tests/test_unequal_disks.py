@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 from pathlib import Path
 
 import pymongo
@@ -51,3 +52,22 @@ def test_deletes_leave_room_for_a_drop(tmp_path: Path) -> None:
                 database.documents.delete_one({"_id": id})
         assert failure.value.code == OUT_OF_DISK_SPACE
         database.client.drop_database(database.name)
+
+
+def test_outdated_replicas_are_replaced_on_a_disk_without_room_for_two_copies(tmp_path: Path) -> None:
+    log_settings = [f"raft_log.{key}={1 << 20}" for key in ("checkpoint_log_bytes", "max_retained_log_bytes")]
+    with mount_small_disk(tmp_path) as disk, run_region(*SETTINGS, *log_settings) as cluster:
+        store, other_store, _ = list_stores(cluster)
+        move_to_disk(cluster, [store], disk)
+        documents = cluster.create_database().documents
+        for first_id in range(0, 800, 10):
+            if first_id == 650:
+                wait_until_ready(cluster, store)
+                cluster.kill_nodes(store)
+            documents.insert_many(map(generate_document, range(first_id, first_id + 10)))
+            time.sleep(0.05)
+        cluster.restart_node(store)
+        wait_until_ready(cluster, store)
+        cluster.kill_nodes(other_store)
+        documents.insert_one({})
+        assert documents.count_documents({}) == 801

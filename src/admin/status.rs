@@ -62,6 +62,7 @@ fn is_catalog_healthy(catalog: &Document) -> bool {
     !catalog.contains_key("error")
         && list_documents(catalog, "regions").all(|directory| directory.get_bool("isReachable").unwrap_or(false))
         && are_replicas_healthy(catalog)
+        && catalog.get_str("waitingFor").is_err()
 }
 
 fn are_replicas_healthy(group: &Document) -> bool {
@@ -99,7 +100,8 @@ fn print_catalog(catalog: &Document) -> anyhow::Result<()> {
         "Catalog: {databases} databases, {users} users; moves: {running} running, {queued} queued, {cleanups} to clean up"
     ))?;
     let replicas: Vec<_> = list_documents(catalog, "replicas").map(format_replica).collect();
-    print_line(format!("Catalog nodes: {}", replicas.join(", ")))?;
+    let wait_note = catalog.get_str("waitingFor").map(|reason| format!("; waiting for {reason}")).unwrap_or_default();
+    print_line(format!("Catalog nodes: {}{wait_note}", replicas.join(", ")))?;
     let directories = list_documents(catalog, "regions").map(|directory| {
         let lag = directory.get_document("lag").map(|lag| format_fields(lag, &["names", "control"]));
         [format_fields(directory, &["name", "isReachable"]), lag.unwrap_or_default()].concat()

@@ -191,6 +191,8 @@ pub struct FollowerReply {
 pub struct DiskHealth {
     pub latency: DiskLatency,
     pub space: DiskSpace,
+    /// The last log write took so long that a whole window of entries may wait for the next.
+    pub has_long_syncs: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -58,6 +58,8 @@ pub enum StoreMessage {
         shard: ShardId,
     },
     FoundingReply(FoundingReply),
+    /// A store that holds replicas tells a catalog node of itself.
+    StoreAnnouncement(Box<NodeDescriptor>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,6 +69,8 @@ pub struct FoundingReply {
     pub is_founded: bool,
     /// From a catalog node, the stores that it knows in that region.
     pub stores: Vec<NodeDescriptor>,
+    /// The catalog node has heard from the running region. Otherwise `stores` may be what the operator first entered.
+    pub has_seen_region: bool,
     pub is_catalog_leader: bool,
 }
 

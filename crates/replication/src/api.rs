@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hearthdb_base::{NodeId, ShardId};
-use hearthdb_protocol::replication::{Membership, ReplicaState};
+use hearthdb_protocol::replication::{DiskHealth, Membership, ReplicaState};
 
 /// Events are delivered in the order in which they occurred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +87,7 @@ pub struct FollowerStatus {
     /// `None` if the replica has not answered recently.
     pub state: Option<ReplicaState>,
     pub match_index: u64,
+    pub disk: DiskHealth,
     /// Reachable, recovered and receiving new entries as they are proposed: it can be promoted or take over.
     pub is_caught_up: bool,
 }

@@ -97,7 +97,11 @@ impl Host {
             (false, true) => DiskSpace::Reserve,
             (false, false) => DiskSpace::Available,
         };
-        DiskHealth { latency, space }
+        DiskHealth {
+            latency,
+            space,
+            has_long_syncs: self.log.get_last_write_duration() > self.config.election_timeout / 10,
+        }
     }
 
     /// Returns a random duration below `limit`.

@@ -153,6 +153,11 @@ impl Replication {
             || self.groups.get(&shard).is_some_and(|group| group.lacks_quorum_space(&self.host, DiskSpace::Exhausted))
     }
 
+    /// Returns the disk space that the log can release once all groups have checkpoints.
+    pub fn get_releasable_bytes(&self) -> u64 {
+        self.host.log.get_closed_bytes()
+    }
+
     pub fn get_unapplied_bytes(&self, shard: ShardId) -> u64 {
         self.groups.get(&shard).map_or(0, Group::get_unapplied_bytes)
     }

@@ -6,7 +6,7 @@ use crate::host::Host;
 use crate::log::{FrameNumber, LogDirectory, Record, ReplayedLog, SharedLog, StateRecord, replay_log};
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{NodeId, ShardId};
-use hearthdb_protocol::replication::{LogPosition, SnapshotMetadata};
+use hearthdb_protocol::replication::{LogPosition, Membership, SnapshotMetadata};
 use hearthdb_protocol::worker::Context;
 use rustc_hash::FxHashMap;
 use std::io;
@@ -43,8 +43,24 @@ impl StoredGroup {
         should_restore
     }
 
-    fn is_sole_voter(&self, node: NodeId) -> bool {
-        [self.entries.get_membership(), &self.checkpoint.membership].iter().any(|known| *known.voters == [node])
+    /// Returns the membership with which the replica would start.
+    fn get_restored_membership(&self) -> &Membership {
+        if self.is_complete() { self.entries.get_membership() } else { &self.checkpoint.membership }
+    }
+
+    /// Makes the replica empty, and refuse every snapshot without a later membership, its own checkpoint included.
+    fn replace_with_tombstone(&mut self, shard: ShardId, term: u64) {
+        let removal = Some(self.get_restored_membership().position);
+        let state = StateRecord {
+            shard,
+            term,
+            has_voted: true,
+            has_data: false,
+            removal,
+            base: SnapshotMetadata::default(),
+            last_index: 0,
+        };
+        *self = Self { state: Some((0, state)), ..Self::default() };
     }
 
     /// Returns whether records that the checkpoint does not cover precede the first frame of the log.
@@ -87,39 +103,93 @@ impl StoredGroup {
     }
 }
 
-/// Returns a shard that has lost records of the log, and of which `node` is or may be the only voter.
-fn find_unrepairable_shard(
+/// What the checkpoint and all intact frames show about a group, including the frames that cannot be replayed.
+#[derive(Default)]
+struct GroupEvidence {
+    newest_membership: Membership,
+    term: u64,
+    commit_index: u64,
+    /// A corrupt frame holds the membership of a quorum override, and no later one is readable.
+    is_membership_unknown: bool,
+}
+
+impl GroupEvidence {
+    fn new(stored: &StoredGroup) -> Self {
+        let term = stored.entries.get_last_position().term.max(stored.checkpoint.position.term);
+        let mut evidence = Self { term, commit_index: stored.commit_index, ..Self::default() };
+        evidence.add_membership(&stored.checkpoint.membership);
+        evidence.add_membership(stored.entries.get_membership());
+        evidence
+    }
+
+    fn add_membership(&mut self, membership: &Membership) {
+        if !membership.voters.is_empty() && membership.position >= self.newest_membership.position {
+            self.is_membership_unknown &= membership.position == self.newest_membership.position;
+            self.newest_membership = membership.clone();
+        }
+    }
+
+    fn add_record(&mut self, record: Record) {
+        match record {
+            Record::State(state) => {
+                self.commit_index = self.commit_index.max(state.base.position.index);
+                self.add_membership(&state.base.membership);
+                self.term = self.term.max(state.base.position.term);
+            }
+            Record::Entry { commit_index, entry, .. } => {
+                self.is_membership_unknown |= self.term > 0 && is_separated_by_override(self.term, entry.term);
+                (self.term, self.commit_index) = (self.term.max(entry.term), self.commit_index.max(commit_index));
+                entry.membership.iter().for_each(|membership| self.add_membership(membership));
+            }
+            Record::Time { .. } => {}
+        }
+    }
+}
+
+/// Ensures that no replica that has lost records of the log starts as its shard's only voter, because it would elect
+/// itself. One that has gained peers is emptied, so that they refill it. Returns a shard that may have none.
+fn check_sole_voters(
     node: NodeId,
-    stored_groups: &FxHashMap<ShardId, StoredGroup>,
+    stored_groups: &mut FxHashMap<ShardId, StoredGroup>,
     replayed: &ReplayedLog,
     directory: &LogDirectory,
 ) -> io::Result<Option<ShardId>> {
     let is_corrupt = replayed.corruption.is_some();
-    let has_lost_records =
-        |stored: &StoredGroup| is_corrupt || (replayed.is_truncated() && stored.lacks_oldest_records());
-    let found = stored_groups.iter().find(|(_, stored)| stored.is_sole_voter(node) && has_lost_records(stored));
-    if found.is_some() || !is_corrupt {
-        return Ok(found.map(|(shard, _)| *shard));
-    }
-    let mut is_sole_voter = FxHashMap::default();
-    replayed.visit_later_records(directory, |record| match record {
-        Record::State(state) if *state.base.membership.voters == [node] => _ = is_sole_voter.insert(state.shard, true),
-        Record::Entry { shard, entry, .. } => {
-            let last_term = stored_groups.get(&shard).map_or(entry.term, |stored| {
-                stored.entries.get_last_position().term.max(stored.checkpoint.position.term)
-            });
-            match entry.membership {
-                Some(membership) => _ = is_sole_voter.insert(shard, *membership.voters == [node]),
-                // The corrupt frame holds the membership of a quorum override.
-                None if is_separated_by_override(last_term, entry.term) => {
-                    _ = is_sole_voter.entry(shard).or_insert(true)
-                }
-                None => {}
+    let mut groups: FxHashMap<_, _> = (stored_groups.iter())
+        .filter(|(_, stored)| is_corrupt || (replayed.is_truncated() && stored.lacks_oldest_records()))
+        .map(|(shard, stored)| (*shard, GroupEvidence::new(stored)))
+        .collect();
+    if is_corrupt {
+        replayed.visit_later_records(directory, |record| {
+            if let Some(shard) = get_shard(&record) {
+                groups.entry(shard).or_default().add_record(record);
             }
+        })?;
+    }
+    for (shard, evidence) in groups {
+        if evidence.is_membership_unknown || *evidence.newest_membership.voters == [node] {
+            return Ok(Some(shard));
         }
-        Record::State(_) | Record::Time { .. } => {}
-    })?;
-    Ok(is_sole_voter.into_iter().find_map(|(shard, is_sole_voter)| is_sole_voter.then_some(shard)))
+        if let Some(stored) =
+            stored_groups.get_mut(&shard).filter(|stored| *stored.get_restored_membership().voters == [node])
+        {
+            // Voters are added one at a time, so a third shows that the addition of the second is committed.
+            let Membership { position, voters, .. } = &evidence.newest_membership;
+            if voters.len() < 3 && position.index > evidence.commit_index {
+                return Ok(Some(shard));
+            }
+            stored.replace_with_tombstone(shard, evidence.term);
+        }
+    }
+    Ok(None)
+}
+
+fn get_shard(record: &Record) -> Option<ShardId> {
+    match record {
+        Record::Entry { shard, .. } => Some(*shard),
+        Record::State(state) => Some(state.shard),
+        Record::Time { .. } => None,
+    }
 }
 
 pub fn restore_groups(
@@ -134,17 +204,15 @@ pub fn restore_groups(
     }
     let directory = LogDirectory::open(file_system, &config.log_directory)?;
     let replayed = replay_log(&directory, |frame, record| {
-        let shard = match &record {
-            Record::Entry { shard, .. } => *shard,
-            Record::State(state) => state.shard,
-            Record::Time { .. } => return,
-        };
-        stored_groups.entry(shard).or_default().apply_record(frame, record);
+        if let Some(shard) = get_shard(&record) {
+            stored_groups.entry(shard).or_default().apply_record(frame, record);
+        }
     })?;
-    if let Some(shard) = find_unrepairable_shard(context.get_address().node, &stored_groups, &replayed, &directory)? {
+    if let Some(shard) = check_sole_voters(context.get_address().node, &mut stored_groups, &replayed, &directory)? {
         let message = format!(
             "the log is corrupt ({}) and shard {shard} has no other voter to repair it from; restore a backup, or \
-             remove {} to continue from the last checkpoint",
+             remove {} to continue from the last checkpoint. If other nodes vote in all its shards by now, \
+             start this node on an empty data directory instead",
             replayed.corruption.as_deref().unwrap_or("its oldest segments are missing"),
             config.log_directory
         );

@@ -11,7 +11,7 @@ use hearthdb_placement::select_founders;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::store::{FoundingReply, StoreMessage};
-use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Context;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -96,7 +96,7 @@ impl Founding {
         for store in reply.stores {
             match self.members.get(&store.get_id()) {
                 _ if store.region != host.settings.node.region || host.settings.lost_nodes.contains(&store.name) => {}
-                Some(member) if member.peer_address == store.peer_address => {}
+                Some(member) if member.peer_address == store.peer_address || !reply.has_seen_region => {}
                 Some(_) => _ = self.relocated_stores.insert(format!("{} at {}", store.name, store.peer_address)),
                 None => {
                     context.register_peer(&store);
@@ -132,29 +132,16 @@ impl Founding {
     pub fn explain_wait(&self) -> String {
         let names = self.iterate_silent_nodes().map(|node| &node.name).chain(&self.relocated_stores);
         format!(
-            "the first start needs all configured nodes, and all stores that the catalog nodes know in the region: \
-             missing=[{}]",
+            "the first start needs all configured nodes, and all stores that the catalog nodes know in the region \
+             unless --lost-nodes names them: missing=[{}]",
             Vec::from_iter(names.map(String::as_str)).join(", ")
         )
     }
 }
 
-pub(crate) fn answer_founding_query(context: &mut dyn Context, host: &Host, from: Address, id: u64, shard: ShardId) {
-    let mut reply = FoundingReply { id, ..FoundingReply::default() };
-    if shard.region == host.region {
-        let mut answers = host.replicas.keys().filter_map(|shard| host.replication.get_probe_answer(*shard));
-        let has_data = answers.any(|answer| answer.has_commits) || !host.orphaned_shards.is_empty();
-        reply.is_founded = has_data || host.get_map().version > 0;
-    } else if host.settings.node.role == NodeRole::Catalog {
-        let listed_stores =
-            host.router.get_topology().get_region(shard.region).into_iter().flat_map(|region| &region.stores);
-        let mapped_stores = host.router.get_region_map(shard.region).into_iter().flat_map(|map| map.stores.values());
-        let stores = mapped_stores.filter(|store| !store.record.is_decommissioned).map(|store| &store.record.node);
-        reply.stores = listed_stores.chain(stores).cloned().collect();
-        reply.is_catalog_leader = host.is_leader(ShardId::CATALOG);
-    } else {
-        // The sender numbers the regions differently.
-        return;
-    };
-    context.send_message(from, &Message::Store(StoreMessage::FoundingReply(reply)));
+/// Returns the answer to a founder of this node's own region.
+pub(crate) fn build_member_reply(host: &Host, id: u64) -> FoundingReply {
+    let mut answers = host.replicas.keys().filter_map(|shard| host.replication.get_probe_answer(*shard));
+    let has_data = answers.any(|answer| answer.has_commits) || !host.orphaned_shards.is_empty();
+    FoundingReply { id, is_founded: has_data || host.get_map().version > 0, ..FoundingReply::default() }
 }

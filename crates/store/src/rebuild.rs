@@ -73,10 +73,7 @@ impl RebuildArbiter {
             let max_size_bytes = if replica.is_damaged {
                 None
             } else if self.needs_space(now) && (is_blocked || shortages.contains(&shard)) {
-                let used_bytes = host.engine.get_shard_size_bytes(shard) + host.replication.get_unapplied_bytes(shard);
-                let room_bytes = used_bytes.saturating_add_signed(host.engine.get_spare_disk_bytes());
-                let smaller_bytes = (used_bytes / 16 * 15).saturating_sub(MIN_FREED_BYTES);
-                Some(if shortages.contains(&shard) { room_bytes.max(smaller_bytes) } else { smaller_bytes })
+                Some(self.compute_max_size_bytes(host, shard, shortages.contains(&shard), now))
             } else {
                 continue;
             };
@@ -84,6 +81,20 @@ impl RebuildArbiter {
                 host.send_to_peer(context, leader, StoreMessage::RebuildRequest { shard, max_size_bytes });
             }
         }
+    }
+
+    /// A rebuild helps if the new copy is smaller, or if it fits once the freed space has let the log be truncated.
+    fn compute_max_size_bytes(&self, host: &Host, shard: ShardId, needs_snapshot: bool, now: Instant) -> u64 {
+        let size_bytes = host.engine.get_shard_size_bytes(shard);
+        let used_bytes = size_bytes + host.replication.get_unapplied_bytes(shard);
+        let smaller_bytes = (used_bytes / 16 * 15).saturating_sub(MIN_FREED_BYTES);
+        let room_bytes = (size_bytes + host.replication.get_releasable_bytes())
+            .saturating_add_signed(host.engine.get_spare_disk_bytes());
+        // Small replicas free little, so they ask only after the others have had their turn.
+        let is_eligible = needs_snapshot
+            || size_bytes >= MIN_FREED_BYTES
+            || self.full_disk_time.is_some_and(|time| now - time >= FULL_DISK_DELAY + RECORD_LIFETIME);
+        if is_eligible { room_bytes.max(smaller_bytes) } else { smaller_bytes }
     }
 
     fn needs_space(&self, now: Instant) -> bool {

@@ -6,7 +6,7 @@ use hearthdb_placement::describe_leaderless_shard;
 use hearthdb_protocol::placement::{
     RegionStatus, ReplicaReport, ReplicaState, ReplicaStatus, ShardReport, ShardStatus,
 };
-use hearthdb_protocol::replication::ReplicaState as LogState;
+use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState as LogState};
 use hearthdb_replication::{GroupStatus, WaitReason};
 use metrics::{Gauge, gauge};
 
@@ -49,7 +49,18 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
     }));
     let (replica_count, leader) = (replicas.len() as u32, Some(host.settings.node.name.clone()));
     let ShardReport { shard: id, size_bytes, requests_per_second, .. } = report;
-    let shard = ShardStatus { id, leader, replicas, size_bytes, requests_per_second, waiting_for: None };
+    let followers = host.replication.get_status(id)?.followers.into_iter().filter(|follower| follower.state.is_some());
+    let own_disk = (host.address.node, host.replication.get_disk_health());
+    let waiting_for =
+        followers.map(|follower| (follower.node, follower.disk)).chain([own_disk]).find_map(|(node, disk)| {
+            let action = match (disk.space, disk.latency) {
+                (DiskSpace::Available, DiskLatency::Stalled) => "complete a log write",
+                (DiskSpace::Available, _) => return None,
+                _ => "have free disk space",
+            };
+            Some(format!("{} to {action}", host.get_node_name(node)))
+        });
+    let shard = ShardStatus { id, leader, replicas, size_bytes, requests_per_second, waiting_for };
     Some(RegionStatus { replica_count, stores: Vec::new(), shards: vec![shard] })
 }
 

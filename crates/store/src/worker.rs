@@ -4,7 +4,7 @@ mod maintenance;
 
 use crate::applier::{Applier, Role};
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
-use crate::founding::{Founding, answer_founding_query};
+use crate::founding::{Founding, build_member_reply};
 use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use crate::leader::send_response;
@@ -18,6 +18,7 @@ use crate::settings::StoreSettings;
 use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
 use crate::status::{WorkerGauges, describe_catalog_group, describe_waiting_shards};
+use crate::store_registry::StoreRegistry;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::message::{Message, Request, Response};
@@ -49,8 +50,7 @@ pub struct StoreWorker {
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
     view_cache: ViewCache,
-    /// On a catalog node, the last version that it has sent to the others.
-    shared_topology_version: u64,
+    store_registry: StoreRegistry,
     gauges: WorkerGauges,
     status: WorkerStatus,
     shutdown: Option<Shutdown>,
@@ -87,7 +87,7 @@ impl StoreWorker {
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             view_cache,
-            shared_topology_version: 0,
+            store_registry: StoreRegistry::new(&host, now),
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
             shutdown: None,
@@ -197,7 +197,16 @@ impl StoreWorker {
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)
             }
-            StoreMessage::FoundingQuery { id, shard } => answer_founding_query(context, host, from, id, shard),
+            StoreMessage::FoundingQuery { id, shard } => {
+                let reply = match shard.region == host.region {
+                    true => Some(build_member_reply(host, id)),
+                    false => self.store_registry.build_reply(host, id, shard.region, now),
+                };
+                if let Some(reply) = reply {
+                    context.send_message(from, &Message::Store(StoreMessage::FoundingReply(reply)));
+                }
+            }
+            StoreMessage::StoreAnnouncement(store) => self.store_registry.record_announcement(*store, now),
             StoreMessage::FoundingReply(reply) => {
                 self.founding.take_if(|founding| {
                     founding.query_id == reply.id && founding.handle_reply(context, host, from.node, reply)

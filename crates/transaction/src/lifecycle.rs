@@ -51,8 +51,9 @@ impl Database {
     pub fn load_record(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
         let key = DatabaseRecord::build_key(shard.database);
         let snapshot = shard.context.get_snapshot(RECORD_KEYSPACE);
-        let value = read_or_prefetch(&snapshot, move |snapshot, mode| snapshot.get(&key, mode))?;
-        self.record = DatabaseRecord::decode_record(value.as_deref());
+        self.record = read_or_prefetch(&snapshot, move |snapshot, mode| {
+            DatabaseRecord::decode_record(snapshot.get(&key, mode)?.as_deref())
+        })?;
         self.is_loaded = true;
         self.replace_copy(shard);
         Ok(())

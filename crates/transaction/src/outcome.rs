@@ -17,7 +17,7 @@
 //! - A transaction without a record has not committed, unless a bucket on its path has dropped a record that was
 //!   written at or after the transaction's read version.
 
-use crate::record::encode_with_version;
+use crate::record::{decode_with, encode_with_version};
 use crate::view::View;
 use crate::write_set::WriteSet;
 use bytes::Bytes;
@@ -88,17 +88,17 @@ impl Bucket {
         encode_with_version(FORMAT_VERSION, &(self, &hashes[..]))
     }
 
-    /// Returns an empty bucket for a missing value. Storage has verified the checksum, so a failure is a bug.
-    fn decode_bucket(value: Option<Bytes>) -> Self {
-        let (mut bucket, hashes): (Self, Vec<Option<u64>>) = match value.as_deref() {
-            None => return Self::default(),
-            Some([1, encoded @ ..]) => postcard::from_bytes(encoded).map(|bucket| (bucket, Vec::new())),
-            Some([FORMAT_VERSION, encoded @ ..]) => postcard::from_bytes(encoded),
-            Some(value) => panic!("unsupported format version of an outcome bucket: {:?}", value.first()),
-        }
-        .expect("a stored value matches its format version");
-        bucket.records.iter_mut().zip(hashes).for_each(|(record, hash)| record.command_hash = hash);
-        bucket
+    /// Returns an empty bucket for a missing value.
+    fn decode_bucket(value: Option<Bytes>) -> Result<Self, ReadError> {
+        decode_with(value.as_deref(), |value| {
+            let (mut bucket, hashes): (Self, Vec<Option<u64>>) = match value {
+                [1, encoded @ ..] => (postcard::from_bytes(encoded).ok()?, Vec::new()),
+                [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded).ok()?,
+                _ => return None,
+            };
+            bucket.records.iter_mut().zip(hashes).for_each(|(record, hash)| record.command_hash = hash);
+            Some(bucket)
+        })
     }
 
     /// Erases the replies that were written before `cutoff` and hold more than counts. Returns whether there was one,
@@ -125,7 +125,8 @@ pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: LogPosition
         let Some((last_key, _)) = rows.last() else { return Ok(()) };
         start = [last_key, &[0][..]].concat();
         for (key, value) in rows.drain(..) {
-            let mut bucket = Bucket::decode_bucket(Some(value));
+            // This runs within a statement, whose panic fails only that statement.
+            let mut bucket = Bucket::decode_bucket(Some(value)).expect("a stored value matches its format version");
             if bucket.erase_replies(cutoff, &mut reply_keys) {
                 access.put(key, bucket.encode_bucket())?;
             }
@@ -156,7 +157,7 @@ impl SessionOutcome {
     pub fn load(view: &View, SessionKey(session): SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
         let mut outcome = Self { session, buckets: SmallVec::new(), command_hash: None };
         for prefix_length in 1..=session.len() {
-            let bucket = Bucket::decode_bucket(view.get(&build_key(BUCKET_PREFIX, &session[..prefix_length]), mode)?);
+            let bucket = Bucket::decode_bucket(view.get(&build_key(BUCKET_PREFIX, &session[..prefix_length]), mode)?)?;
             let has_overflow = bucket.has_overflow;
             outcome.buckets.push(bucket);
             if !has_overflow || outcome.find_record().is_some() {
@@ -300,7 +301,13 @@ mod tests {
         }
         let build_version_2 = |hash: &[u8]| [&[2], &expected[1..], &[4], &hash.repeat(4)].concat();
         assert_eq!(bucket.encode_bucket(), build_version_2(&[1, 5]));
-        assert_eq!(Bucket::decode_bucket(Some(bucket.encode_bucket())).encode_bucket(), build_version_2(&[1, 5]));
-        assert_eq!(Bucket::decode_bucket(Some(expected.clone().into())).encode_bucket(), build_version_2(&[0]));
+        assert_eq!(
+            Bucket::decode_bucket(Some(bucket.encode_bucket())).unwrap().encode_bucket(),
+            build_version_2(&[1, 5])
+        );
+        assert_eq!(
+            Bucket::decode_bucket(Some(expected.clone().into())).unwrap().encode_bucket(),
+            build_version_2(&[0])
+        );
     }
 }

@@ -13,6 +13,7 @@ use hearthdb_protocol::transfer::AttemptId;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::sync::Once;
 
 /// The first byte of a value from `encode_value`. The remainder is postcard.
 const FORMAT_VERSION: u8 = 1;
@@ -129,6 +130,7 @@ pub(crate) struct RecordPage {
 }
 
 /// Reads up to `max_count` records from a snapshot of `RECORD_KEYSPACE`, starting at `first_database`.
+/// Skips those that do not decode, so that the work on the other databases continues.
 pub(crate) fn scan_records(
     snapshot: &dyn Snapshot,
     first_database: DatabaseId,
@@ -140,8 +142,10 @@ pub(crate) fn scan_records(
     snapshot.scan(range, mode, &mut rows)?;
     let parse_key =
         |key: &[u8]| DatabaseId(u64::from_be_bytes(key.try_into().expect("a record's key is a database id")));
-    let records =
-        rows.iter().take(max_count).map(|(key, value)| (parse_key(key), DatabaseRecord::decode_record(Some(value))));
+    let records = rows
+        .iter()
+        .take(max_count)
+        .filter_map(|(key, value)| Some((parse_key(key), DatabaseRecord::decode_record(Some(value)).ok()?)));
     Ok(RecordPage { records: records.collect(), next_database: rows.get(max_count).map(|(key, _)| parse_key(key)) })
 }
 
@@ -155,9 +159,28 @@ pub(crate) fn encode_with_version(version: u8, value: &impl Serialize) -> Bytes 
     buffer.expect("postcard encodes every stored type").into()
 }
 
-/// Returns the default for a missing value. Storage has verified the checksum, so a failure is a bug.
-pub(crate) fn decode_value<T: DeserializeOwned + Default>(value: Option<Bytes>) -> T {
-    let Some(value) = value else { return T::default() };
-    assert_eq!(value.first(), Some(&FORMAT_VERSION), "unsupported format version of {}", std::any::type_name::<T>());
-    postcard::from_bytes(&value[1..]).expect("a stored value matches its format version")
+/// Returns the default for a missing value.
+pub(crate) fn decode_value<T: DeserializeOwned + Default>(value: Option<Bytes>) -> Result<T, ReadError> {
+    decode_with(value.as_deref(), |value| postcard::from_bytes(value.strip_prefix(&[FORMAT_VERSION])?).ok())
+}
+
+/// Returns the default for a missing value. Storage has verified the checksum, so a value that `decode` rejects is the
+/// same on every replica. Only the requests that need it fail, because a panic would stop each leader in turn.
+pub(crate) fn decode_with<T: Default>(
+    value: Option<&[u8]>,
+    decode: impl FnOnce(&[u8]) -> Option<T>,
+) -> Result<T, ReadError> {
+    let Some(value) = value else { return Ok(T::default()) };
+    decode(value).ok_or_else(|| {
+        let reason = format!(
+            "cannot decode a stored {}: version={:?} length={}",
+            std::any::type_name::<T>(),
+            value.first(),
+            value.len()
+        );
+        // Waiting requests repeat the read many times per second.
+        static FIRST_FAILURE: Once = Once::new();
+        FIRST_FAILURE.call_once(|| tracing::error!("{reason}"));
+        ReadError::Unavailable(reason)
+    })
 }

@@ -125,7 +125,7 @@ fn plan_step(
     now_ms: i64,
     pass_interval: Duration,
 ) -> Result<Step, ReadError> {
-    let progress: Progress = decode_value(progress.get(PROGRESS_KEY, ReadMode::Blocking)?);
+    let progress: Progress = decode_value(progress.get(PROGRESS_KEY, ReadMode::Blocking)?).unwrap_or_default();
     // A clock that is behind the previous leader's must not postpone the next pass.
     let compute_age =
         |time_ms| u64::try_from(now_ms.saturating_sub(time_ms)).map_or(Duration::MAX, Duration::from_millis);

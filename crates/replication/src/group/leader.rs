@@ -103,8 +103,18 @@ impl Group {
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.find_follower(from) else { return };
         progress.record_contact(host.now, &reply, last_index);
+        if self.entries.count_bytes(progress.window_index, self.commit_index) > progress.get_max_lag_bytes(host) {
+            progress.lag_start_time.get_or_insert(host.now);
+        }
         match reply.result {
-            AppendResult::Accepted { index } if index <= last_index => progress.record_acknowledgement(index),
+            AppendResult::Accepted { index } if index <= last_index => {
+                progress.record_acknowledgement(index);
+                if self.entries.count_bytes(progress.window_index, self.commit_index)
+                    <= progress.get_max_lag_bytes(host)
+                {
+                    progress.lag_start_time = None;
+                }
+            }
             AppendResult::Rejected { previous_index, last, commit_index } if reply.state == progress.state => {
                 self.handle_rejection(host, from, previous_index, last, commit_index);
             }

@@ -44,6 +44,8 @@ impl Group {
                     base_index = stored.entries.get_base_index(), last_index = stored.entries.get_last_index(),
                     "the log does not continue the replica's data"
                 );
+            }
+            if state.has_data || !group.is_stored() {
                 group.write_state(host);
             }
         }

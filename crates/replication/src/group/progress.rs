@@ -30,6 +30,8 @@ pub(super) struct Progress {
     pub next_index: u64,
     pub is_recovery_announced: bool,
     pub contact_time: Option<Instant>,
+    /// Since when every reply has left the follower more than `get_max_lag_bytes` behind.
+    pub lag_start_time: Option<Instant>,
     /// The heartbeats since `match_index` last advanced, while entries were in flight.
     pub stalled_heartbeat_count: u32,
     /// The snapshots requested since `match_index` last advanced.
@@ -50,6 +52,7 @@ impl Progress {
             next_index: last_index + 1,
             is_recovery_announced: false,
             contact_time: None,
+            lag_start_time: None,
             stalled_heartbeat_count: 0,
             snapshot_count: 0,
         }
@@ -67,6 +70,11 @@ impl Progress {
         self.mode == Mode::Pipeline
             && self.get_reachable_state(host) == Some(ReplicaState::Recovered)
             && self.disk.latency != DiskLatency::Stalled
+    }
+
+    /// Returns the lag that the follower makes up within about two syncs.
+    pub fn get_max_lag_bytes(&self, host: &Host) -> u64 {
+        if self.disk.has_long_syncs { host.config.max_in_flight_bytes } else { 2 * host.config.max_append_bytes as u64 }
     }
 
     pub fn has_entries_in_flight(&self) -> bool {

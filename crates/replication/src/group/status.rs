@@ -8,6 +8,9 @@ use hearthdb_base::NodeId;
 use hearthdb_protocol::probe::{ProbeAnswer, TermClaim, is_quorum};
 use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState};
 use hearthdb_protocol::service::WritePressure;
+use std::time::Duration;
+
+const MAX_LAG_WAIT: Duration = Duration::from_secs(4);
 
 impl Group {
     pub fn get_leader(&self, host: &Host) -> Option<NodeId> {
@@ -64,15 +67,15 @@ impl Group {
     }
 
     /// After the failure of a faster voter, commits wait until the slowest one has caught up. So background copies must
-    /// wait for it, as long as it makes progress.
+    /// wait for it, unless it cannot keep up even without them.
     fn has_lagging_voter(&self, host: &Host) -> bool {
         self.iterate_other_voters().any(|progress| {
             matches!(progress.mode, Mode::Pipeline | Mode::CatchUp)
                 && progress.is_reachable(host)
                 && progress.disk.latency != DiskLatency::Stalled
+                && progress.lag_start_time.is_none_or(|time| host.now - time < MAX_LAG_WAIT)
                 && progress.disk.space == DiskSpace::Available
-                && self.entries.count_bytes(progress.window_index, self.commit_index)
-                    > 2 * host.config.max_append_bytes as u64
+                && self.entries.count_bytes(progress.window_index, self.commit_index) > progress.get_max_lag_bytes(host)
         })
     }
 
@@ -86,6 +89,7 @@ impl Group {
             node: progress.node,
             state: progress.get_reachable_state(host),
             match_index: progress.match_index,
+            disk: progress.disk,
             is_caught_up: progress.is_caught_up(host),
         });
         GroupStatus {

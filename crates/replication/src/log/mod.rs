@@ -110,6 +110,7 @@ pub struct SharedLog {
     damaged_frame: FrameNumber,
     write_state: WriteState,
     write_start_time: Instant,
+    last_write_duration: Duration,
     next_write_time: Instant,
     bytes_per_second: f64,
     failure_count: u32,
@@ -161,6 +162,7 @@ impl SharedLog {
             damaged_frame: 0,
             write_state: WriteState::Idle,
             write_start_time: Instant::default(),
+            last_write_duration: Duration::ZERO,
             next_write_time: Instant::default(),
             bytes_per_second: 0.0,
             failure_count: 0,
@@ -187,6 +189,12 @@ impl SharedLog {
 
     pub fn get_first_frame(&self) -> FrameNumber {
         self.segments[0].first_frame
+    }
+
+    /// Returns the size of the segments that no longer receive writes.
+    pub fn get_closed_bytes(&self) -> u64 {
+        let closed_files = self.segments.iter().rev().skip(1).map(|segment| &segment.file);
+        closed_files.chain(self.retired.iter().map(|(_, file)| file)).map(|file| file.capacity_bytes).sum()
     }
 
     pub fn get_pending_bytes(&self) -> u64 {
@@ -221,6 +229,10 @@ impl SharedLog {
     /// Returns how long the oldest frame that is not durable has been in progress.
     pub fn get_write_age(&self, now: Instant) -> Duration {
         if matches!(self.write_state, WriteState::Idle) { Duration::ZERO } else { now - self.write_start_time }
+    }
+
+    pub fn get_last_write_duration(&self) -> Duration {
+        self.last_write_duration
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
@@ -349,6 +361,7 @@ impl SharedLog {
         active.frame_ends.push(end_offset);
         active.file.capacity_bytes = active.file.capacity_bytes.max(end_offset);
         self.durable_frame += 1;
+        self.last_write_duration = now - self.write_start_time;
         self.write_state = WriteState::Idle;
         self.failure_count = 0;
         self.is_disk_full = false;

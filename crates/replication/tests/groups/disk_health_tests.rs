@@ -63,3 +63,20 @@ fn pause_background_copies_while_the_slowest_voter_lags() {
     cluster.advance_time(1000);
     assert_eq!(get_write_pressure(&cluster), WritePressure::None, "an unreachable voter pauses nothing");
 }
+
+#[test]
+fn resume_background_copies_beside_a_voter_that_never_catches_up() {
+    let mut cluster = Cluster::with_group(5);
+    for round in 0..30 {
+        cluster.get_node(C).is_paused = true;
+        cluster.commit_entries(SHARD, 1);
+        (0..6).for_each(|_| _ = cluster.propose_entry(A, SHARD, if round == 0 { 32 << 10 } else { 3 << 10 }));
+        cluster.advance_time(200);
+        if round == 1 || round == 29 {
+            let expected = if round == 1 { WritePressure::Elevated } else { WritePressure::None };
+            assert_eq!(get_write_pressure(&cluster), expected, "round={round}");
+        }
+        cluster.get_node(C).is_paused = false;
+        cluster.advance_time(1);
+    }
+}

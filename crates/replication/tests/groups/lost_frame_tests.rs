@@ -4,6 +4,7 @@ use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config};
 use crate::disk_tests::create_single_node;
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_base::file_system::FileSystem;
+use hearthdb_replication::MembershipChange::{AddLearner, PromoteLearner};
 use std::io::ErrorKind;
 
 /// Returns a sole voter that has a checkpoint, and has truncated its log.
@@ -62,6 +63,33 @@ fn refuse_any_corrupt_frame_after_an_override_without_checkpoint() {
     cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some());
     cluster.commit_entries(SHARD, 5);
     assert_each_corrupt_frame_is_refused(&mut cluster);
+}
+
+#[test]
+fn repair_any_corrupt_frame_of_a_former_sole_voter_from_its_peers() {
+    for frame_index in 0.. {
+        let mut cluster = Cluster::new(4, 3, create_small_config());
+        cluster.create_group(SHARD, &[A]);
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 90);
+        cluster.advance_time(1000);
+        for change in [AddLearner(B), PromoteLearner(B), AddLearner(C), PromoteLearner(C)] {
+            cluster.change_membership(change);
+        }
+        cluster.commit_entries(SHARD, 3);
+        cluster.kill_node(A);
+        let files = cluster.get_node(A).disk.files.clone();
+        let Some((path, offset)) = list_frames(&files).into_iter().nth(frame_index) else { break };
+        files.flip_bit(&path, offset + 36, 0);
+        cluster.isolate_node(A);
+        cluster.start_node(A);
+        cluster.advance_time(500);
+        cluster.restart_node(A);
+        cluster.advance_time(2000);
+        assert_ne!(cluster.get_process(A).unwrap().replication.get_leader(SHARD), Some(A), "frame_index={frame_index}");
+        cluster.blocked_links.clear();
+        cluster.wait_for_convergence(SHARD);
+    }
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! A worker's periodic work, its readiness and its graceful shutdown.
 
-use super::{StoreWorker, send_topology};
+use super::StoreWorker;
 use crate::handover::Condition;
 use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
-use hearthdb_base::{Address, Instant, ShardId};
+use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::placement::DiskProblem;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
@@ -56,14 +56,7 @@ impl StoreWorker {
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
         self.founding.take_if(|founding| founding.handle_tick(context, host));
-        // Founders ask the catalog nodes for a region's stores, so each needs the newest list without delay.
-        let topology = host.router.get_topology();
-        if host.settings.node.role == NodeRole::Catalog && self.shared_topology_version != topology.version {
-            self.shared_topology_version = topology.version;
-            for node in &topology.catalog_nodes {
-                send_topology(context, host, Address { node: node.get_id(), ..host.address });
-            }
-        }
+        self.store_registry.handle_tick(context, host, now);
         if host.settings.node.role == NodeRole::Store {
             let shortage = self.snapshot_receiver.iterate_shortages(host).next();
             let disk_problem = host.find_disk_problem().or(shortage.map(|_| DiskProblem::Full));

@@ -111,12 +111,9 @@ impl DatabaseRecord {
         encode_with_version(FORMAT_VERSION, &(record, recovery))
     }
 
-    /// Returns the default for a missing value. Storage has verified the checksum, so a failure is a bug.
-    pub fn decode_record(value: Option<&[u8]>) -> Self {
-        value.map_or_else(Self::default, |value| {
-            decode_stored_record(value)
-                .unwrap_or_else(|| panic!("cannot decode a database record of format version {:?}", value.first()))
-        })
+    /// Returns the default for a missing value.
+    pub fn decode_record(value: Option<&[u8]>) -> Result<Self, hearthdb_storage::ReadError> {
+        super::decode_with(value, decode_stored_record)
     }
 }
 

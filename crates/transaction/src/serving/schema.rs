@@ -283,8 +283,9 @@ impl ServingCopy {
 
     pub(super) fn load_schema_state(&mut self, shard: &mut Shard<'_>) -> Result<&SchemaState, Blocked> {
         if self.schema.state.is_none() {
-            let value = read_or_prefetch(&self.get_applied_view(shard), |view, mode| view.get(SCHEMA_STATE_KEY, mode))?;
-            let state: SchemaState = decode_value(value);
+            let state: SchemaState = read_or_prefetch(&self.get_applied_view(shard), |view, mode| {
+                decode_value(view.get(SCHEMA_STATE_KEY, mode)?)
+            })?;
             self.executor.validator_error = state.build_validator_error();
             self.schema.ttl_version = state.version;
             self.schema.newest_version = self.schema.newest_version.max(state.get_failed_version());
@@ -303,6 +304,6 @@ mod tests {
         let state = SchemaState { version: 2, failure: Some((300, "a".into())) };
         let encoded = Bytes::from_static(b"\x01\x02\x01\xac\x02\x01a");
         assert_eq!(encode_value(&state), encoded);
-        assert!(decode_value::<SchemaState>(Some(encoded)) == state);
+        assert!(decode_value::<SchemaState>(Some(encoded)) == Ok(state));
     }
 }

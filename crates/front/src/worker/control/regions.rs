@@ -19,7 +19,6 @@ use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionSt
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 const DEFAULT_CONTENTION_LIMIT: u32 = 20;
 
@@ -54,9 +53,10 @@ fn fetch_catalog_status(worker: &mut FrontWorker, context: &mut dyn Context, res
     let receive = move |worker: &mut FrontWorker, context: &mut dyn Context, result: Result<Response>| {
         let reply = result.and_then(|response| match response {
             Response::Placement(PlacementResponse::Described(status)) => {
-                let replicas = Vec::from_iter(status.shards.into_iter().flat_map(|shard| shard.replicas));
-                bson::serialize_to_raw_document_buf(&BTreeMap::from([("replicas", replicas)]))
-                    .map_err(convert_bson_error)
+                let group = status.shards.first().ok_or_else(build_unexpected_reply_error)?;
+                let document = bson::serialize_to_raw_document_buf(group).map_err(convert_bson_error)?;
+                let fields = document.iter().flatten();
+                Ok(fields.filter(|(name, _)| ["replicas", "waitingFor"].contains(&name.as_str())).collect())
             }
             _ => Err(build_unexpected_reply_error()),
         });

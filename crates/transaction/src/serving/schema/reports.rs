@@ -98,7 +98,9 @@ impl SchemaReporter {
         self.next_poll_time = context.get_time() + POLL_INTERVAL;
         let Ok(rows) = rows else { return self.schedule_poll(context, RETRY_INTERVAL) };
         for (key, value) in rows {
-            let StoredReport { name, database, adopted_version, failure } = decode_value(Some(value));
+            let Ok(StoredReport { name, database, adopted_version, failure }) = decode_value(Some(value)) else {
+                continue;
+            };
             let report = SchemaReport { name, database: DatabaseId(database), adopted_version, failure };
             let request = Request::Catalog(CatalogRequest::ReportSchema(Box::new(report)));
             self.calls.insert(context.start_call(ShardId::CATALOG, request, CALL_TIMEOUT), key);
@@ -121,6 +123,6 @@ mod tests {
             StoredReport { name: "a".into(), database: 300, adopted_version: 2, failure: Some((3, "b".into())) };
         let encoded = Bytes::from_static(b"\x01\x01a\xac\x02\x02\x01\x03\x01b");
         assert_eq!(encode_value(&report), encoded);
-        assert_eq!(decode_value::<StoredReport>(Some(encoded)), report);
+        assert_eq!(decode_value::<StoredReport>(Some(encoded)), Ok(report));
     }
 }
