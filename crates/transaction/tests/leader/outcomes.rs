@@ -155,3 +155,38 @@ fn repeat_the_reply_until_the_session_timeout() {
         neighbour.run_write(shard, &build_increment(0));
     }
 }
+
+#[test]
+fn never_run_the_duplicate_of_a_write_that_changed_nothing() {
+    let create_index = doc! {"createIndexes": "habits", "indexes": [{"key": {"title": 1}, "name": "title"}]};
+    let drop_index = doc! {"dropIndexes": "habits", "index": "title"};
+    for pressure in [WritePressure::None, WritePressure::DiskFull] {
+        let (shard, mut other_session) = (&mut create_habits(Limits::default(), 1), Session::new(2));
+        other_session.run_write(shard, &create_index);
+        let write = Session::new(1).build_write(&create_index, Default::default());
+        shard.context.pressure = pressure;
+        assert_eq!(get_error_code(&shard.run_operation(write.clone())), None);
+        shard.context.pressure = WritePressure::None;
+        assert_eq!(get_error_code(&other_session.run_write(shard, &drop_index)), None);
+        shard.run_operation(write);
+        assert_eq!(get_error_code(&other_session.run_write(shard, &drop_index)), Some(27));
+    }
+}
+
+#[test]
+fn refuse_delayed_requests_of_a_staged_name_once_the_database_is_live() {
+    let shard = &mut crate::harness::TestShard::with_database(Limits::default());
+    let use_staged_name = |mut operation| {
+        if let DataOperation::Begin { statement, .. } | DataOperation::Write { statement, .. } = &mut operation {
+            statement.uses_staged_name = true;
+        }
+        operation
+    };
+    let mut session = Session::new(1);
+    let response = shard.run_operation(use_staged_name(session.build_begin(&build_insert([doc! {"_id": 1}]))));
+    session.accept_response(response);
+    Session::new(2).run_write(shard, &build_insert([doc! {"_id": 0, "count": 5}]));
+    let deletion = use_staged_name(Session::new(3).build_write(&build_delete(doc! {}), Default::default()));
+    assert!(matches!(shard.run_operation(deletion), DataResponse::NotHere));
+    assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 5));
+}
