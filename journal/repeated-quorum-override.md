@@ -5,7 +5,8 @@ started first, overrode the quorum again, and the two replicas with the newest c
 **Cause.** Nothing recorded that the declaration had been carried out.
 
 **Fix.** The file `lost-nodes` holds the names, and the shards that have not recovered since. Only those are overridden, so an
-interrupted override can be repeated. Without the file, as after an upgrade, a shard that has ever had an override is exempt.
+interrupted override can be repeated. Without the file, as after an upgrade, no shard is overridden. The first version
+exempted only shards with a recorded override, and a model-run test of upgrades lost commits: 0.1.0 records none, nor do later shards.
 
 **Cost.** Declaring the same nodes lost a second time needs one start without the flag in between.
 

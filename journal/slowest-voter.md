@@ -7,7 +7,7 @@ A model-run test under load found it. With one store limited to 20 MB/s, the dea
 so a new leader has them too. In two runs, the longest stall was 0.9 s and the longest write pause 2.0 s.
 
 A model-run test of the fix showed that syncs of 500 ms on one store then made moves fail. A voter with long syncs may now lag by 8 MiB,
-and one that has not caught up within 4 s delays nothing.
+and one that has not caught up within 4 s delays nothing. A store also declines leadership while its log writes are slow.
 
 **Cost.** Moves run at the slowest replica's rate. Up to 64 MiB per worker, at most a sixteenth of the memory budget unless it has many groups.
 

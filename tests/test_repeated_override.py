@@ -36,7 +36,10 @@ def override_and_rebuild(cluster: Cluster) -> None:
 def test_flag_that_stays_in_the_arguments_loses_no_commit(has_record: bool) -> None:
     with run_region() as cluster:
         survivor, *other_stores = list_stores(cluster)
-        override_and_rebuild(cluster)
+        # Release 0.1.0 left no trace of an override.
+        if has_record:
+            override_and_rebuild(cluster)
+        cluster.wait_for_replicas(REGION)
         database = cluster.create_database()
         acknowledged = [write_entry(database)]
         cluster.kill_nodes(survivor)

@@ -81,7 +81,7 @@ impl Host {
         self.stalled_duration += now - self.now;
     }
 
-    pub fn has_stalled_recently(&self) -> bool {
+    fn has_stalled_recently(&self) -> bool {
         self.last_stall_time
             .is_some_and(|time| self.now - time < self.config.election_timeout * SLOW_DISK_TIMEOUT_COUNT)
     }

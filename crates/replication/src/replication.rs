@@ -137,11 +137,6 @@ impl Replication {
         self.host.get_disk_health()
     }
 
-    /// Returns whether a log write has taken more than an election timeout within the last seconds.
-    pub fn has_stalled_recently(&self) -> bool {
-        self.host.has_stalled_recently()
-    }
-
     /// Records whether the disk has only its reserve left. The leaders learn of it, and the log gives up its spares.
     pub fn set_space_low(&mut self, is_space_low: bool) {
         self.host.is_space_low = is_space_low;

@@ -42,7 +42,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_millis(1200);
 pub(crate) enum Condition {
     #[default]
     Healthy,
-    /// A replica is catching up, committed entries wait to be applied, or a log write has recently stalled.
+    /// A replica is catching up, committed entries wait to be applied, or log writes are slow.
     Lagging,
     DiskFull,
     Stopping,

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 const FILE_NAME: &str = "lost-nodes";
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const REPETITION_NOTICE: &str = "--lost-nodes is ignored for shards that have recovered since an earlier start with \
-                                 these names; to declare the nodes lost again, first start once without the flag";
+const REPETITION_NOTICE: &str = "--lost-nodes is ignored for shards to which an earlier start may have applied it; to \
+                                 declare the nodes lost now, first start once without the flag";
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct StoredDeclaration {
@@ -45,8 +45,8 @@ impl LossDeclaration {
         let is_pending = |shard: &&ShardId| match &stored {
             _ if node_names.is_empty() => false,
             Some(stored) => stored.node_names != node_names || stored.pending_indexes.contains(&shard.index),
-            // The file is damaged, or the previous release wrote none. Any override may have been this declaration's.
-            None => host.replication.get_status(**shard).is_some_and(|status| status.membership.overrides.is_empty()),
+            // The file is damaged, or an earlier release wrote none. The declaration may have been carried out.
+            None => false,
         };
         let pending_indexes: BTreeSet<_> = host.replicas.keys().filter(is_pending).map(|shard| shard.index).collect();
         let is_repeated = !node_names.is_empty() && pending_indexes.len() < host.replicas.len();

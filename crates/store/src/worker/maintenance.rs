@@ -5,6 +5,7 @@ use crate::handover::Condition;
 use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::placement::DiskProblem;
+use hearthdb_protocol::replication::DiskLatency;
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::{Context, WorkerStatus};
 use hearthdb_replication::GroupStatus;
@@ -99,7 +100,7 @@ impl StoreWorker {
             Condition::DiskFull
         } else if self.applier.has_backlog()
             || is_catching_up(&self.host)
-            || self.host.replication.has_stalled_recently()
+            || self.host.replication.get_disk_health().latency != DiskLatency::Normal
         {
             Condition::Lagging
         } else {

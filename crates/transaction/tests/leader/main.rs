@@ -20,4 +20,5 @@ mod schemas;
 mod session;
 mod stored_replies;
 mod ttl;
+mod undecodable_values;
 mod waiting_requests;
