@@ -10,6 +10,9 @@ proofs for its own. No handshake had `cluster_id`.
 nonce. Two histories belong to different clusters if their oldest common number has different nonces. A front then
 exits. The catalog and the directories ignore a region that has outlived its cluster.
 
+A model-run test then rebuilt a cluster within the 8 s of a paused front's proof, and a pending `deleteMany` reached another
+database. So the counter in database ids now starts at a value that the nonce gives, one of 2^39.
+
 **Tests.** `crates/catalog/tests/simulation/identity_tests.rs`, `tests/test_replaced_cluster.py`, and
 `reject_another_cluster_id_on_both_sides` in `crates/runtime`.
 
@@ -18,7 +21,3 @@ exits. The catalog and the directories ignore a region that has outlived its clu
 **Remains.** A front notices a rebuild under the same `cluster_id` at its first answer from the new directory, or else
 stops when its proof expires after 8 s. After more than 64 catalog elections no common number is left; the front then
 refuses requests but does not exit.
-
-So a cluster that is rebuilt under the same `cluster_id` and serves again within those 8 s can receive a request of the old
-one: a model-run test saw a pending `deleteMany` reach another database. Data requests would have to carry the nonce, and
-data shards store it. That was not attempted.

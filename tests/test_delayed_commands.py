@@ -23,17 +23,21 @@ def cluster() -> Iterator[Cluster]:
         yield running_cluster
 
 
-def relay_bytes(source: socket.socket, target: socket.socket, held_text: bytes, release: threading.Event) -> None:
+def relay_bytes(
+    source: socket.socket, target: socket.socket, held_text: bytes, release: threading.Event, driver_name: bytes
+) -> None:
     """Holds a message that contains `held_text` until `release` is set. Does not relay the end of the connection."""
     with contextlib.suppress(OSError):
         while data := source.recv(65536):
             if held_text and held_text in data:
                 release.wait()
-            target.sendall(data)
+            target.sendall(data.replace(b"PyMongo", driver_name))
 
 
 @contextlib.contextmanager
-def delay_command(cluster: Cluster, database_name: str, command_name: str, value: object) -> Iterator[None]:
+def delay_command(
+    cluster: Cluster, database_name: str, command_name: str, value: object, driver_name: bytes = b"PyMongo"
+) -> Iterator[None]:
     """Sends a command that times out, and delivers it to the front at the end of the block."""
     user, release = create_user(cluster.connect_client(), "root", "admin"), threading.Event()
     host, _, port = cluster.list_nodes("front")[0].address.rpartition(":")
@@ -46,7 +50,9 @@ def delay_command(cluster: Cluster, database_name: str, command_name: str, value
                     downstream = cleanup.enter_context(listener.accept()[0])
                     upstream = cleanup.enter_context(socket.create_connection((host, int(port))))
                     for arguments in [(downstream, upstream, command_name.encode()), (upstream, downstream, b"")]:
-                        threading.Thread(target=relay_bytes, args=[*arguments, release], daemon=True).start()
+                        threading.Thread(
+                            target=relay_bytes, args=[*arguments, release, driver_name], daemon=True
+                        ).start()
 
         threading.Thread(target=accept_connections, daemon=True).start()
         client: Client = pymongo.MongoClient(
@@ -68,6 +74,28 @@ def test_delayed_drop_spares_the_next_database_of_that_name(cluster: Cluster) ->
         # Returns once every front has polled a later position of the catalog.
         database.client.admin.command("applySchema", generate_name(), collections={})
     assert database.entries.distinct("_id") == ["new"]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="commands of other drivers are ordered from their arrival"
+)
+def test_delayed_drop_of_another_driver_spares_the_next_database(cluster: Cluster) -> None:
+    database = cluster.create_database()
+    with delay_command(cluster, database.name, "dropDatabase", 1, driver_name=b"Unknown"):
+        database.command("dropDatabase")
+        database.client.admin.command("createDatabase", database.name, region=REGION)
+        database.client.admin.command("applySchema", generate_name(), collections={})
+    assert database.name in database.client.list_database_names()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bulk commands are ordered from their arrival")
+def test_delayed_bulk_creation_does_not_undo_a_later_drop(cluster: Cluster) -> None:
+    admin, user = cluster.connect_client().admin, generate_name("app")
+    users = [{"user": user, "pwd": PASSWORD, "roles": []}]
+    with delay_command(cluster, "admin", "createUsers", users):
+        admin.command("createUsers", users)
+        admin.command("dropUser", user)
+    assert not admin.command("usersInfo", user)["users"]
 
 
 def test_delayed_drop_spares_a_user_that_was_updated_since(cluster: Cluster) -> None:

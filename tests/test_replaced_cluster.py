@@ -1,4 +1,4 @@
-"""A front that outlives its cluster does not serve the next one, whose database and user ids are the same."""
+"""A front that outlives its cluster does not serve the next one."""
 
 import shutil
 from pathlib import Path

@@ -96,10 +96,9 @@ impl Catalog {
         };
         // The route is the next change of the names feed. From its offset a later history can tell whether it has it.
         let history = &self.state.metadata.history;
-        let offset = self.state.get_last_sequence(Feed::Names) + 1 - history.start.sequences.names;
+        let unique_id = history.build_database_id(self.state.get_last_sequence(Feed::Names) + 1);
         let is_reusable = is_planted(PlantedBug::ReusedCatalogIds);
-        let database =
-            DatabaseId(if is_reusable { self.state.metadata.last_database_id + 1 } else { history.build_id(offset) });
+        let database = if is_reusable { DatabaseId(self.state.metadata.last_database_id + 1) } else { unique_id };
         self.state.metadata.last_database_id = database.0;
         Ok(Route { database, home: Home { shard, epoch: 1 }, schema: schema.and(self.last_used_schema.clone()) })
     }

@@ -1,4 +1,4 @@
-//! A front or a region that outlives its cluster, whose successor uses the same history numbers and ids.
+//! A front or a region that outlives its cluster, whose successor uses the same history numbers.
 
 use crate::cluster::Cluster;
 use crate::recovery_tests::{list_names, stop_catalog};
@@ -36,6 +36,16 @@ fn a_front_of_the_previous_cluster_fails() {
         assert!(cluster.get_front(1).client.get_failure().is_some());
         assert!(cluster.list_serving_regions().is_empty());
     }
+}
+
+#[test]
+fn a_pending_request_of_the_previous_cluster_names_no_database_of_the_next() {
+    let database_ids = [1, 2].map(|seed| {
+        let mut cluster = Cluster::new(1, seed);
+        cluster.run_command(1, build_create("journal", 1)).unwrap();
+        cluster.resolve_route(1, "journal").unwrap().unwrap().database
+    });
+    assert_ne!(database_ids[0], database_ids[1]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! A position in a feed has a meaning only together with its history, and every identifier that the leader allocates
 //! starts with the number. So nothing repeats, even if the catalog's own disks go back in time.
 //!
-//! Another cluster uses the same numbers and identifiers, so each history also has a random nonce.
+//! Another cluster uses the same numbers, so each history also has a random nonce.
 
 use super::{Feed, FeedSequences, HistoryTag, PerFeed};
 use hearthdb_base::DatabaseId;
@@ -22,6 +22,13 @@ pub struct HistoryStart {
     pub sequences: FeedSequences,
     /// Random, or 0 if the history was stored in format version 1.
     pub nonce: u64,
+}
+
+impl HistoryStart {
+    /// The counters of database ids start at a random value, so a request of another cluster names no database of this one.
+    fn get_database_counter_base(&self) -> u64 {
+        self.nonce % (1 << (COUNTER_BITS - 1))
+    }
 }
 
 /// The default is history 0, which holds the data of releases without histories.
@@ -51,6 +58,11 @@ impl History {
             "id overflow: number={number} counter={counter}"
         );
         number << COUNTER_BITS | counter
+    }
+
+    /// Returns the id of the database whose route is the change `names_sequence` of the names feed.
+    pub fn build_database_id(&self, names_sequence: u64) -> DatabaseId {
+        DatabaseId(self.build_id(self.start.get_database_counter_base() + names_sequence - self.start.sequences.names))
     }
 
     pub fn build_successor(&self, start: HistoryStart) -> Self {
@@ -83,12 +95,14 @@ impl History {
         Feed::ALL.into_iter().all(|feed| sequences[feed] <= prefix[feed])
     }
 
-    /// Returns whether this history has the creation of `database`, whose counter is its offset among the changes that
-    /// its own history added to the names feed. Histories that are older than the retained ones count as complete.
+    /// Returns whether this history has the creation of `database`. Histories that are older than the retained ones
+    /// count as complete.
     pub fn has_created_database(&self, database: DatabaseId) -> bool {
-        let (number, offset) = split_id(database.0);
+        let (number, counter) = split_id(database.0);
         match self.find_start(number) {
-            Some(start) => start.sequences.names + offset <= self.find_end(number).names,
+            Some(start) => counter
+                .checked_sub(start.get_database_counter_base())
+                .is_some_and(|offset| start.sequences.names + offset <= self.find_end(number).names),
             None => self.iterate_starts().all(|start| start.number > number),
         }
     }
