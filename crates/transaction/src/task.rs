@@ -7,6 +7,7 @@ use crate::activity::RequestTimer;
 use crate::execution::Execution;
 use crate::memory::CommandCharge;
 use crate::outcome::LogPosition;
+use crate::read_set::ReadSet;
 use crate::versions::{Pin, ValidationPosition};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
@@ -98,6 +99,8 @@ pub(crate) struct Progress {
     pub has_executed: bool,
     /// How often a job's result was lost to a concurrent commit.
     pub retry_count: u8,
+    /// What a slow write's first run has read, from its conflict until its second run reserves it.
+    pub reads_to_reserve: Option<Box<ReadSet>>,
     pub validation: ValidationPosition,
     pub prefetch_output: Option<JobOutput>,
     pub prefetch_count: u8,

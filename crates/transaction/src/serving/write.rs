@@ -132,7 +132,6 @@ impl ServingCopy {
         program: &Program,
         progress: &mut Progress,
     ) -> Result<(StatementOutput, WriteSet), Blocked> {
-        let mut reserved_reads = None;
         if let Some((execution, reservation)) = &progress.finished {
             let ReadWriteSet { reads, writes, .. } = &execution.read_write_set;
             self.write_priority.wait_for_contended_keys(
@@ -144,7 +143,7 @@ impl ServingCopy {
             let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
             if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
                 if progress.retry_count == 0 && shard.now - progress.timer.received_at >= SLOW_WRITE_DURATION {
-                    reserved_reads = Some(reads.0.merge_ranges());
+                    progress.reads_to_reserve = Some(Box::new(reads.0.merge_ranges()));
                 }
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
             } else if !(matches!(program.kind, ProgramKind::Command) && self.is_rejected_for_full_disk(shard, writes)) {
@@ -155,6 +154,11 @@ impl ServingCopy {
         if let Some(finished) = take_finished_statement(progress)? {
             return Ok((finished.output, finished.read_write_set.writes));
         }
+        // A second run does not queue for a thread, so only one may run at a time.
+        if progress.reads_to_reserve.is_some() && self.write_priority.has_reserved_reads() {
+            return Err(Blocked::Wait);
+        }
+        let reserved_reads = progress.reads_to_reserve.take();
         if reserved_reads.is_some() {
             self.release_write_priority(shard, progress.id);
         }

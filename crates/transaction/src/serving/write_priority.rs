@@ -38,8 +38,8 @@ struct Holder {
 #[derive(Default)]
 pub(super) struct WritePriority {
     holder: Option<Holder>,
-    /// What the first runs of slow writes have read. Commits that would change it wait for their second runs.
-    reserved_reads: Vec<(TaskId, ReadSet)>,
+    /// What the first run of a slow write has read. Commits that would change it wait for its second run.
+    reserved_reads: Option<(TaskId, Box<ReadSet>)>,
 }
 
 impl WritePriority {
@@ -57,8 +57,12 @@ impl WritePriority {
     }
 
     /// The reservation ends like the priority itself, so its task never waits for another while it has it.
-    pub fn reserve_reads(&mut self, task: TaskId, merged_reads: ReadSet) {
-        self.reserved_reads.push((task, merged_reads));
+    pub fn reserve_reads(&mut self, task: TaskId, merged_reads: Box<ReadSet>) {
+        self.reserved_reads = Some((task, merged_reads));
+    }
+
+    pub fn has_reserved_reads(&self) -> bool {
+        self.reserved_reads.is_some()
     }
 
     /// Blocks a commit that would make a retry or a slow write's second run fail. `session` is that of a transaction.
@@ -167,8 +171,7 @@ impl ServingCopy {
 
     /// Does nothing unless `task` has the priority or has reserved reads.
     pub fn release_write_priority(&mut self, shard: &mut Shard<'_>, task: TaskId) {
-        self.should_resume |=
-            self.write_priority.reserved_reads.extract_if(.., |(other, _)| *other == task).count() > 0;
+        self.should_resume |= self.write_priority.reserved_reads.take_if(|(other, _)| *other == task).is_some();
         let Some(holder) = self.write_priority.holder.take_if(|holder| holder.task == task) else { return };
         self.should_resume = true;
         if holder.staged_part_count > 0 {

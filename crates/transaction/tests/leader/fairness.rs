@@ -134,3 +134,19 @@ fn commit_a_write_to_several_contended_ranges_after_their_current_slots() {
         assert_eq!(session.commit_transaction(shard), None);
     }
 }
+
+#[test]
+fn repeat_one_slow_write_at_a_time() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let scan = build_delete(doc! {"title": "swim"});
+    let callers = Vec::from_iter((0..2).map(|seed| send_write(shard, seed, &scan)));
+    send_write(shard, 10, &build_increment(0));
+    while shard.run_next_iteration() {}
+    shard.apply_proposals();
+    shard.context.now = shard.context.now + Duration::from_millis(500);
+    (0..2).for_each(|_| shard.run_next_job());
+    while shard.run_next_iteration() {}
+    assert_eq!(shard.context.jobs.len(), 1);
+    shard.run_until_idle();
+    assert!(callers.into_iter().all(|caller| get_error_code(&shard.get_response(caller).unwrap()).is_none()));
+}
