@@ -81,7 +81,7 @@ impl Host {
         self.stalled_duration += now - self.now;
     }
 
-    pub fn has_stalled_recently(&self) -> bool {
+    fn has_stalled_recently(&self) -> bool {
         self.last_stall_time
             .is_some_and(|time| self.now - time < self.config.election_timeout * SLOW_DISK_TIMEOUT_COUNT)
     }
@@ -97,7 +97,11 @@ impl Host {
             (false, true) => DiskSpace::Reserve,
             (false, false) => DiskSpace::Available,
         };
-        DiskHealth { latency, space }
+        DiskHealth {
+            latency,
+            space,
+            has_long_syncs: self.log.get_last_write_duration() > self.config.election_timeout / 10,
+        }
     }
 
     /// Returns a random duration below `limit`.

@@ -137,11 +137,6 @@ impl Replication {
         self.host.get_disk_health()
     }
 
-    /// Returns whether a log write has taken more than an election timeout within the last seconds.
-    pub fn has_stalled_recently(&self) -> bool {
-        self.host.has_stalled_recently()
-    }
-
     /// Records whether the disk has only its reserve left. The leaders learn of it, and the log gives up its spares.
     pub fn set_space_low(&mut self, is_space_low: bool) {
         self.host.is_space_low = is_space_low;
@@ -151,6 +146,11 @@ impl Replication {
     pub fn is_log_exhausted(&self, shard: ShardId) -> bool {
         self.host.log.is_disk_full()
             || self.groups.get(&shard).is_some_and(|group| group.lacks_quorum_space(&self.host, DiskSpace::Exhausted))
+    }
+
+    /// Returns the disk space that the log can release once all groups have checkpoints.
+    pub fn get_releasable_bytes(&self) -> u64 {
+        self.host.log.get_closed_bytes()
     }
 
     pub fn get_unapplied_bytes(&self, shard: ShardId) -> u64 {
