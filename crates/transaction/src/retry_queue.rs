@@ -13,6 +13,7 @@
 //! - A retry takes the slots of all its ranges at once, and all queues have the same order.
 //! - The commit of a holder waits only for holders that are ahead of it in that order.
 
+use crate::execution::ReadWriteSet;
 use crate::task::TaskId;
 use crate::versions::Conflict;
 use crate::write_set::WriteSet;
@@ -37,10 +38,14 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A delayed commit keeps its ranges for this long after the slots that delay it expire, in case it has been cancelled.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_QUEUE_COUNT: usize = 64;
+/// A session that has lost on more ranges than this gets one range for all its reads of the contended collection.
+const MAX_NEW_RANGE_COUNT: usize = 2;
 
 /// Entitles a session's next transaction to a position in the queues of its contended ranges.
 struct Retry {
     queue_ids: SmallVec<[u64; 2]>,
+    /// The conflicts of the session that none of its queues covered.
+    new_range_count: usize,
     /// Lower values go first. A session keeps its value until it commits or its slots expire.
     priority: u64,
     expires_at: Instant,
@@ -84,6 +89,8 @@ struct Queue {
     /// A commit to this range that waits for a holder, possibly of another range. No slot is given before it runs or
     /// this time passes, because its ranges might otherwise never be free together.
     reserved_for: Option<(TaskId, Instant)>,
+    /// The range keeps its width for as long as this session retries.
+    widened_for: Option<SessionKey>,
 }
 
 impl Queue {
@@ -124,19 +131,29 @@ impl RetryQueues {
         self.retries.values().filter(|retry| retry.task.is_some()).count()
     }
 
-    /// `writes` are those of the aborted transaction. `pending_proposal` is the database's last unapplied commit, which
+    /// `reads` and `writes` are those of the aborted transaction. `pending_proposal` is the database's last unapplied commit, which
     /// may be the conflicting one.
     pub fn record_conflict(
         &mut self,
         session: SessionKey,
         conflict: Conflict,
-        writes: &WriteSet,
+        ReadWriteSet { reads, writes, .. }: &ReadWriteSet,
         pending_proposal: Option<ProposalId>,
         now: Instant,
     ) {
         self.release_slots(session);
         self.last_serial += 1;
-        let Conflict { start, end, .. } = conflict;
+        let retry = self.retries.get(&session);
+        let is_needed = |queue: &&Queue| retry.is_some_and(|retry| retry.queue_ids.contains(&queue.id));
+        let is_protected = self
+            .queues
+            .iter()
+            .filter(is_needed)
+            .any(|queue| (&queue.start[..]..&queue.end[..]).contains(&&conflict.key[..]));
+        let new_range_count = retry.map_or(0, |retry| retry.new_range_count) + usize::from(!is_protected);
+        let is_widened = new_range_count > MAX_NEW_RANGE_COUNT;
+        let (start, end) =
+            if is_widened { reads.widen_range(&conflict.start, &conflict.end) } else { (conflict.start, conflict.end) };
         let queue_index = match self.queues.iter().position(|queue| queue.start < end && start < queue.end) {
             Some(queue_index) => queue_index,
             None if self.queues.len() == MAX_QUEUE_COUNT => return,
@@ -155,6 +172,7 @@ impl RetryQueues {
                     last_writer: TaskId::default(),
                     extended_for: None,
                     reserved_for: None,
+                    widened_for: None,
                 });
                 self.queues.len() - 1
             }
@@ -162,8 +180,15 @@ impl RetryQueues {
         let previous = self.remove_retry(session);
         // The range follows the latest conflict, because "the newest entry" of an index is a moving range.
         let queue = &mut self.queues[queue_index];
-        self.has_queue_changed |= (&queue.start, &queue.end) != (&start, &end);
-        (queue.start, queue.end, queue.last_conflict_at) = (start, end, now);
+        queue.last_conflict_at = now;
+        if queue.widened_for.is_none_or(|other| !self.retries.contains_key(&other)) {
+            self.has_queue_changed |= (&queue.start, &queue.end) != (&start, &end);
+            (queue.start, queue.end, queue.widened_for) = (start, end, is_widened.then_some(session));
+            if let (true, Some(proposal), Slot::Free | Slot::Committing(_)) = (is_widened, pending_proposal, queue.slot)
+            {
+                queue.slot = Slot::Committing(proposal);
+            }
+        }
         let priority = match &previous {
             Some(Retry { slot_period: Some((start, expires_at)), .. }) if *expires_at <= now => {
                 if now - *start < STALL_DURATION {
@@ -182,7 +207,14 @@ impl RetryQueues {
                 || writes.overlaps_range(&queue.start, &queue.end)
         };
         let queue_ids = self.queues.iter().filter(is_needed).map(|queue| queue.id).collect();
-        let retry = Retry { queue_ids, priority, expires_at: now + RETRY_TIMEOUT, task: None, slot_period: None };
+        let retry = Retry {
+            queue_ids,
+            new_range_count,
+            priority,
+            expires_at: now + RETRY_TIMEOUT,
+            task: None,
+            slot_period: None,
+        };
         self.retries.insert(session, retry);
     }
 

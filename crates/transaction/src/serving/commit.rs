@@ -81,8 +81,7 @@ impl ServingCopy {
             Repair::NotNeeded => transaction.read_write_set.writes,
             Repair::Succeeded(writes) => writes,
             Repair::Failed(conflict) => {
-                let response =
-                    self.report_conflict(shard, id.session, &view, conflict, &transaction.read_write_set.writes);
+                let response = self.report_conflict(shard, id.session, &view, conflict, &transaction.read_write_set);
                 return Ok(HandlerResult::Respond(response, Validity::Permanent));
             }
         };

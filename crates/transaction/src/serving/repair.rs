@@ -162,7 +162,7 @@ impl ServingCopy {
         session: SessionKey,
         view: &View,
         conflict: Conflict,
-        writes: &WriteSet,
+        read_write_set: &ReadWriteSet,
     ) -> DataResponse {
         self.conflict_count += 1;
         shard.resources.conflicts.increment(1);
@@ -176,7 +176,7 @@ impl ServingCopy {
         );
         if shard.resources.limits.enable_retry_scheduling {
             let pending_proposal = self.versions.has_pending_commits().then_some(shard.state.last_proposal);
-            self.retry_queues.record_conflict(session, conflict, writes, pending_proposal, shard.now);
+            self.retry_queues.record_conflict(session, conflict, read_write_set, pending_proposal, shard.now);
         }
         DataResponse::Aborted { code: ErrorCode::WriteConflict.get_number(), message }
     }

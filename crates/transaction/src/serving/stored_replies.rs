@@ -1,6 +1,7 @@
 //! Bounds the replies that a database stores for retries, by rejecting the writes that would store more.
 //!
 //! No row has their total. The leader keeps an upper bound, and has a job measure them once that reaches the limit.
+//! Only a measurement rejects a write, so the total can exceed the limit by a sixteenth and one reply.
 
 use super::ServingCopy;
 use crate::outcome::REPLY_KEYS;
@@ -84,7 +85,7 @@ impl ServingCopy {
                 ..StoredReplies::default()
             };
         }
-        let is_outdated = shard.now >= replies.next_measurement_at || replies.added_bytes >= limit_bytes / 4;
+        let is_outdated = shard.now >= replies.next_measurement_at || replies.added_bytes >= limit_bytes / 16;
         if replies.get_upper_bound() >= limit_bytes && is_outdated && replies.measurement.is_none() {
             (replies.added_bytes, replies.next_measurement_at) =
                 (sum_pending_bytes(), shard.now + MEASUREMENT_INTERVAL);
@@ -95,12 +96,11 @@ impl ServingCopy {
                 self.request_sweep(shard);
             }
         }
-        // No write is rejected on an outdated bound.
         if self.stored_replies.measurement.is_some() { Err(Blocked::Poll) } else { Ok(()) }
     }
 
     pub(super) fn check_reply_capacity(&self, shard: &Shard<'_>, reply_bytes: usize) -> Result<(), CommandError> {
-        let (stored_bytes, limit_bytes) = (self.stored_replies.get_upper_bound(), get_limit_bytes(shard));
+        let (stored_bytes, limit_bytes) = (self.stored_replies.base_bytes.unwrap_or(0), get_limit_bytes(shard));
         let margin_bytes = if reply_bytes <= MAX_SMALL_REPLY_BYTES { limit_bytes / 4 } else { 0 };
         if reply_bytes <= MAX_EXEMPT_REPLY_BYTES || stored_bytes.saturating_sub(margin_bytes) < limit_bytes {
             return Ok(());

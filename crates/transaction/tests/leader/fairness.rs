@@ -150,3 +150,16 @@ fn repeat_one_slow_write_at_a_time() {
     shard.run_until_idle();
     assert!(callers.into_iter().all(|caller| get_error_code(&shard.get_response(caller).unwrap()).is_none()));
 }
+
+#[test]
+fn protect_all_read_documents_after_conflicts_on_several() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 100), Session::new(1));
+    let find = build_find(doc! {"_id": {"$in": Vec::from_iter(1..100)}});
+    let errors = [1, 2, 3, 4].map(|attempt| {
+        session.begin_transaction(shard, &find);
+        send_write(shard, 10 + attempt as u64, &build_increment(20 * attempt));
+        session.run_statement(shard, &build_increment(0));
+        session.commit_transaction(shard)
+    });
+    assert_eq!(errors, [Some(112), Some(112), Some(112), None]);
+}

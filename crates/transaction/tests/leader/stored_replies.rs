@@ -55,8 +55,8 @@ fn refuse_large_replies_at_the_limit_until_earlier_ones_are_erased() {
 
 #[test]
 fn count_only_the_latest_reply_of_a_session() {
-    let (shard, mut session) = (&mut create_shard(), Session::new(1));
-    for _ in 0..MAX_REPLY_COUNT + 2 {
-        assert_eq!(store_reply(shard, &mut session, 0), None);
+    let (shard, mut sessions) = (&mut create_shard(), Vec::from_iter((1..MAX_REPLY_COUNT).map(Session::new)));
+    for index in (0..sessions.len()).chain(0..5) {
+        assert_eq!(store_reply(shard, &mut sessions[index], 0), None);
     }
 }
