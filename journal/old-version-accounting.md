@@ -8,5 +8,8 @@
 - **Fix.** A write records the size of the value that it replaces. A version between the oldest and the newest is charged to the
   latest snapshot that sees it, and passes to the previous one when that ends. Applied large commits move into the per-key history
   in steps.
+- **Failed attempt.** Charging the rows of a dropped collection at their size ended cursors that were opened after the drop, as a
+  model-run check showed. They count only by their keys.
+- **Not covered.** A snapshot also keeps the rows that no checkpoint had written at its start, which count only once they are replaced.
 - **Test.** `crates/transaction/tests/leader/old_versions.rs`.
 - **Cost.** A hash table entry per read row above 512 bytes. Snapshots that do retain 256 MiB now end, as documented.

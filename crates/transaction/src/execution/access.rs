@@ -54,6 +54,8 @@ pub(crate) struct Access<'a> {
     savepoint: (UndoLog, usize),
     /// The sizes of the large values that were read, by the hashes of their keys. A row is read before it is replaced.
     read_value_bytes: FxHashMap<u64, usize>,
+    /// False for maintenance, whose scans delete dropped rows. No later snapshot can read those.
+    tracks_scanned_values: bool,
     /// That of the running program.
     cursor_id: i64,
     stop: Option<Stop>,
@@ -77,6 +79,7 @@ impl<'a> Access<'a> {
             reserved_bytes: 0,
             savepoint: Default::default(),
             read_value_bytes: FxHashMap::default(),
+            tracks_scanned_values: false,
             cursor_id: 0,
             stop: None,
         }
@@ -108,6 +111,7 @@ impl<'a> Access<'a> {
         (self.read_write_set.undo_log, self.reserved_bytes) = (UndoLog::new(&self.read_write_set.writes), 0);
         let (command, initial_index_entry_bytes) = (&program.command, self.read_write_set.index_entry_bytes);
         self.cursor_id = program.cursor_id;
+        self.tracks_scanned_values = !matches!(program.kind, ProgramKind::Maintain(_));
         let result = catch_panic(|| match &program.kind {
             ProgramKind::Command => {
                 let output = hearthdb_query::execute_statement(self, cache, &context, command)?;
@@ -244,7 +248,9 @@ impl<'a> Access<'a> {
             Some((last_key, _)) => reads.add_range(start, last_key, true),
             None => reads.add_range(start, end, false),
         }
-        rows.iter().for_each(|(key, value)| self.record_value_size(key, value));
+        if self.tracks_scanned_values {
+            rows.iter().for_each(|(key, value)| self.record_value_size(key, value));
+        }
         let row_ns: usize = rows.iter().map(|(_, value)| ROW_NS + value.len() / 4).sum();
         self.charge_work_ns(LOOKUP_NS + row_ns as u64)
     }

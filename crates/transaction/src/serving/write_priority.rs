@@ -74,7 +74,8 @@ impl WritePriority {
         now: Instant,
     ) -> Result<(), Blocked> {
         let is_delayed = self.holder.is_none()
-            && (self.reserved_reads.iter().any(|(other, reads)| *other != task && reads.overlaps_writes(writes))
+            && self.reserved_reads.as_ref().is_none_or(|(owner, _)| *owner != task)
+            && (self.reserved_reads.iter().any(|(_, reads)| reads.overlaps_writes(writes))
                 || retry_queues.should_delay_commit(task, session, writes, now));
         if is_delayed { Err(Blocked::Wait) } else { Ok(()) }
     }

@@ -163,3 +163,19 @@ fn protect_all_read_documents_after_conflicts_on_several() {
     });
     assert_eq!(errors, [Some(112), Some(112), Some(112), None]);
 }
+
+#[test]
+fn finish_the_second_run_of_a_slow_write_ahead_of_retries() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let mut session = lose_conflict(shard);
+    send_write(shard, 3, &build_increment_all());
+    send_write(shard, 4, &build_increment(0));
+    shard.run_next_iteration();
+    shard.apply_proposals();
+    shard.context.now = shard.context.now + Duration::from_millis(200);
+    shard.run_next_job();
+    shard.send_operation(session.build_begin(&build_find(doc! {"_id": 0})));
+    while shard.run_next_iteration() {}
+    shard.run_jobs();
+    assert!(!shard.context.unapplied.is_empty());
+}

@@ -46,7 +46,7 @@ fn count_each_version_of_one_key_while_a_snapshot_sees_it() {
 #[test]
 fn count_removed_values_at_their_own_size() {
     let unset = doc! {"update": "habits", "updates": [{"q": {}, "u": {"$unset": {"text": 1}}, "multi": true}]};
-    for removal in [build_delete(doc! {}), unset, doc! {"drop": "habits"}] {
+    for removal in [build_delete(doc! {}), unset] {
         for (document_count, text_bytes) in [(30, 200_000), (6000, 1000)] {
             let (shard, mut writer) = (&mut create_shard(), Session::new(1));
             writer.run_write(shard, &build_upload(1..document_count, text_bytes));
@@ -110,4 +110,19 @@ fn free_many_snapshots_in_the_background() {
         }
         assert!(deferred.get() > 0, "in_transaction={in_transaction} is_expired={is_expired}");
     }
+}
+
+#[test]
+fn keep_a_snapshot_that_follows_a_drop() {
+    let shard = &mut create_shard();
+    Session::new(1).run_write(shard, &build_upload(1..8000, 1000));
+    shard.send_operation(Session::new(2).build_write(&doc! {"drop": "habits"}, Default::default()));
+    while shard.context.unapplied.is_empty() {
+        shard.run_jobs();
+    }
+    let later_proposals = shard.context.unapplied.split_off(1);
+    shard.apply_proposals();
+    shard.context.unapplied.splice(..0, later_proposals);
+    let mut session = open_snapshot(shard, 0);
+    assert!(is_open(shard, &mut session));
 }
