@@ -119,13 +119,15 @@ pub fn enable_thread_cache() {
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// With the default of 1 s, the buffers that one checkpoint frees go back to the kernel, and worker threads then fault
 /// them in again. See `journal/event-loop.md`.
-const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
+pub const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
+/// With any delay, large statements leave hundreds of megabytes resident that no early purge releases.
+pub const STORE_PURGE_DELAY_MS: std::ffi::c_long = 0;
 
 /// Call this before any thread starts. The environment variable `MIMALLOC_PURGE_DELAY` takes precedence.
 #[allow(unsafe_code)]
-pub fn configure_allocator() {
+pub fn configure_allocator(purge_delay_ms: std::ffi::c_long) {
     // SAFETY: The function checks the option's range, and no other thread reads the options yet.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, purge_delay_ms) }
 }
 
 const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -135,13 +137,18 @@ const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// mimalloc reuses little freed memory across size classes, so within `PURGE_DELAY_MS` a store would grow to the sum of
 /// the peaks of all classes: more than twice its live bytes. See `journal/resident-memory.md`.
 pub fn limit_resident_memory(budget_bytes: usize) {
+    start_memory_thread(budget_bytes, hearthdb_runtime::read_resident_bytes);
+}
+
+fn start_memory_thread(budget_bytes: usize, read_resident_bytes: impl Fn() -> Option<usize> + Send + 'static) {
     let check_periodically = move || {
         let mut threshold_bytes = budget_bytes;
-        while let Some(resident_bytes) = hearthdb_runtime::read_resident_bytes() {
-            if resident_bytes > threshold_bytes {
+        loop {
+            // The read fails while the process has no free file descriptor.
+            if read_resident_bytes().is_some_and(|resident_bytes| resident_bytes > threshold_bytes) {
                 // SAFETY: Any thread may call it. It releases the free pages of the whole process.
                 unsafe { libmimalloc_sys::mi_collect(true) }
-                threshold_bytes = hearthdb_runtime::read_resident_bytes().unwrap_or(0) + budget_bytes / 16;
+                threshold_bytes = read_resident_bytes().unwrap_or(0) + budget_bytes / 16;
             }
             // While live memory exceeds the budget, purging at every check would only cause page faults.
             threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(budget_bytes);
@@ -169,7 +176,7 @@ mod tests {
     #[test]
     fn return_freed_memory_above_the_budget() {
         const PEAK_BYTES: usize = 256 << 20;
-        configure_allocator();
+        configure_allocator(PURGE_DELAY_MS);
         let read_resident_bytes = || hearthdb_runtime::read_resident_bytes().unwrap();
         let budget_bytes = read_resident_bytes() + PEAK_BYTES / 2;
         drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; PEAK_BYTES >> 20]));
@@ -181,6 +188,13 @@ mod tests {
             read_resident_bytes() < budget_bytes
         });
         assert!(is_released, "resident_bytes={} budget_bytes={budget_bytes}", read_resident_bytes());
+    }
+
+    #[test]
+    fn keep_checking_after_a_failed_read() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        start_memory_thread(0, move || sender.send(()).ok().and(None));
+        assert_eq!(receiver.iter().take(2).count(), 2);
     }
 
     #[test]
