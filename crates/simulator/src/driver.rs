@@ -17,6 +17,8 @@ pub const RECOVERY_TIMEOUT: u64 = 120 * SECOND;
 /// The error of a database that only the lost nodes of a quorum override held.
 pub const DATABASE_LOST: i32 = 96;
 const UNAUTHORIZED: i32 = 13;
+const REVOCATION_MESSAGE: &str = "the credential of this connection has been revoked";
+pub const REAUTHENTICATION_REQUIRED: i32 = 391;
 
 pub enum Failure {
     /// No connection could be authenticated, so the command has not run.
@@ -74,6 +76,8 @@ pub struct Driver {
     pub simulation: Rc<Simulation>,
     pub socket_timeout: u64,
     pub fronts: Vec<NodeIndex>,
+    /// Tells the front that the client resends a command after `REAUTHENTICATION_REQUIRED`.
+    pub resends_commands: bool,
     credentials: Credentials,
     connection: Option<ConnectionId>,
 }
@@ -87,6 +91,7 @@ impl Driver {
             simulation: simulation.clone(),
             socket_timeout: 20 * SECOND,
             fronts,
+            resends_commands: false,
             credentials: Credentials { user: user.into(), password: PASSWORD.into() },
             connection: None,
         }
@@ -96,7 +101,7 @@ impl Driver {
     pub fn clone_settings(&self) -> Self {
         let (simulation, fronts, credentials) =
             (self.simulation.clone(), self.fronts.clone(), self.credentials.clone());
-        Self { simulation, socket_timeout: self.socket_timeout, fronts, credentials, connection: None }
+        Self { simulation, fronts, credentials, connection: None, ..*self }
     }
 
     /// Makes the next command choose a front again.
@@ -129,7 +134,8 @@ impl Driver {
         self.simulation.count_event(format!("Error{}", reply.get_i32("code").expect("an error has a code")));
         // A front whose directory followed a lost history of the catalog closes its connections, whoever their user is.
         let has_catalog_loss = self.simulation.history.borrow().may_have_lost_catalog_commit(0);
-        if has_catalog_loss && reply.get_i32("code").is_ok_and(|code| code == UNAUTHORIZED) {
+        let is_revoked = reply.get_str("errmsg").is_ok_and(|message| message == REVOCATION_MESSAGE);
+        if has_catalog_loss && is_revoked && reply.get_i32("code").is_ok_and(|code| code == UNAUTHORIZED) {
             self.close_connection();
             return Err(Failure::NotSent);
         }
@@ -175,6 +181,10 @@ impl Driver {
     async fn connect_to_front(&mut self) -> Option<()> {
         let front = self.simulation.choose_value(&self.fronts);
         self.connection = self.simulation.get_world().open_connection(front, self.simulation.get_current_task());
+        if self.resends_commands {
+            let hello = rawdoc! {"hello": 1, "client": {"driver": {"name": "hearthdb-client", "version": "0.1"}}};
+            self.exchange_message("admin", &hello).await?;
+        }
         let mut scram = ScramClient::new(&self.credentials, self.simulation.draw_number(0..u64::MAX).to_string());
         let reply = self.exchange_message("admin", &scram.build_start_command()).await?;
         let command = {

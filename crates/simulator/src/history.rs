@@ -54,13 +54,22 @@ pub struct Attempt {
     pub outcome: Outcome,
     /// A write outside a transaction. Its first operation is its only append.
     pub is_single_write: bool,
+    /// A transaction whose client has sent `commitTransaction`.
+    pub has_commit_request: bool,
 }
 
 impl Attempt {
     /// Returns an append that no client waits for, and that takes effect at `start_time` or later.
     pub fn from_background_write(start_time: u64, key: Key, value: Value) -> Self {
         let operations = vec![Operation::Append(key, value)];
-        Self { start_time, end_time: start_time, operations, outcome: Outcome::Unknown, is_single_write: false }
+        Self {
+            start_time,
+            end_time: start_time,
+            operations,
+            outcome: Outcome::Unknown,
+            is_single_write: false,
+            has_commit_request: false,
+        }
     }
 
     pub fn list_appends(&self) -> impl Iterator<Item = (Key, Value)> {

@@ -38,6 +38,7 @@ pub struct Layout {
     /// Whether the schema has a TTL index.
     pub has_ttl_index: bool,
     thread_count: u8,
+    max_burst_wait_ms: u16,
     pub limits: Limits,
     pub storage: StorageSettings,
     placement: PlacementSettings,
@@ -83,6 +84,8 @@ impl Layout {
             work_unit: choose_value(random, &[0, 2, 20]),
             has_ttl_index: random.random_bool(0.4),
             thread_count: choose_value(random, &[1, 1, 2]),
+            // The default queues a whole load spike, 0 refuses at once, and 100 changes from one to the other.
+            max_burst_wait_ms: choose_value(random, &[0, 0, 100, FrontOptions::default().max_burst_wait_ms]),
             limits: Limits {
                 enable_repair: random.random_bool(0.85),
                 enable_retry_scheduling: random.random_bool(0.85),
@@ -143,8 +146,7 @@ impl Layout {
             limits: self.limits.clone(),
             options: FrontOptions {
                 scram_iteration_count: SCRAM_ITERATION_COUNT,
-                // A load spike is shorter than the default, so only layouts without this wait refuse requests.
-                max_burst_wait_ms: if self.thread_count == 1 { 0 } else { FrontOptions::default().max_burst_wait_ms },
+                max_burst_wait_ms: self.max_burst_wait_ms,
                 ..FrontOptions::default()
             },
         }

@@ -90,9 +90,8 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     let names = create_databases(&mut driver, &faults).await;
     let has_loss = faults.iter().any(|fault| fault.loses_commits());
     let end_time = simulation.get_time() + if has_loss { LOAD_DURATION_WITH_LOSS } else { LOAD_DURATION };
-    // The lost commits may include drops, and the deletions that follow moves.
     let erasure_deadline_seconds = simulation.get_world().layout.storage.erasure_deadline_seconds;
-    let checks_erasure = erasure_deadline_seconds == SHORT_ERASURE_DEADLINE_SECONDS && !has_loss;
+    let checks_erasure = erasure_deadline_seconds == SHORT_ERASURE_DEADLINE_SECONDS;
 
     start_data_clients(&simulation, &names, end_time);
     start_control_clients(&simulation, &names, has_loss, end_time);

@@ -75,14 +75,18 @@ impl Client {
             let (start_time, mut operations) = (simulation.get_time(), Vec::new());
             self.fields = doc! {"lsid": &self.session_id};
             let kind = if is_retry { u64::MAX } else { simulation.draw_number(0..10) };
-            let is_single_write = kind < 2;
+            let (is_single_write, mut has_commit_request) = (kind < 2, false);
             let outcome = match kind {
                 _ if is_single_write => self.run_retryable_write(&mut operations).await,
                 2 | 3 => self
                     .read_lists(self.draw_key(), &mut operations)
                     .await
                     .map_or(Outcome::Aborted, |()| Outcome::Committed),
-                _ => self.run_transaction(&mut operations).await,
+                _ => {
+                    let commit_outcome = self.run_transaction(&mut operations).await;
+                    has_commit_request = commit_outcome.is_some();
+                    commit_outcome.unwrap_or(Outcome::Aborted)
+                }
             };
             is_retry = outcome == Outcome::Aborted && simulation.draw_bool(0.6);
             self.record_attempt(Attempt {
@@ -91,6 +95,7 @@ impl Client {
                 operations,
                 outcome,
                 is_single_write,
+                has_commit_request,
             });
         }
     }
@@ -196,7 +201,8 @@ impl Client {
         outcome
     }
 
-    async fn run_transaction(&mut self, operations: &mut Vec<Operation>) -> Outcome {
+    /// Returns `None` if it sends no commit.
+    async fn run_transaction(&mut self, operations: &mut Vec<Operation>) -> Option<Outcome> {
         let simulation = self.driver.simulation.clone();
         (self.transaction_number, self.recovery_token) = (self.transaction_number + 1, None);
         self.fields.extend(doc! {"txnNumber": self.transaction_number, "autocommit": false, "startTransaction": true});
@@ -208,7 +214,7 @@ impl Client {
                     // Drivers ignore the result.
                     let _ = self.send_command(doc! {"abortTransaction": 1}).await;
                 }
-                return Outcome::Aborted;
+                return None;
             }
         };
         let command = doc! {"commitTransaction": 1};
@@ -224,7 +230,7 @@ impl Client {
                 .extend(inserted_key);
         }
         self.plan_late_retry(command, start_time, outcome, operations);
-        outcome
+        Some(outcome)
     }
 
     /// Returns the expiring key that the transaction inserts.

@@ -21,7 +21,9 @@ pub fn remove_lost_attempts(
             attempt.operations.truncate(1);
         } else if attempt.outcome != Outcome::Committed {
             // A survivor had logged it. Only the lost nodes knew that a later leader had discarded that entry.
-            attempt.outcome = Outcome::Unknown;
+            if attempt.has_commit_request {
+                attempt.outcome = Outcome::Unknown;
+            }
         } else if let Some(lost) = &first_lost
             && lost.end_time < attempt.start_time
             && attempt.end_time <= end_time

@@ -25,6 +25,7 @@ fn build_history(attempts: &[(u64, Outcome, &[Operation])]) -> History {
         operations: operations.to_vec(),
         outcome,
         is_single_write: matches!(operations, [Append(..)]),
+        has_commit_request: outcome != Aborted,
     });
     let database = DatabaseHistory {
         attempts: attempts.collect(),
@@ -112,4 +113,14 @@ fn allow_an_override_to_lose_only_the_end_of_its_period() {
     assert_result(&history, &[(1, &[10, 60])], Some("is lost"));
     history.databases.get_mut(NAME).unwrap().move_requests.push(MoveRequest { region: "east", start_time, end_time });
     assert_result(&history, &[(1, &[60])], None);
+}
+
+#[test]
+fn allow_an_override_to_apply_an_aborted_transaction_only_after_a_commit_request() {
+    let mut history = build_history(&[(30, Aborted, &[Append(1, 7), Append(1, 8)])]);
+    let (start_time, end_time) = (20 * MILLISECOND, 50 * MILLISECOND);
+    history.add_loss(Loss { region: Some("east"), start_time, end_time, resting_databases: [].into() });
+    assert_result(&history, &[(1, &[7, 8])], Some("an aborted write was applied"));
+    history.databases.get_mut(NAME).unwrap().attempts[0].has_commit_request = true;
+    assert_result(&history, &[(1, &[7, 8])], None);
 }

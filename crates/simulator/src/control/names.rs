@@ -1,10 +1,10 @@
 //! Creates, restores and drops databases, and checks that a name always leads to its own, current data.
 //!
 //! Commands are repeated through other fronts until they succeed, so an earlier copy that landed late would destroy or
-//! revive a later database. A name is given up if a front has not replied, because it may not have read the command.
+//! revive a later database. A name is given up only if a command that no front orders, such as a write, has no reply.
 
 use super::choose_home_region;
-use crate::driver::{Driver, Failure, RECOVERY_TIMEOUT, get_integer};
+use crate::driver::{Driver, Failure, REAUTHENTICATION_REQUIRED, RECOVERY_TIMEOUT, get_integer};
 use crate::executor::Simulation;
 use crate::history::{ErasedMarker, Marker};
 use crate::layout::{REGION_NAMES, ROOT_USER};
@@ -16,6 +16,8 @@ use std::rc::Rc;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const CONFLICTING_OPERATION: i32 = 117;
 const LOST_NAME_TIMEOUT: u64 = 15 * SECOND;
+/// A copy of one of these that arrives after a later command on its name must have no effect.
+const ORDERED_COMMANDS: [&str; 4] = ["createDatabase", "dropDatabase", "moveDatabase", "find"];
 
 /// Except for `Failure::NoReply`, only a quorum override may cause it.
 enum Interruption {
@@ -47,9 +49,14 @@ struct NameClient {
 
 impl NameClient {
     fn new(simulation: &Rc<Simulation>, prefix: &str) -> Self {
+        let resends_commands = simulation.draw_bool(0.6);
         Self {
             simulation: simulation.clone(),
-            drivers: REGION_NAMES.map(|region| Driver::new(simulation, region, ROOT_USER)),
+            drivers: REGION_NAMES.map(|region| {
+                let mut driver = Driver::new(simulation, region, ROOT_USER);
+                driver.resends_commands = resends_commands;
+                driver
+            }),
             name: format!("{prefix}_{}", simulation.get_time()),
             start_time: simulation.get_time(),
             last_id: 0,
@@ -57,6 +64,11 @@ impl NameClient {
             unknown_count: 0,
             markers: Vec::new(),
         }
+    }
+
+    /// A front can order the command of a driver that does not resend it only from its arrival.
+    fn is_ordered(&self, command: &Document) -> bool {
+        self.drivers[0].resends_commands && ORDERED_COMMANDS.iter().any(|name| command.contains_key(name))
     }
 
     fn is_exposed_to_override(&self) -> bool {
@@ -94,7 +106,17 @@ impl NameClient {
         if self.simulation.draw_bool(0.5) {
             command.insert("maxTimeMS", self.simulation.choose_value(&[100, 1000]));
         }
-        let result = self.drivers[index].run_command(database, &command).await;
+        let (is_ordered, driver) = (self.is_ordered(&command), &mut self.drivers[index]);
+        let socket_timeout = driver.socket_timeout;
+        // A paused front then reads the command after its client has continued elsewhere.
+        if is_ordered && self.simulation.draw_bool(0.3) {
+            driver.socket_timeout = SECOND;
+        }
+        let mut result = driver.run_command(database, &command).await;
+        if result.as_ref().is_err_and(|failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED)) {
+            result = driver.run_command(database, &command).await;
+        }
+        driver.socket_timeout = socket_timeout;
         self.unknown_count += u64::from(result.as_ref().is_err_and(Failure::is_indeterminate));
         result
     }
@@ -113,7 +135,10 @@ impl NameClient {
                 Err(failure) => failure,
             };
             let is_retried = failure.get_code().is_some_and(|code| retried_codes.contains(&code));
-            if !failure.is_transient() && (!is_retried || self.is_exposed_to_override()) {
+            let is_repeatable = failure.is_transient()
+                || failure.get_code() == Some(REAUTHENTICATION_REQUIRED)
+                || (matches!(failure, Failure::NoReply) && self.is_ordered(&command));
+            if !is_repeatable && (!is_retried || self.is_exposed_to_override()) {
                 return Err(failure.into());
             }
             // A create or drop that the catalog lost midway leaves a name without data, whose requests time out.
@@ -199,6 +224,7 @@ impl NameClient {
         self.record_erasure(0, "the drop", None);
         match self.run_once(&name, doc! {"find": COLLECTION}).await {
             Ok(reply) => Err(Interruption::Anomaly(format!("is served after its drop: {:?}", self.parse_ids(&reply)))),
+            Err(Failure::NoReply) => Ok(()),
             Err(failure) if failure.is_transient() || failure.get_code() == Some(NAMESPACE_NOT_FOUND) => Ok(()),
             Err(failure) => Err(failure.into()),
         }

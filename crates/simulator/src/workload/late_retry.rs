@@ -52,7 +52,14 @@ impl Client {
         self.fields = doc! {"lsid": &self.session_id};
         if !is_commit && self.read_lists(key, &mut operations).await.is_ok() {
             let (end_time, outcome) = (simulation.get_time(), Outcome::Committed);
-            self.record_attempt(Attempt { start_time, end_time, operations, outcome, is_single_write: false });
+            self.record_attempt(Attempt {
+                start_time,
+                end_time,
+                operations,
+                outcome,
+                is_single_write: false,
+                has_commit_request: false,
+            });
         }
         self.driver.close_connection();
     }
