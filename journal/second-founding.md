@@ -16,4 +16,4 @@ of them. And a region that was added with a wrong address never started: address
 **Cost.** A new cluster starts 2 s later. A region's first start needs a majority of the catalog nodes or their leader, and waits 3 s for the others. The first
 version required the majority, and the simulator showed that no region could then be added after an override of the catalog.
 
-**Test.** `tests/test_second_founding.py`.
+**Tests.** `tests/test_second_founding.py`, and the case `empty_founders_and_empty_catalog`.

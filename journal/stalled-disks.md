@@ -6,7 +6,9 @@ handover did happen, leadership came back every 1.7 s.
 
 **Fix.** Every reply of a follower describes its disk. A stalled leader hands over whenever the followers with working disks form a
 majority. A stalled follower is no successor, and no support for another's rebuild. It declines leadership for 6 s afterwards.
+A model-run test of the fix then stalled only the checkpoints: a store whose memory they have not freed for 3 s now hands over too.
 
 **Cost.** Two bytes per reply.
 
-**Tests.** `hand_over_an_idle_group_when_the_log_stalls` and `refuse_a_transfer_to_a_stalled_follower`.
+**Tests.** `hand_over_an_idle_group_when_the_log_stalls` and `refuse_a_transfer_to_a_stalled_follower`, and the case
+`stalled_checkpoints`.

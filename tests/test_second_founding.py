@@ -71,17 +71,3 @@ def test_founders_create_the_region_again_if_its_stores_are_declared_lost() -> N
         wait_until_serving(cluster)
         wait_for_members(cluster, founders)
         assert count_foundings(cluster, founders[0]) == 2
-
-
-def test_empty_founders_and_an_empty_catalog_find_the_running_region() -> None:
-    with run_region() as cluster:
-        founders, members = replace_founders(cluster, cluster.create_database())
-        catalog_nodes = cluster.list_nodes("catalog")
-        cluster.kill_nodes(*(node.name for node in catalog_nodes))
-        for node in catalog_nodes:
-            shutil.rmtree(node.data_dir)
-        for name in [*members, *founders, *(node.name for node in catalog_nodes)]:
-            cluster.restart_node(name)
-        for founder in founders:
-            wait_until_ready(cluster, founder)
-        assert [count_foundings(cluster, founder) for founder in founders] == [1, 1, 1]

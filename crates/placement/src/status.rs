@@ -49,7 +49,7 @@ fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness)
     } else {
         liveness.get_disk_problem(store.node.get_id()).map(|problem| match problem {
             DiskProblem::Full => "free disk space".to_owned(),
-            DiskProblem::Stalled => "its disk to complete a log write".to_owned(),
+            DiskProblem::Stalled => "its disk to complete a write".to_owned(),
         })
     };
     let (node, zone) = (store.node.name.clone(), store.node.zone.clone());

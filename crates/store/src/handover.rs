@@ -45,6 +45,7 @@ pub(crate) enum Condition {
     /// A replica is catching up, committed entries wait to be applied, or log writes are slow.
     Lagging,
     DiskFull,
+    CheckpointsStalled,
     Stopping,
 }
 

@@ -8,7 +8,7 @@
 use crate::data_directory::WorkerDirectory;
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::FileSystem;
-use hearthdb_base::{Address, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::placement::DiskProblem;
 use hearthdb_protocol::region_map::RegionMap;
@@ -25,6 +25,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+/// Checkpoints count as stalled once they have blocked writes for this long without freeing any memory.
+const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Identifies one run of a shard's service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +75,8 @@ pub(crate) struct Host {
     empty_map: RegionMap,
     /// This worker's part of `StoreSettings::unwritten_bytes`.
     shared_unwritten_bytes: u64,
+    checkpoint_progress_time: Instant,
+    pub are_checkpoints_stalled: bool,
 }
 
 impl Host {
@@ -119,6 +125,8 @@ impl Host {
             jobs: FxHashMap::default(),
             failure: None,
             shared_unwritten_bytes: 0,
+            checkpoint_progress_time: context.get_time(),
+            are_checkpoints_stalled: false,
             empty_map: RegionMap::default(),
         };
         host.check_stored_region(host.orphaned_shards.iter().copied().chain(host.replication.list_shards()))?;
@@ -224,16 +232,22 @@ impl Host {
         if self.is_disk_full() {
             return Some(DiskProblem::Full);
         }
-        (self.replication.get_disk_health().latency == DiskLatency::Stalled).then_some(DiskProblem::Stalled)
+        (self.are_checkpoints_stalled || self.replication.get_disk_health().latency == DiskLatency::Stalled)
+            .then_some(DiskProblem::Stalled)
     }
 
-    /// Exchanges the unwritten bytes with the node's other workers, and tells the log whether space is low.
-    pub fn update_disk_space(&mut self) {
+    /// Exchanges the unwritten bytes with the node's other workers, tells the log whether space is low, and detects
+    /// stalled checkpoints.
+    pub fn update_disk_health(&mut self, now: Instant) {
         let own_bytes = self.engine.get_unwritten_bytes();
         let previous_bytes = std::mem::replace(&mut self.shared_unwritten_bytes, own_bytes);
         let previous_total =
             self.settings.unwritten_bytes.fetch_add(own_bytes.wrapping_sub(previous_bytes), Ordering::Relaxed);
         self.engine.set_other_unwritten_bytes(previous_total - previous_bytes);
+        if own_bytes < previous_bytes || self.engine.get_pressure() != Pressure::Overloaded {
+            self.checkpoint_progress_time = now;
+        }
+        self.are_checkpoints_stalled = now - self.checkpoint_progress_time >= CHECKPOINT_STALL_TIMEOUT;
         self.replication.set_space_low(self.engine.get_pressure() == Pressure::DiskFull);
     }
 

@@ -52,7 +52,7 @@ impl StoreWorker {
         {
             shutdown.last_drain_time.get_or_insert(now);
         }
-        self.host.update_disk_space();
+        self.host.update_disk_health(now);
         let condition = self.get_condition();
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
@@ -98,6 +98,8 @@ impl StoreWorker {
             Condition::Stopping
         } else if self.host.is_disk_full() {
             Condition::DiskFull
+        } else if self.host.are_checkpoints_stalled {
+            Condition::CheckpointsStalled
         } else if self.applier.has_backlog()
             || is_catching_up(&self.host)
             || self.host.replication.get_disk_health().latency != DiskLatency::Normal
@@ -133,7 +135,7 @@ impl StoreWorker {
     fn explain_disk_problem(&self) -> Option<String> {
         self.host.find_disk_problem().map(|problem| match problem {
             DiskProblem::Full => FULL_DISK_REASON.to_owned(),
-            DiskProblem::Stalled => "a log write has been running for more than an election timeout".to_owned(),
+            DiskProblem::Stalled => "the disk does not complete a log write or a checkpoint".to_owned(),
         })
     }
 

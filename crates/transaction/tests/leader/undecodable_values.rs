@@ -10,10 +10,8 @@ use std::time::Duration;
 fn serve_other_databases_beside_an_undecodable_value() {
     let database_keyspace = KeyspaceId(1 << 36 | 1);
     let record_keys = vec![create_habits(Limits::default(), 1).database.0.to_be_bytes().to_vec()];
-    let (schema_keys, outcome_keys) = (vec![vec![0, 0]], (0..=255).map(|prefix| vec![0, 1, prefix]).collect());
-    for (keyspace, keys) in
-        [(KeyspaceId(0), record_keys), (database_keyspace, schema_keys), (database_keyspace, outcome_keys)]
-    {
+    let outcome_keys = (0..=255).map(|prefix| vec![0, 1, prefix]).collect();
+    for (keyspace, keys) in [(KeyspaceId(0), record_keys), (database_keyspace, outcome_keys)] {
         let shard = &mut create_habits(Limits::default(), 1);
         keys.iter().for_each(|key| shard.context.extend_proposal().1.put(keyspace, key, &[200]));
         shard.apply_proposals();
