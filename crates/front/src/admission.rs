@@ -27,6 +27,8 @@ use std::time::Duration;
 /// How often `remove_expired` must be called unless `is_idle`.
 pub const CONTROL_INTERVAL: Duration = Duration::from_millis(25);
 const UPDATE_INTERVAL: Duration = Duration::from_micros(250);
+/// A sweep visits every waiting request, so it is rarer than `CONTROL_INTERVAL`.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest time between updates while requests wait.
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
 /// A worker with fewer requests in flight does not cause the queue, however slow they are. Sequential
@@ -120,6 +122,7 @@ pub struct AdmissionControl<T> {
     active_database_count: usize,
     worker_delay: Duration,
     update_time: Instant,
+    next_sweep_time: Instant,
     rate_window_start: Instant,
     sequential_arrival_count: u32,
     /// Per second, in the previous `RATE_WINDOW`. A request counts once it is admitted.
@@ -144,6 +147,7 @@ impl<T> AdmissionControl<T> {
             active_database_count: 0,
             worker_delay: Duration::ZERO,
             update_time: Instant::default(),
+            next_sweep_time: Instant::default(),
             rate_window_start: Instant::default(),
             sequential_arrival_count: 0,
             sequential_rate: 0.0,
@@ -283,6 +287,19 @@ impl<T> AdmissionControl<T> {
             !(sequential.limiter.is_idle() && concurrent.limiter.is_idle())
         });
         admitted_requests
+    }
+
+    /// Returns the waiting requests that `is_abandoned` selects. Looks for them at most once per `SWEEP_INTERVAL`.
+    pub fn remove_abandoned(&mut self, now: Instant, is_abandoned: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut removed_requests = Vec::new();
+        if now >= self.next_sweep_time {
+            self.next_sweep_time = now + SWEEP_INTERVAL;
+            for ShardControl { sequential, concurrent, .. } in self.shards.values_mut() {
+                sequential.queue.remove_matching(&is_abandoned, &mut removed_requests);
+                concurrent.queue.remove_matching(&is_abandoned, &mut removed_requests);
+            }
+        }
+        removed_requests
     }
 
     /// Returns the waiting requests that must be refused.

@@ -81,4 +81,15 @@ impl<T> FairQueue<T> {
             }
         }
     }
+
+    pub fn remove_matching(&mut self, predicate: impl Fn(&T) -> bool, removed_requests: &mut Vec<T>) {
+        for queue in self.queues.values_mut() {
+            for index in (0..queue.len()).rev() {
+                if predicate(&queue[index].1) {
+                    self.request_count -= 1;
+                    removed_requests.extend(queue.remove(index).map(|(_, request)| request));
+                }
+            }
+        }
+    }
 }

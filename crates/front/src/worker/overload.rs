@@ -74,7 +74,21 @@ impl FrontWorker {
         for operation in self.admission.remove_expired(self.now) {
             self.shed_operation(context, operation);
         }
+        self.end_abandoned_waiters(context);
         self.metrics.set_admission_waiting_count(self.admission.get_waiting_count());
+    }
+
+    /// The wait for admission can exceed a client's timeout, and the drain of a shutdown.
+    fn end_abandoned_waiters(&mut self, context: &mut dyn Context) {
+        let is_stopping = self.shutdown.as_ref().is_some_and(|shutdown| shutdown.has_ended_admission(self.now));
+        let operations = self.admission.remove_abandoned(self.now, |operation| {
+            let request = &operation.request;
+            let is_closed = || self.connections.get(&request.connection).is_some_and(|connection| connection.is_closed);
+            (is_stopping && !operation.was_sent) || (!request.kind.has_durable_effect() && is_closed())
+        });
+        for operation in operations {
+            self.shed_operation(context, operation);
+        }
     }
 
     pub(super) fn shed_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {

@@ -12,11 +12,19 @@ use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The part of `DRAIN_TIMEOUT` that is left to a transaction that had to wait for admission.
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
 
 pub struct Shutdown {
     deadline: Instant,
     deferred_requests: Vec<ClientRequest>,
     pub is_complete: bool,
+}
+
+impl Shutdown {
+    pub fn has_ended_admission(&self, now: Instant) -> bool {
+        now + MIN_DRAIN_DURATION >= self.deadline
+    }
 }
 
 impl FrontWorker {

@@ -38,6 +38,7 @@ pub struct MockContext {
     pub closed_connections: BTreeSet<ConnectionId>,
     /// Closed by their clients, without an event so far.
     pub pending_disconnects: BTreeSet<ConnectionId>,
+    pub queue_delay: Duration,
 }
 
 impl Environment for MockContext {
@@ -57,6 +58,10 @@ impl Environment for MockContext {
 impl Context for MockContext {
     fn get_address(&self) -> Address {
         Address { node: NodeId::from_name("front"), worker: 0 }
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.queue_delay
     }
 
     fn register_peer(&mut self, _node: &NodeDescriptor) {}
@@ -178,6 +183,7 @@ impl Fixture {
             paused_connections: BTreeSet::new(),
             closed_connections: BTreeSet::new(),
             pending_disconnects: BTreeSet::new(),
+            queue_delay: Duration::ZERO,
         };
         let mut fixture = Self {
             worker: FrontWorker::new(shared.clone(), &mut context),

@@ -1,6 +1,7 @@
 //! Drives front workers in virtual time against a scripted store.
 
 mod access;
+mod admission;
 mod fixture;
 mod fuzz;
 mod input;

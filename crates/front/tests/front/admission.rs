@@ -1,0 +1,56 @@
+//! Requests that wait for admission behind a burst.
+
+use crate::fixture::*;
+use bson::{Document, doc};
+use hearthdb_protocol::data::DataOperation;
+use hearthdb_protocol::worker::{ConnectionId, Event};
+
+/// At the minimum rate, admitting these takes 2.3 s.
+const BURST_REQUEST_COUNT: usize = 230;
+
+fn submit_command(front: &mut Fixture, connection: ConnectionId, command: &Document) {
+    front.deliver_event(Event::ClientData { connection, data: &encode_command(command) });
+}
+
+/// Returns a front at which the burst waits, and the burst's connections.
+fn start_burst(command: &Document) -> (Fixture, Vec<ConnectionId>) {
+    let (mut front, _) = start_front();
+    let connections = Vec::from_iter((0..BURST_REQUEST_COUNT).map(|_| front.connect_user("alice")));
+    for _ in 0..20 {
+        let connection = front.connect_user("alice");
+        front.send_command(connection, build_find());
+    }
+    front.context.queue_delay = std::time::Duration::from_millis(20);
+    front.advance_time(1);
+    front.answer_call(build_closed());
+    front.advance_time(100);
+    connections.iter().for_each(|connection| submit_command(&mut front, *connection, command));
+    assert!(front.store_calls.len() < BURST_REQUEST_COUNT / 2, "the front does not limit its rate");
+    (front, connections)
+}
+
+#[test]
+fn discard_the_waiting_reads_of_closed_connections_but_not_the_writes() {
+    for (command, is_sent) in [(build_find(), false), (build_insert(), true)] {
+        let (mut front, _) = start_burst(&build_find());
+        let connection = front.connect_user("alice");
+        submit_command(&mut front, connection, &add_fields(command, doc! { "let": { "marker": 1 } }));
+        front.deliver_event(Event::ClientDisconnected(connection));
+        front.advance_time(3000);
+        let has_marker = |operation: &DataOperation| {
+            operation
+                .get_statement()
+                .is_some_and(|statement| statement.command.windows(6).any(|name| name == b"marker"))
+        };
+        assert_eq!(front.store_calls.iter().any(|call| has_marker(&call.operation)), is_sent);
+    }
+}
+
+#[test]
+fn refuse_waiting_requests_before_the_front_stops() {
+    let (mut front, connections) = start_burst(&build_insert());
+    front.deliver_event(Event::ShutdownRequested);
+    front.advance_time(2000);
+    let reply = front.poll_reply(connections[BURST_REQUEST_COUNT - 1]).expect("the front has stopped");
+    assert_failure(&reply, 462, &["SystemOverloadedError", "RetryableError", "NoWritesPerformed"]);
+}
