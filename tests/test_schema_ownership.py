@@ -3,11 +3,15 @@
 from collections.abc import Iterator
 
 import pytest
+from pymongo.errors import OperationFailure
 
 from control import expect_error
-from harness import Cluster, Database, generate_name, run_cluster, wait_until
+from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
+from test_fault_cases import BrokenPromiseError
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
 from test_schemas import describe_after_use
+
+DAY_INDEX: Document = {"key": {"day": 1}, "name": "by_day"}
 
 
 @pytest.fixture(scope="module")
@@ -70,6 +74,57 @@ def test_dropped_collection_is_created_with_the_options_of_a_dump(database: Data
     database.entries.insert_one({"day": 2})
     with expect_error(48):
         database.command("create", "entries", validator={"day": 3})
+
+
+def dump_indexes_before_change(database: Database, schema: str, old_index: Document, new_index: Document) -> Document:
+    """Drops the collection after the change, and returns the `createIndexes` command that `mongorestore` sends."""
+    apply_indexes(database.client, schema, old_index)
+    database.entries.create_index("code", unique=True)
+    wait_until(lambda: describe_after_use(database)["schemaVersion"] == 2, "the database adopts the old index")
+    indexes = [index for index in database.entries.list_indexes() if index["name"] != "_id_"]
+    apply_indexes(database.client, schema, new_index)
+    wait_until(lambda: describe_after_use(database)["schemaVersion"] == 3, "the database adopts the new index")
+    database.entries.drop()
+    database.entries.insert_one({"code": 1, "day": 1})
+    return {"createIndexes": "entries", "indexes": indexes, "ignoreUnknownIndexOptions": True}
+
+
+@pytest.mark.parametrize(
+    ("old_index", "new_index", "conflict_code"),
+    [
+        (build_ttl_index(HOUR_S), build_ttl_index(YEAR_S), 85),
+        (DAY_INDEX, DAY_INDEX | {"unique": True}, 86),
+        (DAY_INDEX, DAY_INDEX | {"key": {"day": 1, "hour": 1}}, 86),
+        (DAY_INDEX | {"unique": True}, DAY_INDEX | {"unique": True, "name": "renamed"}, 85),
+    ],
+)
+def test_dump_is_restored_after_the_schema_has_changed_an_index(
+    database: Database, schema: str, old_index: Document, new_index: Document, conflict_code: int
+) -> None:
+    command = dump_indexes_before_change(database, schema, old_index, new_index)
+    with expect_error(conflict_code):
+        database.command(command | {"ignoreUnknownIndexOptions": False})
+    database.command(command)
+    own_index = {"key": {"code": 1}, "name": "code_1", "unique": True}
+    assert list(database.entries.list_indexes())[1:] == [{"v": 2, **new_index}, {"v": 2, **own_index}]
+    with expect_error(11000):
+        database.entries.insert_one({"code": 1, "day": 2})
+    with expect_error(86):
+        database.command(command | {"indexes": [own_index | {"unique": False}]})
+
+
+@pytest.mark.xfail(
+    reason="mongorestore fails if the schema has weakened a unique index", raises=BrokenPromiseError, strict=True
+)
+def test_dump_is_restored_after_the_schema_has_removed_uniqueness(database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, DAY_INDEX | {"unique": True}, DAY_INDEX)
+    try:
+        database.command(command)
+    except OperationFailure as error:
+        if error.code != 86:
+            raise
+    if "code_1" not in database.entries.index_information():
+        raise BrokenPromiseError("the collection lacks its own unique index")
 
 
 def test_full_definitions_do_not_disable_a_new_validator(database: Database, schema: str) -> None:

@@ -28,9 +28,12 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         let specification =
             normalize_index_specification(specification, Document::new(&record.options), ignores_unknown_options)?;
         let Some(index) = specification.map(|specification| IndexRecord::new(specification, false)) else { continue };
+        let is_superseded = record.indexes.iter().any(|other| is_superseded_by(&index, other));
         match record.indexes.iter_mut().find(|other| other.has_same_specification(&index)) {
             // A TTL index stays the schema's alone, so that a version without it ends the deletions.
             Some(existing) => existing.is_from_command |= existing.get_ttl_seconds().is_none(),
+            // Only `mongorestore` sends this flag. An error would leave the collection without the dump's other indexes.
+            None if ignores_unknown_options && is_superseded => {}
             None => {
                 check_conflicts(&index, &record.indexes)?;
                 record.indexes.push(index);
@@ -52,6 +55,12 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     }
     statement.define_collection(record)?;
     Ok(StatementOutput::from_reply(reply))
+}
+
+/// Returns whether `other` is the schema's current form of a dump's `index`, and enforces its uniqueness, if any.
+fn is_superseded_by(index: &IndexRecord, other: &IndexRecord) -> bool {
+    let is_unique = || Document::new(&index.specification).get("unique").is_truthy();
+    other.is_from_schema && (other.has_same_signature(index) || (other.get_name() == index.get_name() && !is_unique()))
 }
 
 fn check_conflicts(index: &IndexRecord, others: &[IndexRecord]) -> Result<()> {
