@@ -60,7 +60,7 @@ class AvailabilityChecker:
                     evidence = (database, "from", region, "paused for", pause_s, "s until", request)
                     self._verdicts.add_case(Promise.WRITE_PAUSE, pause_s <= WRITE_PAUSE_LIMIT_S, end_s, *evidence)
                     self._verdicts.add_duration(Promise.WRITE_PAUSE, pause_s)
-                if request.code in (OK, OVERLOADED):
+                if request.code == OK:
                     start_s = None
 
     def _check_errors(self) -> None:

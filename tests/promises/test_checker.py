@@ -236,6 +236,16 @@ def test_subtract_only_measured_stalls_from_write_pause() -> None:
     assert find_violations(*records, build_fault("quorum"), is_moving=True) == set()
 
 
+def test_overload_refusal_does_not_end_write_pause() -> None:
+    records = (
+        build_step("moves", "move", 4, region="west", epoch=2),
+        build_command(1, build_append("x"), Request("update", 2, 3, 462), kind="write_probe"),
+        build_command(1_001, build_append("x"), Request("update", 3, 5.5), kind="write_probe"),
+        build_state(x=[1_001]),
+    )
+    assert find_violations(*records, is_moving=True) == {"WRITE_PAUSE"}
+
+
 def test_count_overlapping_stalls_once() -> None:
     assert StallIndex([Stall(2, 5), Stall(0, 3), Stall(3, 4), Stall(9, 12)]).compute_running_time(1, 10) == 4
 
