@@ -9,8 +9,12 @@ from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+from pymongo.errors import OperationFailure
+
 from harness import Cluster, Database, Node, run_cluster, wait_until
 from region_helpers import REGION, list_stores, run_region
+from test_fault_cases import BrokenPromiseError
 
 OTHER_REGION = "eu-west"
 SHORT_DEADLINE = "storage.erasure_deadline_seconds=8"
@@ -105,3 +109,47 @@ def test_deleted_document_of_an_idle_database_leaves_without_compact() -> None:
             cluster.restart_node(store.name)
         wait_for_erasure(stores, {"deleted": marker})
         assert database.notes.count_documents({}) == 30
+
+
+def log_uncommitted_write_after_drop(cluster: Cluster) -> tuple[Node, bytes] | None:
+    """Returns the only store that is not paused, and a marker of the dropped database.
+
+    Returns `None` unless the marker and the write are in one log segment of that store.
+    """
+    cluster.wait_for_replicas(REGION)
+    dropped, retained = cluster.create_database(), cluster.create_database()
+    retained.notes.insert_one({})
+    admin, dropped_bytes, uncommitted_bytes = retained.client.admin, os.urandom(32), os.urandom(32)
+    shard_id = admin.command("describeDatabase", retained.name)["shard"]
+    [leader] = [
+        shard["leader"] for shard in admin.command("describeRegion", REGION)["shards"] if shard["id"] == shard_id
+    ]
+    store, followers = cluster.get_node(leader), set(list_stores(cluster)) - {leader}
+    dropped.notes.insert_one({"data": dropped_bytes})
+    dropped.client.drop_database(dropped.name)
+    for follower in followers:
+        cluster.pause_node(follower)
+    with pytest.raises(OperationFailure):
+        retained.command("insert", "notes", documents=[{"data": uncommitted_bytes}], maxTimeMS=1000)
+    if set(list_marked_files([store], dropped_bytes)) & set(list_marked_files([store], uncommitted_bytes)):
+        return store, dropped_bytes
+    for follower in followers:
+        cluster.resume_node(follower)
+    return None
+
+
+@pytest.mark.xfail(reason="an entry that cannot commit retains the log", raises=BrokenPromiseError, strict=True)
+def test_dropped_database_leaves_the_log_of_a_store_without_a_quorum() -> None:
+    deadline_s = 15
+    with run_region(f"storage.erasure_deadline_seconds={deadline_s}") as cluster:
+        store, marker = wait_until(lambda: log_uncommitted_write_after_drop(cluster), "a leader has logged the write")
+        cluster.kill_nodes(*(set(list_stores(cluster)) - {store.name}))
+
+        def list_marked_logs() -> list[Path]:
+            return [path for path in list_marked_files([store], marker) if path.suffix == ".log"]
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not list_marked_logs(), "no log holds the marker", deadline_s, interval_s=1)
+        assert cluster.get_node(store.name).state == "running"
+        if paths := list_marked_logs():
+            raise BrokenPromiseError(f"{paths} hold the dropped database after deadline_s={deadline_s}")
