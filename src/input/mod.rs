@@ -4,6 +4,8 @@
 //! differently from how it looks is rejected with its line and the cause.
 
 mod characters;
+#[cfg(test)]
+mod fuzz_tests;
 mod json;
 mod names;
 

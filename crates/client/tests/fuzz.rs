@@ -1,9 +1,11 @@
 //! Fuzz targets for connection strings and replies.
 
-use bson::rawdoc;
-use hearthdb_client::ConnectionString;
+use bson::spec::BinarySubtype;
+use bson::{Binary, rawdoc};
 use hearthdb_client::reply::{check_reply, parse_cursor_batch};
+use hearthdb_client::scram::{KeyCache, ScramClient};
 use hearthdb_client::wire::{decode_reply, encode_request};
+use hearthdb_client::{ConnectionString, Credentials};
 use hearthdb_fuzz::run_target;
 
 #[test]
@@ -27,5 +29,19 @@ fn fuzz_replies() {
         let Ok(Some(reply)) = decode_reply(input) else { return false };
         drop((check_reply(reply.body), parse_cursor_batch(reply.body)));
         true
+    });
+}
+
+#[test]
+fn fuzz_scram_challenges() {
+    let (credentials, mut key_cache) = (Credentials { user: "a".into(), password: "b".into() }, KeyCache::default());
+    run_target(["r=client+server,s=c2FsdA==,m=extension"], |input| {
+        // The first `i` counts. A mutated one would only measure PBKDF2.
+        let payload = Binary { subtype: BinarySubtype::Generic, bytes: [b"i=4096,", input].concat() };
+        let reply = rawdoc! {"payload": payload, "done": true};
+        let mut client = ScramClient::new(&credentials, "client".into());
+        let is_accepted = client.handle_start_reply(&reply, &mut key_cache).is_ok();
+        assert!(client.verify_final_reply(&reply).is_err());
+        is_accepted
     });
 }

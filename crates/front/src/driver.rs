@@ -64,3 +64,16 @@ impl DriverProperties {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_driver_metadata() {
+        let hello = bson::rawdoc! { "client": { "driver": { "name": "nodejs|Mongoose", "version": "6.10.0|8.1" } } };
+        hearthdb_fuzz::run_target([hello.as_bytes()], |hello| {
+            RawDocument::from_bytes(hello).is_ok_and(|hello| DriverProperties::from_handshake(hello).is_some())
+        });
+    }
+}

@@ -2,7 +2,7 @@
 
 mod support;
 
-use hearthdb_document::{MAX_COMMAND_DEPTH, validate_bson};
+use hearthdb_document::{MAX_COMMAND_DEPTH, StoredSchema, validate_bson};
 use hearthdb_fuzz::run_target;
 use support::grammar::Generator;
 use support::{Database, Server};
@@ -69,5 +69,20 @@ fn fuzz_stored_definitions() {
     run_target([definitions], |definitions| {
         database.keyspace.rows.insert(key.clone(), definitions.to_vec().into());
         commands.iter().all(|command| check_statement(&mut database, command))
+    });
+}
+
+#[test]
+fn fuzz_stored_schemas() {
+    let versions = generate_seeds(
+        "{items: {indexes: [{key: {a: 1}}]}},
+        {items: {indexes: [{key: {b: 1}}, {key: {a: 1}, partialFilterExpression: {b: 1}, expireAfterSeconds: 9}]}}",
+    );
+    let wrapped = StoredSchema::decode_bytes(&versions[0]).encode_successor(&versions[1], 2);
+    assert_ne!(wrapped, versions[1]);
+    run_target([versions[1].clone(), wrapped], |stored| {
+        let schema = StoredSchema::decode_bytes(stored);
+        assert_eq!(StoredSchema::decode_bytes(&schema.encode_successor(&versions[1], 3)).collections, versions[1]);
+        hearthdb_query::validate_schema(schema.collections).is_ok()
     });
 }

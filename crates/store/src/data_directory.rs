@@ -231,4 +231,33 @@ mod tests {
         assert_eq!(error.to_string(), "the format version is 2, but this release reads 1");
         assert_eq!(error.kind(), ErrorKind::Other);
     }
+
+    /// Replaces the file `name` by `body` with a valid checksum.
+    fn write_body(directory: &WorkerDirectory, name: &str, body: &[u8]) {
+        let options = OpenOptions { should_create: true, is_direct: false };
+        let file = directory.file_system.open_file(&directory.join_path(name), options).unwrap();
+        file.set_length(0).unwrap();
+        file.write_all_at(&[&crc32c::crc32c(body).to_le_bytes(), body].concat(), 0).unwrap();
+    }
+
+    #[test]
+    fn fuzz_identities() {
+        hearthdb_fuzz::run_target([b"\x01\0\0\0\x01n\x01r\x01c\xac\x02"], |body| {
+            let directory = WorkerDirectory::open(Arc::new(MemoryFileSystem::new(1)), 0).unwrap();
+            write_body(&directory, IDENTITY_FILE_NAMES[0], body);
+            let [first_disk, second_disk] = [1, 2].map(|disk| {
+                let [node_name, region_name, cluster_id] = ["n", "r", "c"].map(str::to_owned);
+                directory.verify_identity(Identity { node_name, region_name, cluster_id, disk }).ok()
+            });
+            assert_eq!(first_disk, second_disk);
+            first_disk.is_some()
+        });
+    }
+
+    #[test]
+    fn fuzz_cluster_views() {
+        let seed = b"\x02\x01\x01n\x02\x01r\x01z\x01a\x01\x01\x01r\x01\x01n\x01\x01r\x01z\x01a\
+                     \x07\x01\x04\x05\x01n\x01\x01r\x01z\x01a\0\x01\x01\x01\0\x06\x01\x04\0\0\0\0";
+        hearthdb_fuzz::run_target([seed], |value| postcard::from_bytes(value).map(StoredView::into_view).is_ok());
+    }
 }

@@ -89,3 +89,15 @@ impl LossDeclaration {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_loss_declarations() {
+        hearthdb_fuzz::run_target([b"\x02\x01a\x01b\x02\x01\xac\x02"], |value| {
+            postcard::from_bytes::<StoredDeclaration>(value).is_ok()
+        });
+    }
+}

@@ -310,4 +310,16 @@ mod tests {
             build_version_2(&[0])
         );
     }
+
+    #[test]
+    fn fuzz_outcome_records() {
+        let bucket = [&[1, 2, 1, 1][..], &[7; 16], &[0xAC, 2, 3, 4, 1, 5, 5, 0, 0, 0, 0]].concat();
+        let seeds = [[&[1], &bucket[..]].concat(), [&[2], &bucket[..], &[1, 1, 5]].concat()];
+        hearthdb_fuzz::run_target(seeds, |value| {
+            let Ok(bucket) = Bucket::decode_bucket(Some(Bytes::copy_from_slice(value))) else { return false };
+            let encoded = bucket.encode_bucket();
+            assert_eq!(Bucket::decode_bucket(Some(encoded.clone())).unwrap().encode_bucket(), encoded);
+            true
+        });
+    }
 }

@@ -80,3 +80,24 @@ pub fn find_transaction_role(blocks: &[impl AsRef<[u8]>]) -> Option<TransactionR
     Document::new(&fields).iter_elements().try_for_each(|element| generic.consume_field(element).map(drop)).ok()?;
     generic.get_role().ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bson::{Regex, Uuid, cstr, doc};
+
+    #[test]
+    fn fuzz_session_fields() {
+        let command = doc! {
+            "insert": "entries", "comment": Regex { pattern: cstr!("^a").into(), options: cstr!("i").into() },
+            "lsid": { "id": Uuid::from_bytes([7; 16]) }, "txnNumber": 3_i64, "autocommit": false, "documents": [{}],
+        };
+        let seeds = [&b""[..], b"\x01\x06\0\0\0a\0"]
+            .map(|sequence| [&[0; HEADER_BYTES + 4], sequence, &[0], &command.to_vec().unwrap()].concat());
+        hearthdb_fuzz::run_target(seeds, |message| {
+            let is_accepted = find_transaction_role(&[message]).is_some();
+            assert_eq!(find_transaction_role(&Vec::from_iter(message.chunks(7))).is_some(), is_accepted);
+            is_accepted
+        });
+    }
+}

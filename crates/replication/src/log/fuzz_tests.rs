@@ -27,3 +27,14 @@ fn fuzz_log_frames() {
         FrameHeader::decode_header(SALT, &frame).and_then(|header| header.decode_records(&frame)).is_some()
     });
 }
+
+#[test]
+fn fuzz_checkpoint_metadata() {
+    let version_1 = vec![10, 11, 1, 2, 2, 3, 0xac, 2, 1, 4];
+    let version_2 = [&version_1[..], &[2, 1, 3, 5, 6, 7, 1, 8, 9]].concat();
+    hearthdb_fuzz::run_target([version_1, version_2], |encoded| {
+        let Some(metadata) = crate::decode_snapshot_metadata(encoded) else { return false };
+        assert_eq!(crate::decode_snapshot_metadata(&crate::encode_snapshot_metadata(&metadata)), Some(metadata));
+        true
+    });
+}
