@@ -50,6 +50,8 @@ pub struct DriverProperties {
     pub mapper: Option<ObjectMapper>,
     /// Concurrent writes of one session can have the same `txnNumber`.
     pub reuses_numbers: bool,
+    /// A commit fails with the error of its retry and that error's labels, even `NoWritesPerformed`.
+    pub reports_commit_retry_error: bool,
 }
 
 impl DriverProperties {
@@ -59,6 +61,7 @@ impl DriverProperties {
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
+            reports_commit_retry_error: name.split('|').any(|part| part == "nodejs"),
             reuses_numbers: name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor")),
             mapper: ObjectMapper::from_driver_name(name),
         })

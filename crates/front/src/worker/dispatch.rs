@@ -275,9 +275,11 @@ impl FrontWorker {
         let is_login = matches!(command.name, "saslStart" | "saslContinue");
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
             refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
-            let may_follow_write = is_login
-                || (request.kind == RequestKind::RetryableWrite && failure.error.code == ErrorCode::Unauthorized);
-            let failure = if may_follow_write { failure.mark_as_unwritten() } else { failure };
+            let failure = match (request.kind, failure.error.code) {
+                _ if is_login => failure.mark_as_refused_login(request.driver),
+                (RequestKind::RetryableWrite, ErrorCode::Unauthorized) => failure.mark_as_unwritten(),
+                _ => failure,
+            };
             self.refuse_command(context, request, role, failure);
         }
     }

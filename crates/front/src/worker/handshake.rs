@@ -125,7 +125,8 @@ impl FrontWorker {
                 worker.send_success(context, &request, reply);
             }
             Ok(None) => {
-                worker.send_failure(context, &request, Failure::from(build_authentication_error()).mark_as_unwritten())
+                let failure = Failure::from(build_authentication_error()).mark_as_refused_login(request.driver);
+                worker.send_failure(context, &request, failure)
             }
             // The driver reports this error as that of its request, which may be the retry of an applied write.
             Err(CommandError { message, .. }) => {

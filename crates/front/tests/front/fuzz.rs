@@ -28,7 +28,7 @@ fn close_connection(front: &mut Fixture, connection: ConnectionId) {
     }
 }
 
-fn build_sasl_start(payload: &[u8]) -> Document {
+pub fn build_sasl_start(payload: &[u8]) -> Document {
     doc! { "saslStart": 1, "mechanism": "SCRAM-SHA-256", "payload": build_binary(payload), "$db": "admin" }
 }
 

@@ -1,6 +1,7 @@
 //! Requests that outlive their credential, their route or their time limit.
 
 use crate::fixture::*;
+use crate::fuzz::build_sasl_start;
 use bson::doc;
 use hearthdb_base::DatabaseId;
 use hearthdb_protocol::catalog::{Entry, Route, User};
@@ -129,5 +130,15 @@ fn drop_the_queued_job_of_a_timed_out_request() {
         front.deliver_event(Event::ClientData { connection, data: &message });
         front.advance_time(1);
         assert_failure(&front.poll_reply(connection).unwrap(), 50, &[]);
+    }
+}
+
+#[test]
+fn label_a_refused_login_unless_the_driver_reports_it_for_a_commit() {
+    let (mut front, _) = start_front();
+    for (driver_name, expected_labels) in [("PyMongo", &["NoWritesPerformed"][..]), ("nodejs|Mongoose", &[])] {
+        let connection = front.open_connection();
+        front.run_command(connection, build_handshake(driver_name));
+        assert_failure(&front.run_command(connection, build_sasl_start(b"n,,n=dropped,r=nonce")), 18, expected_labels);
     }
 }
