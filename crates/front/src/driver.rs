@@ -50,6 +50,8 @@ pub struct DriverProperties {
     pub mapper: Option<ObjectMapper>,
     /// Concurrent writes of one session can have the same `txnNumber`.
     pub reuses_numbers: bool,
+    /// A commit fails with the error of its retry and that error's labels, even `NoWritesPerformed`.
+    pub reports_commit_retry_error: bool,
 }
 
 impl DriverProperties {
@@ -59,8 +61,22 @@ impl DriverProperties {
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
+            reports_commit_retry_error: name.split('|').any(|part| part == "nodejs"),
             reuses_numbers: name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor")),
             mapper: ObjectMapper::from_driver_name(name),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_driver_metadata() {
+        let hello = bson::rawdoc! { "client": { "driver": { "name": "nodejs|Mongoose", "version": "6.10.0|8.1" } } };
+        hearthdb_fuzz::run_target([hello.as_bytes()], |hello| {
+            RawDocument::from_bytes(hello).is_ok_and(|hello| DriverProperties::from_handshake(hello).is_some())
+        });
     }
 }

@@ -134,3 +134,48 @@ fn commit_a_write_to_several_contended_ranges_after_their_current_slots() {
         assert_eq!(session.commit_transaction(shard), None);
     }
 }
+
+#[test]
+fn repeat_one_slow_write_at_a_time() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let scan = build_delete(doc! {"title": "swim"});
+    let callers = Vec::from_iter((0..2).map(|seed| send_write(shard, seed, &scan)));
+    send_write(shard, 10, &build_increment(0));
+    while shard.run_next_iteration() {}
+    shard.apply_proposals();
+    shard.context.now = shard.context.now + Duration::from_millis(500);
+    (0..2).for_each(|_| shard.run_next_job());
+    while shard.run_next_iteration() {}
+    assert_eq!(shard.context.jobs.len(), 1);
+    shard.run_until_idle();
+    assert!(callers.into_iter().all(|caller| get_error_code(&shard.get_response(caller).unwrap()).is_none()));
+}
+
+#[test]
+fn protect_all_read_documents_after_conflicts_on_several() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 100), Session::new(1));
+    let find = build_find(doc! {"_id": {"$in": Vec::from_iter(1..100)}});
+    let errors = [1, 2, 3, 4].map(|attempt| {
+        session.begin_transaction(shard, &find);
+        send_write(shard, 10 + attempt as u64, &build_increment(20 * attempt));
+        session.run_statement(shard, &build_increment(0));
+        session.commit_transaction(shard)
+    });
+    assert_eq!(errors, [Some(112), Some(112), Some(112), None]);
+}
+
+#[test]
+fn finish_the_second_run_of_a_slow_write_ahead_of_retries() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let mut session = lose_conflict(shard);
+    send_write(shard, 3, &build_increment_all());
+    send_write(shard, 4, &build_increment(0));
+    shard.run_next_iteration();
+    shard.apply_proposals();
+    shard.context.now = shard.context.now + Duration::from_millis(200);
+    shard.run_next_job();
+    shard.send_operation(session.build_begin(&build_find(doc! {"_id": 0})));
+    while shard.run_next_iteration() {}
+    shard.run_jobs();
+    assert!(!shard.context.unapplied.is_empty());
+}
