@@ -1,5 +1,6 @@
 """`--lost-nodes` acts once, even if it stays among a store's arguments."""
 
+import shutil
 import time
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import pytest
 
 from harness import Cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
-from node_status import get_unreadiness, wait_until_serving
+from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
 
 # An override starts after 3 s of uptime.
@@ -73,3 +74,19 @@ def test_same_nodes_can_be_declared_lost_after_a_start_without_the_flag() -> Non
         wait_until_ready(cluster, survivor)
         wait_until_serving(cluster)
         check_entries(database, acknowledged)
+
+
+@pytest.mark.parametrize("survivor_index", [0, 1])
+def test_override_proceeds_after_the_preferred_survivor_has_lost_its_data(survivor_index: int) -> None:
+    with run_region(store_count=5) as cluster:
+        stores = list_stores(cluster)
+        cluster.wait_for_replicas(REGION)
+        cluster.kill_nodes(*stores)
+        for store in stores[:2]:
+            run_hearthdb("cluster", "restart", store, "--dir", cluster.directory, "--lost-nodes", ",".join(stores[3:]))
+        wait_until(lambda: "override waits" in read_log(cluster, stores[1]), "the survivors wait for the third store")
+        cluster.kill_nodes(stores[1 - survivor_index])
+        for store in (stores[1 - survivor_index], stores[2]):
+            shutil.rmtree(cluster.get_node(store).data_dir)
+            cluster.restart_node(store)
+        wait_until_ready(cluster, stores[survivor_index])

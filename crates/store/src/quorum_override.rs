@@ -22,12 +22,15 @@ use std::time::Duration;
 /// The uptime during which the override is in force. Before it, groups get the chance to elect a leader normally.
 const ACTIVE_UPTIME: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(60);
 const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// A reply with an earlier position may be a delayed one. After this long without the later, the replica has lost it.
+const POSITION_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The search for the most complete surviving replica of one leaderless shard.
 struct Survey {
     declared_nodes: Vec<NodeId>,
     expiry_time: Instant,
-    positions: BTreeMap<NodeId, Option<LogPosition>>,
+    /// Each with the time of its last report.
+    positions: BTreeMap<NodeId, (Option<LogPosition>, Instant)>,
     next_log_time: Instant,
 }
 
@@ -86,8 +89,10 @@ impl QuorumOverride {
             _ => return,
         };
         if let Some(survey) = self.surveys.get_mut(&shard) {
-            let known_position = survey.positions.entry(from).or_default();
-            *known_position = position.max(*known_position);
+            let (known_position, report_time) = survey.positions.entry(from).or_default();
+            if position >= *known_position || context.get_time() - *report_time >= POSITION_LIFETIME {
+                (*known_position, *report_time) = (position, context.get_time());
+            }
         }
         // The sender may rely on the reply at once, so an election in progress must not complete.
         if (position, from) > (host.replication.get_last_position(shard), host.address.node) {
@@ -122,14 +127,16 @@ impl Survey {
             if self
                 .positions
                 .get(&node)
-                .map_or(!is_optional, |other| (*other, node) > (Some(position), host.address.node))
+                .map_or(!is_optional, |(other, _)| (*other, node) > (Some(position), host.address.node))
             {
                 blocking_nodes.push(node);
             }
         }
         if blocking_nodes.is_empty() {
             // A voter without data may have been removed in the lost entries, and then refuses its vote.
-            let is_lost = |node: &NodeId| self.declared_nodes.contains(node) || self.positions.get(node) == Some(&None);
+            let is_lost = |node: &NodeId| {
+                self.declared_nodes.contains(node) || matches!(self.positions.get(node), Some((None, _)))
+            };
             let lost_voters: Vec<_> = voters.iter().copied().filter(is_lost).collect();
             host.replication.override_quorum(shard, &lost_voters);
         } else if now >= self.next_log_time {
