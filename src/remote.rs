@@ -111,7 +111,9 @@ impl Connection {
 
     /// Returns the schema's item of `listSchemas`.
     pub async fn find_schema(&self, name: &str) -> anyhow::Result<Option<Document>> {
-        let reply = self.run_idempotent_command(doc! {"listSchemas": 1, "prefix": name, "limit": 1}).await?;
+        let reply = self
+            .run_idempotent_command(doc! {"listSchemas": 1, "prefix": name, "limit": 1, "showHistories": true})
+            .await?;
         Ok(list_documents(&reply, "schemas").find(|schema| schema.get_str("name").ok() == Some(name)).cloned())
     }
 }

@@ -195,6 +195,27 @@ def test_older_schema_of_the_target_deletes_nothing(
     assert read_contents(target.connect_client()[database.name]) == read_contents(database)
 
 
+@pytest.mark.parametrize("indexes", [[build_ttl_index(YEAR_S)], []])
+def test_higher_version_of_another_cluster_deletes_nothing(
+    cluster: Cluster, target: Cluster, tmp_path: Path, indexes: list[Document]
+) -> None:
+    schema = generate_name("schema")
+    for version in range(3):
+        apply_indexes(target.connect_client(), schema, build_ttl_index(HOUR_S + version))
+    apply_indexes(cluster.connect_client(), schema, *indexes)
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    restore_backup(target, write_backup(cluster, tmp_path, database))
+    assert read_contents(target.connect_client()[database.name]) == read_contents(database)
+
+
+def test_create_gives_no_collation_to_a_declared_unique_index(cluster: Cluster) -> None:
+    schema, collation = generate_name("schema"), {"locale": "en", "strength": 2}
+    apply_indexes(cluster.connect_client(), schema, UNIQUE_TITLE, {"key": {"day": 1}, "collation": collation})
+    with expect_error(48):
+        cluster.create_database(schema=schema).command("create", "entries", collation=collation)
+
+
 def test_schema_changes_a_repeated_index_after_the_restore(cluster: Cluster, tmp_path: Path) -> None:
     client, schema = cluster.connect_client(), generate_name("schema")
     index = {"key": {"title": 1}, "name": "by_title", "collation": {"locale": "de"}}

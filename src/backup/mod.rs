@@ -47,6 +47,12 @@ struct SchemaDefinition {
     collections: RawDocumentBuf,
     /// Absent before format version 3.
     version: Option<i64>,
+    /// The newest of the `histories` of the cluster that assigned `version`. Only a database's copy needs it.
+    history: Option<i64>,
+}
+
+fn list_histories(schema: &Document) -> Vec<i64> {
+    schema.get_array("histories").into_iter().flatten().filter_map(|history| history.as_i64()).collect()
 }
 
 impl SchemaDefinition {
@@ -56,6 +62,7 @@ impl SchemaDefinition {
             name: schema.get_str("name")?.to_owned(),
             collections: RawDocumentBuf::try_from(schema.get_document("collections")?)?,
             version: Some(schema.get_i64("version")?),
+            history: list_histories(schema).pop(),
         })
     }
 }

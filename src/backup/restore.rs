@@ -14,7 +14,7 @@ use super::fill::{
 use super::schemas::read_newest_schemas;
 use super::staging::{StagedDatabase, StagingOptions};
 use super::users::restore_users;
-use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
+use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition, list_histories};
 use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_failure, print_reply};
 use crate::remote::{Connection, has_cause, ignore_error};
@@ -74,13 +74,19 @@ struct TargetSchema {
     /// The version that it has in the backup if this restore has created it, and otherwise the one in the cluster.
     version: Option<i64>,
     is_created: bool,
+    /// A copy with one of these comes from this cluster, so that its version is comparable.
+    histories: Vec<i64>,
 }
 
 impl TargetSchema {
     /// Returns whether this definition is at least as new as the one that a database had, given the copy in its entry.
     /// A copy without a version may be older than its database, and a restore may have created version 1 from it.
     fn is_current_for(&self, copy: &SchemaDefinition) -> bool {
-        self.version > copy.version.or(Some(1)) || (copy.version.is_some() && self.collections == copy.collections)
+        let is_comparable = self.is_created
+            || copy.version.is_none()
+            || copy.history.is_some_and(|history| self.histories.contains(&history));
+        (is_comparable && self.version > copy.version.or(Some(1)))
+            || (copy.version.is_some() && self.collections == copy.collections)
     }
 
     /// Returns what the database must not lose to this definition. A database follows the indexes and validators of an
@@ -345,7 +351,8 @@ impl Restorer<'_> {
         if is_schema_outdated {
             self.print_warning(format_args!(
                 "{} has no schema, and the validators and indexes of the backup as its own, because the schema \
-                 may be older than they are; to keep the schema, apply its newest version and restore again",
+                 may be older than they are; to keep the schema, apply its newest version, without a TTL index \
+                 that the database lacks, and restore again",
                 entry.label
             ));
         }
@@ -449,7 +456,7 @@ impl Restorer<'_> {
                         "schema {name:?} differs from the backup, and keeps its current definition"
                     ));
                 }
-                break TargetSchema { collections, version, is_created: false };
+                break TargetSchema { collections, version, is_created: false, histories: list_histories(&listing) };
             }
             let read_schemas = || read_newest_schemas(self.args.input.clone());
             let newest = self.newest_backup_schemas.get_or_try_init(read_schemas).await?.get(name);
@@ -461,7 +468,7 @@ impl Restorer<'_> {
             if ignore_error(result, ErrorCode::WriteConflict)?.is_some() {
                 self.summary.borrow_mut().schemas += 1;
                 let SchemaDefinition { collections, version, .. } = newest.clone();
-                break TargetSchema { collections, version, is_created: true };
+                break TargetSchema { collections, version, is_created: true, histories: Vec::new() };
             }
         };
         Ok(schemas.entry(name.clone()).or_insert(Rc::new(schema)).clone())

@@ -155,6 +155,11 @@ impl DirectoryClient {
         }
     }
 
+    /// Returns random values that no other cluster has, oldest first. Each leader of the catalog adds one.
+    pub fn iterate_history_nonces(&self) -> impl Iterator<Item = u64> {
+        self.caches.history.iterate_starts().map(|start| start.nonce).filter(|nonce| *nonce != 0)
+    }
+
     /// Returns a position that the catalog has reached.
     pub fn get_catalog_position(&self) -> u64 {
         self.proof.get_position()

@@ -103,7 +103,7 @@ impl History {
         self.iterate_starts().find(|start| start.number == number)
     }
 
-    fn iterate_starts(&self) -> impl DoubleEndedIterator<Item = HistoryStart> {
+    pub fn iterate_starts(&self) -> impl DoubleEndedIterator<Item = HistoryStart> {
         self.earlier_starts.iter().copied().chain([self.start])
     }
 }

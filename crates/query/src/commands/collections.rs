@@ -30,8 +30,9 @@ fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord) -> Res
 /// An index that has it shows that the collection had it before `drop`.
 fn accepts_collation(collection: &Collection<'_>, options: &[u8]) -> bool {
     let (collation, indexes) = (Document::new(options).get("collation"), collection.get_secondary_indexes());
-    indexes.iter().any(|index| index.get_collation_specification() == collation)
-        || indexes.iter().all(|index| !index.is_unique || index.collation.is_some())
+    indexes
+        .iter()
+        .all(|index| !index.is_unique || index.collation.is_some() || index.get_collation_specification() == collation)
 }
 
 pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {

@@ -44,6 +44,8 @@ struct Listing {
     filter: RawDocumentBuf,
     is_name_only: bool,
     shows_credentials: bool,
+    /// Added to each schema.
+    histories: Option<RawArrayBuf>,
     /// Limits a listing of users to this one and those that it may manage.
     user_admin: Option<Arc<User>>,
     /// Sorted and disjoint.
@@ -78,8 +80,12 @@ pub fn list_moves(worker: &mut FrontWorker, context: &mut dyn Context, request: 
 
 pub fn list_schemas(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_any_role(&CATALOG_READER_ROLES)?;
-    let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit"])?;
-    let listing = Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
+    let arguments = Arguments::from_command(&request.command.body, &["prefix", "after", "limit", "showHistories"])?;
+    let mut listing =
+        Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
+    if arguments.get_optional("showHistories")? == Some(true) {
+        listing.histories = Some(worker.directory.iterate_history_nonces().map(|nonce| nonce as i64).collect());
+    }
     listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
 }
@@ -179,6 +185,7 @@ impl Listing {
             filter,
             is_name_only: false,
             shows_credentials: false,
+            histories: None,
             user_admin: None,
             ranges,
             after,
@@ -301,6 +308,9 @@ impl Listing {
                 let collections =
                     RawDocument::from_bytes(&schema.collections).expect("applySchema validated the document");
                 description.append(cstr!("collections"), collections);
+                if let Some(histories) = self.histories.clone() {
+                    description.append(cstr!("histories"), histories);
+                }
                 (name, description)
             }),
             Reply::SchemaFailures(page) => convert_page(page, |(name, failure)| {
