@@ -3,7 +3,7 @@
 use crate::config::{ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, require_value};
 use crate::log_writer::LogWriter;
 use crate::workers::{create_front_factory, create_store_factory};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::TlsContext;
@@ -110,7 +110,10 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     let config = source.load_config()?;
     install_logging(&config)?;
     hearthdb_runtime::install_metrics_recorder();
-    let (options, factory) = prepare_node(&config, role, lost_nodes).map_err(|error| source.locate_error(error))?;
+    let membership = config.build_membership(role).map_err(|error| source.locate_error(error))?;
+    let listen_address = config.listen.map_or_else(|| get_default_listen_address(&membership.node), Ok)?;
+    let (options, factory) =
+        prepare_node(&config, membership, listen_address, lost_nodes).map_err(|error| source.locate_error(error))?;
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         node = options.descriptor.name,
@@ -148,15 +151,15 @@ fn install_logging(config: &NodeConfig) -> std::io::Result<()> {
 
 fn prepare_node(
     config: &NodeConfig,
-    role: NodeRole,
+    membership: Membership,
+    listen_address: SocketAddr,
     lost_nodes: Vec<String>,
 ) -> Result<(NodeOptions, WorkerFactory), KeyError> {
     if let Some(cpus) = &config.cpus {
         cpus.set_affinity().map_err(|error| KeyError::new("cpus", error))?;
     }
-    let membership = config.build_membership(role)?;
-    let options = build_options(config, &membership)?;
-    let factory = match role {
+    let options = build_options(config, &membership, listen_address)?;
+    let factory = match membership.node.role {
         NodeRole::Front => create_front_factory(config, membership),
         NodeRole::Store | NodeRole::Catalog => {
             config
@@ -172,8 +175,11 @@ fn prepare_node(
     Ok((options, factory))
 }
 
-fn build_options(config: &NodeConfig, Membership { node, topology, .. }: &Membership) -> Result<NodeOptions, KeyError> {
-    let listen_address = config.listen.map_or_else(|| get_default_listen_address(node), Ok)?;
+fn build_options(
+    config: &NodeConfig,
+    Membership { node, topology, .. }: &Membership,
+    listen_address: SocketAddr,
+) -> Result<NodeOptions, KeyError> {
     let default_metrics_address = (Ipv4Addr::LOCALHOST, listen_address.port().wrapping_add(1)).into();
     let metrics_address = config.metrics_listen.unwrap_or(default_metrics_address);
     for (key, address) in [("listen", listen_address), ("metrics_listen", metrics_address)] {
@@ -201,12 +207,13 @@ fn build_options(config: &NodeConfig, Membership { node, topology, .. }: &Member
     })
 }
 
-fn get_default_listen_address(node: &NodeDescriptor) -> Result<SocketAddr, KeyError> {
+/// A failed resolution may be transient, so it is no `ConfigError`, after which a service manager would not restart.
+fn get_default_listen_address(node: &NodeDescriptor) -> anyhow::Result<SocketAddr> {
     if node.role == NodeRole::Front {
         return Ok((Ipv4Addr::LOCALHOST, DEFAULT_CLIENT_PORT).into());
     }
-    let address = node.peer_address.to_socket_addrs().into_iter().flatten().next();
-    address.ok_or_else(|| KeyError::new("listen", format!("missing, and {:?} does not resolve", node.peer_address)))
+    let describe_failure = || format!("key `listen` is missing, and {:?} does not resolve", node.peer_address);
+    node.peer_address.to_socket_addrs().with_context(describe_failure)?.next().with_context(describe_failure)
 }
 
 fn load_cluster_secret(config: &NodeConfig) -> Result<Secret, KeyError> {

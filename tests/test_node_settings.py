@@ -48,6 +48,21 @@ def test_invalid_value_exits_with_2(tmp_path: Path, key: str) -> None:
     assert result.returncode == INVALID_USAGE and f"key `{key}`" in result.stderr
 
 
+def test_unresolved_address_permits_a_restart(tmp_path: Path) -> None:
+    run_hearthdb("generate-secret", tmp_path / "secret")
+    # The resolver rejects a name with an empty label without sending a query.
+    (tmp_path / "store.toml").write_text("""
+        cluster_id = "test"
+        name = "store"
+        data_dir = "data"
+        secret_file = "secret"
+        catalog_nodes = [{name = "catalog", region = "us-east", address = "catalog..invalid:7000"}]
+        regions = [{name = "us-east", stores = [{name = "store", address = "store..invalid:7000"}]}]
+    """)
+    result = run_hearthdb("store", "--config", tmp_path / "store.toml", check=False)
+    assert result.returncode == 1 and "does not resolve" in result.stderr
+
+
 def test_invalid_schema_file_exits_with_2(tmp_path: Path) -> None:
     (tmp_path / "schema.json").write_text("{")
     with run_cluster([REGION]) as cluster:

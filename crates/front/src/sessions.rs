@@ -345,6 +345,11 @@ impl SessionTable {
         result.ok()?
     }
 
+    /// Returns when the transaction's latest statement started, or `None` if this front has run none.
+    pub fn get_last_use_time(&mut self, user: UserId, request: SessionNumber) -> Option<Instant> {
+        self.update_session(user, request, |session, _| Some(session.last_use_time)).ok()?
+    }
+
     /// Returns false only if this front knows that the transaction has not committed.
     pub fn may_have_committed(&mut self, user: UserId, request: SessionNumber) -> bool {
         let phase = self.update_session(user, request, |session, _| Some(session.transaction.as_ref()?.phase));

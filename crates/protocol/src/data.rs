@@ -48,6 +48,8 @@ pub struct Statement {
     pub origin: Bytes,
     /// The client named the database by its staged name.
     pub uses_staged_name: bool,
+    /// With `uses_staged_name`, the value from a `DataResponse::StaleCopy` that preceded the confirmation of the name.
+    pub copy_token: u64,
     /// Set for a write with a `txnNumber` from the driver.
     pub retry_identity: Option<RetryIdentity>,
 }
@@ -63,7 +65,7 @@ pub struct RetryIdentity {
 
 impl Statement {
     pub fn new(command: Bytes, cursor_id: i64, user: UserId, origin: Bytes) -> Self {
-        Self { command, cursor_id, user, origin, uses_staged_name: false, retry_identity: None }
+        Self { command, cursor_id, user, origin, uses_staged_name: false, copy_token: 0, retry_identity: None }
     }
 }
 
@@ -162,6 +164,11 @@ pub enum DataResponse {
     Overloaded,
     /// This delivery of a `Write` was not executed. Its claim names the leader's term.
     StaleTerm,
+    /// This delivery of a `Read`, `Write` or `Begin` under a staged name was not executed, because the leader may have
+    /// forgotten that the database is live. Confirm the name again, and resend the request with `copy_token`.
+    StaleCopy {
+        copy_token: u64,
+    },
 }
 
 /// The state of the transaction after a statement.

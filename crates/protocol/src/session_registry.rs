@@ -33,6 +33,14 @@ pub enum SessionFact {
     RequiresWrite { hash: u64, count: u32 },
     /// The transaction has made that write.
     Wrote { hash: u64, count: u32 },
+    /// The transaction has run the statement with this `hash`, which any rerun sends again.
+    Ran { hash: u64 },
+    /// The transaction of the previous `txnNumber` had run that statement.
+    PreviousRan { hash: u64 },
+    /// The application has asked to commit or abort the transaction. Only an error reply can still cause a rerun.
+    Ended,
+    /// The transaction of the previous `txnNumber` had `Ended`.
+    FollowsEnd,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,13 +49,42 @@ pub struct SessionRecord {
     pub facts: Vec<SessionFact>,
 }
 
+/// Returns whether the transaction with `facts` must make the writes that they list as `RequiresWrite`.
+pub fn is_rerun(facts: &[SessionFact]) -> bool {
+    let get_permission = |fact: &SessionFact| match *fact {
+        SessionFact::FollowsAbort { allows_rerun, .. } => Some(allows_rerun),
+        SessionFact::FollowsEnd => Some(false),
+        _ => None,
+    };
+    // After a network error, no front has registered how the previous transaction ended.
+    facts.contains(&SessionFact::MayBeRerun) && facts.iter().filter_map(get_permission).max().unwrap_or(true)
+}
+
 impl SessionRecord {
-    /// Keeps the facts of the higher `txnNumber`, or all facts if the numbers are equal.
-    pub fn merge_record(&mut self, other: Self) {
+    /// Returns what this record implies for the next `txnNumber`.
+    fn list_inherited_facts(&self) -> impl Iterator<Item = SessionFact> {
+        let is_rerun = is_rerun(&self.facts);
+        let has_ended = self.facts.contains(&SessionFact::Ended);
+        self.facts.iter().filter_map(move |fact| match *fact {
+            SessionFact::Ended => Some(SessionFact::FollowsEnd),
+            _ if has_ended => None,
+            SessionFact::Wrote { hash, count } => Some(SessionFact::RequiresWrite { hash, count }),
+            SessionFact::RequiresWrite { .. } if is_rerun => Some(*fact),
+            // No transaction meets this requirement.
+            SessionFact::HasUntrackedWrites => Some(SessionFact::RequiresWrite { hash: 0, count: u32::MAX }),
+            _ => None,
+        })
+    }
+
+    /// Keeps the facts of the higher `txnNumber` and those that it inherits, or all facts if the numbers are equal.
+    pub fn merge_record(&mut self, mut other: Self) {
         if other.id.number > self.id.number {
-            *self = other;
-        } else if other.id.number == self.id.number {
-            self.facts.extend(other.facts);
+            std::mem::swap(self, &mut other);
+        }
+        match self.id.number - other.id.number {
+            0 => self.facts.extend(other.facts),
+            1 => self.facts.extend(other.list_inherited_facts()),
+            _ => {}
         }
         self.facts.sort_unstable();
         self.facts.dedup_by(|later, earlier| match (*later, *earlier) {

@@ -210,13 +210,18 @@ impl<T> Router<T> {
     /// Sends the batched probes and handles timeouts. Returns the time by which it must be called again, which is the
     /// present if completions are waiting.
     pub fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        self.flush_with_filter(context, |_| true)
+    }
+
+    /// Like `flush`, but postpones the deliveries of the calls whose token does not satisfy `may_send`.
+    pub fn flush_with_filter(&mut self, context: &mut dyn Context, may_send: impl Fn(&T) -> bool) -> Instant {
         self.initialize(context);
         let now = context.get_time();
         if self.next_tick_time.take_if(|time| *time <= now).is_some() {
             self.handle_tick(context, now);
-            self.resend_calls(context, now);
+            self.resend_calls(context, now, may_send);
         } else if self.has_new_leader {
-            self.resend_calls(context, now);
+            self.resend_calls(context, now, may_send);
         }
         self.send_probes(context, now);
         if now >= self.next_region_check_time {
@@ -519,7 +524,7 @@ impl<T> Router<T> {
     }
 
     /// Sends each request that the current leader of its shard may not hold.
-    fn resend_calls(&mut self, context: &mut dyn Context, now: Instant) {
+    fn resend_calls(&mut self, context: &mut dyn Context, now: Instant, may_send: impl Fn(&T) -> bool) {
         self.has_new_leader = false;
         let mut resends = Vec::new();
         for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.redirect_count <= MAX_REDIRECTS_PER_TICK) {
@@ -531,7 +536,8 @@ impl<T> Router<T> {
                 continue;
             };
             let has_stale_claim = call.unconfirmed.as_ref().is_some_and(|held| held.claim.term < route.leader_term);
-            if call.recipient != Some(node) || has_stale_claim || call.is_resend_due(now) {
+            let is_due = call.recipient != Some(node) || has_stale_claim || call.is_resend_due(now);
+            if is_due && now < call.deadline && may_send(&call.token) {
                 resends.push((*id, node));
             }
         }

@@ -1,7 +1,7 @@
 //! Thread pools that run jobs and return their output to the worker that spawned them.
 //!
-//! Threads start on demand and block on a condition variable. Channel libraries spin before they block, which costs
-//! more CPU time than a short job does. The code that spawns jobs bounds how many are in flight.
+//! All but a pool's first thread start on demand. They block on a condition variable: channel libraries spin before they
+//! block, which costs more CPU time than a short job does. The code that spawns jobs bounds how many are in flight.
 
 mod cpu_load;
 mod queue;
@@ -15,7 +15,7 @@ use queue::JobQueue;
 use rustix::time::{ClockId, clock_gettime};
 use std::num::NonZeroU16;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once};
 use std::time::Duration;
 
 /// Workers and jobs evaluate nested documents and expressions recursively. Untouched stack pages cost no memory.
@@ -154,17 +154,30 @@ impl JobPool {
     fn new(name: &'static str, thread_count: NonZeroU16, overflow_factor: usize, priority: Priority) -> Arc<Self> {
         let thread_count = usize::from(thread_count.get());
         let queue = JobQueue::new(thread_count, thread_count * overflow_factor);
-        Arc::new(Self {
+        let pool = Arc::new(Self {
             name,
             priority,
-            state: Mutex::new(State { queue, thread_count: 0 }),
+            state: Mutex::new(State { queue, thread_count: 1 }),
             job_available: Condvar::new(),
             job_counter: metrics::counter!("hearthdb_jobs_total", "class" => name),
             queue_length_gauge: metrics::gauge!("hearthdb_jobs_queued", "class" => name),
-        })
+        });
+        pool.start_thread(THREAD_STACK_BYTES).expect("cannot start the first thread of a job pool");
+        pool
+    }
+
+    fn start_thread(self: &Arc<Self>, stack_bytes: usize) -> std::io::Result<()> {
+        let pool = self.clone();
+        let builder = std::thread::Builder::new().name(self.name.to_owned()).stack_size(stack_bytes);
+        builder.spawn(move || pool.run_jobs()).map(drop)
     }
 
     fn submit_job(self: &Arc<Self>, owner: Option<DatabaseId>, job: QueuedJob) {
+        self.queue_job(owner, job, THREAD_STACK_BYTES);
+    }
+
+    /// If no further thread with `stack_bytes` can be started, `job` waits for an existing one.
+    fn queue_job(self: &Arc<Self>, owner: Option<DatabaseId>, job: QueuedJob, stack_bytes: usize) {
         self.job_counter.increment(1);
         let mut state = self.lock_state();
         let is_admitted = state.queue.push_job(owner, job);
@@ -172,9 +185,12 @@ impl JobPool {
         if state.thread_count < state.queue.get_admitted_count() {
             state.thread_count += 1;
             drop(state);
-            let pool = self.clone();
-            let builder = std::thread::Builder::new().name(self.name.to_owned()).stack_size(THREAD_STACK_BYTES);
-            builder.spawn(move || pool.run_jobs()).expect("cannot start a job thread");
+            if let Err(error) = self.start_thread(stack_bytes) {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| tracing::warn!(pool = self.name, %error, "cannot start another job thread"));
+                self.lock_state().thread_count -= 1;
+                self.job_available.notify_one();
+            }
         } else if is_admitted {
             drop(state);
             self.job_available.notify_one();
@@ -206,5 +222,31 @@ impl JobPool {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc;
+
+    struct BlockingValue(mpsc::SyncSender<()>);
+
+    impl Drop for BlockingValue {
+        fn drop(&mut self) {
+            self.0.send(()).unwrap();
+        }
+    }
+
+    #[test]
+    fn run_all_jobs_although_no_further_thread_starts() {
+        let pool = JobPool::new("test", NonZeroU16::new(4).unwrap(), 1, Priority::Normal);
+        let (sender, receiver) = mpsc::sync_channel(0);
+        for _ in 0..6 {
+            // No address space has room for this stack.
+            pool.queue_job(None, QueuedJob::Drop(Box::new(BlockingValue(sender.clone()))), 1 << 60);
+        }
+        (0..6).for_each(|_| receiver.recv_timeout(Duration::from_secs(30)).unwrap());
+        assert_eq!(pool.lock_state().thread_count, 1);
     }
 }

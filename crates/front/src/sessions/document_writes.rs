@@ -7,18 +7,26 @@
 use crate::command::MAX_WRITE_BATCH_SIZE;
 use crate::driver::ObjectMapper;
 use hearthdb_document::{Document, Value};
-use hearthdb_protocol::session_registry::SessionFact;
+use hearthdb_protocol::session_registry::{SessionFact, is_rerun};
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A transaction with more distinct writes is not rerun.
 const MAX_TRACKED_COUNT: usize = 256;
+/// A rerun that its session does not identify is recognized by this many of its statements at most.
+const MAX_STATEMENT_COUNT: usize = 16;
 
 /// The maps count writes by their hash.
 #[derive(Default)]
 pub struct DocumentWrites {
     /// The writes of the earlier attempts.
     required_counts: BTreeMap<u64, u32>,
+    /// The session object of the earlier attempts runs this transaction.
+    is_rerun: bool,
+    /// The `statements` of the previous attempt.
+    previous_statements: BTreeSet<u64>,
+    /// The hashes of the first statements that any rerun sends again.
+    statements: BTreeSet<u64>,
     counts: BTreeMap<u64, u32>,
     inserted_documents: BTreeSet<u64>,
     has_untracked_writes: bool,
@@ -48,15 +56,27 @@ impl DocumentWrites {
             SessionFact::RequiresWrite { hash, count } => Some((hash, count)),
             _ => None,
         };
-        if facts.contains(&SessionFact::MayBeRerun) {
+        self.previous_statements.extend(facts.iter().filter_map(|fact| match *fact {
+            SessionFact::PreviousRan { hash } => Some(hash),
+            _ => None,
+        }));
+        // The registry of a remote home may know nothing of the previous transaction.
+        let has_requirements = is_rerun(facts) && facts.iter().find_map(get_requirement).is_some();
+        self.is_rerun |= has_requirements;
+        if has_requirements || !self.previous_statements.is_empty() {
             merge_counts(&mut self.required_counts, facts.iter().filter_map(get_requirement));
         }
     }
 
     /// Records a statement that has succeeded. Returns the transaction's facts if they have changed.
-    pub fn record_statement(&mut self, command: &[u8], mapper: ObjectMapper) -> Option<Vec<SessionFact>> {
+    pub fn record_statement(
+        &mut self,
+        database_name: &str,
+        command_bytes: &[u8],
+        mapper: ObjectMapper,
+    ) -> Option<Vec<SessionFact>> {
         let previous_facts = self.list_facts();
-        let command = Document::new(command);
+        let command = Document::new(command_bytes);
         let name = command.get_first_name();
         let collection = command.get(name).as_str().unwrap_or_default().as_bytes();
         let entries = match name {
@@ -71,6 +91,9 @@ impl DocumentWrites {
         let entries = entries.filter_map(Value::as_document).chain(is_own_entry.then_some(command));
         let tracked_count = entries.filter(|entry| self.record_entry(name, collection, *entry)).count();
         self.has_repeated_statement |= tracked_count == 0;
+        if tracked_count == 0 && name != b"getMore" && self.statements.len() < MAX_STATEMENT_COUNT {
+            self.statements.insert(compute_hash(&[database_name.as_bytes(), command_bytes]));
+        }
         Some(self.list_facts()).filter(|facts| *facts != previous_facts)
     }
 
@@ -114,13 +137,22 @@ impl DocumentWrites {
         }
     }
 
+    /// Returns whether the transaction differs from the aborted one only by omitted writes. Nothing else tells a rerun
+    /// without causal consistency, or in a new session object, from another user of a pooled `lsid`.
+    fn repeats_previous_attempt(&self) -> bool {
+        self.statements == self.previous_statements
+            && self.counts.keys().all(|hash| self.required_counts.contains_key(hash))
+    }
+
     pub fn has_required_writes(&self) -> bool {
-        self.required_counts.iter().all(|(hash, count)| self.counts.get(hash) >= Some(count))
+        !(self.is_rerun || self.repeats_previous_attempt())
+            || self.required_counts.iter().all(|(hash, count)| self.counts.get(hash) >= Some(count))
     }
 
     fn list_facts(&self) -> Vec<SessionFact> {
         let facts = self.counts.iter().map(|(&hash, &count)| SessionFact::Wrote { hash, count });
         facts
+            .chain(self.statements.iter().map(|&hash| SessionFact::Ran { hash }))
             .chain(self.has_repeated_statement.then_some(SessionFact::HasRepeatedStatement))
             .chain(self.has_untracked_writes.then_some(SessionFact::HasUntrackedWrites))
             .collect()
@@ -135,11 +167,16 @@ pub fn list_requirements(facts: &[SessionFact]) -> Option<Vec<SessionFact>> {
     };
     let mut writes = DocumentWrites::default();
     writes.load_requirements(facts);
-    let mut counts = writes.required_counts;
+    let mut counts = if writes.is_rerun { writes.required_counts } else { BTreeMap::new() };
     merge_counts(&mut counts, facts.iter().filter_map(get_write));
     let is_checkable = facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }))
         && !facts.contains(&SessionFact::HasUntrackedWrites)
         && counts.len() <= MAX_TRACKED_COUNT
         && (facts.contains(&SessionFact::HasRepeatedStatement) || facts.iter().find_map(get_write).is_none());
-    is_checkable.then(|| counts.into_iter().map(|(hash, count)| SessionFact::RequiresWrite { hash, count }).collect())
+    let statements = facts.iter().filter_map(|fact| match *fact {
+        SessionFact::Ran { hash } => Some(SessionFact::PreviousRan { hash }),
+        _ => None,
+    });
+    let writes = counts.into_iter().map(|(hash, count)| SessionFact::RequiresWrite { hash, count });
+    is_checkable.then(|| writes.chain(statements).collect())
 }

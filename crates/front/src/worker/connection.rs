@@ -44,6 +44,8 @@ pub struct ActiveRequest {
     pub max_time_timer: Option<TimerId>,
     pub memory_charge: Option<Charge>,
     pub job: Option<RequestJob>,
+    /// The request's `afterClusterTime`.
+    pub session_time: Option<bson::Timestamp>,
 }
 
 pub struct Connection {

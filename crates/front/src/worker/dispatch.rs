@@ -230,8 +230,14 @@ impl FrontWorker {
             self.close_connection(context, id, "unsupported_opcode");
             return None;
         };
-        connection.request =
-            Some(ActiveRequest { header, extra_fields: None, max_time_timer: None, memory_charge, job: None });
+        connection.request = Some(ActiveRequest {
+            header,
+            extra_fields: None,
+            max_time_timer: None,
+            memory_charge,
+            job: None,
+            session_time: None,
+        });
         connection.request_count += 1;
         connection.last_write = None;
         self.metrics.requests.increment(1);
@@ -392,7 +398,7 @@ impl FrontWorker {
                 require_admin_database(command.database, command.name)?;
                 return match is_commit {
                     true => self.start_commit(context, *request, user, command),
-                    false => self.end_transaction(context, *request, user, command, false, None),
+                    false => self.start_abort(context, *request, user, command),
                 };
             }
             AuthenticatedHandler::Activity(start_command) => {
@@ -442,10 +448,11 @@ impl FrontWorker {
                 worker.send_failure(context, &request, Failure::for_expired_time_limit(max_time_ms));
             })
         });
-        if (timer.is_some() || extra_fields.is_some())
+        let session_time = command.generic.read_concern.and_then(super::reply::get_session_time);
+        if (timer.is_some() || extra_fields.is_some() || session_time.is_some())
             && let Some(active) = self.find_connection(&request).and_then(|connection| connection.request.as_mut())
         {
-            active.max_time_timer = timer;
+            (active.max_time_timer, active.session_time) = (timer, session_time);
             active.extra_fields = active.extra_fields.take().or(extra_fields);
         }
         Ok(())

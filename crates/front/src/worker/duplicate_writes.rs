@@ -16,6 +16,8 @@ use std::time::Duration;
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A front that has registered nothing this long after `DISCONNECT_TIMEOUT` has failed.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(300);
+/// A driver closes the connection before it retries. A disconnect that comes this much later may be an idle timeout.
+const MAX_FAILURE_DELAY: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
@@ -87,7 +89,7 @@ impl FrontWorker {
             }
         });
         match has_recent_attempt {
-            true => self.await_other_attempts(context, operation, write, answer_time + REGISTRATION_TIMEOUT, resume),
+            true => self.await_other_attempts(context, operation, write, self.now, resume),
             false => resume(self, context, operation),
         }
     }
@@ -97,13 +99,16 @@ impl FrontWorker {
         context: &mut dyn Context,
         operation: Box<Operation>,
         write: WriteAttempt,
-        end_time: Instant,
+        start_time: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
         let (record, deadline) = (SessionRecord { id: write.id, facts: Vec::new() }, self.get_deadline(&operation));
+        let is_late = self.now - start_time > MAX_FAILURE_DELAY;
+        let end_time = start_time + DISCONNECT_TIMEOUT + REGISTRATION_TIMEOUT;
         self.register_session(context, record, deadline, move |worker, context, record| {
             // A session that waits for a retry takes no later number.
-            match record.filter(|record| record.id == write.id && !write.has_other_answer(record)) {
+            let record = record.filter(|record| record.id == write.id && !write.has_other_answer(record));
+            match record.filter(|record| !(is_late && write.have_others_failed(record))) {
                 None => worker.fail_operation(context, &operation, build_reused_number_failure(write.id)),
                 Some(record) if write.have_others_failed(&record) || worker.now >= end_time => {
                     resume(worker, context, operation);

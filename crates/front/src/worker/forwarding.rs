@@ -217,7 +217,7 @@ impl FrontWorker {
         self.register_write(
             context,
             operation,
-            Some(route.database),
+            Some(&route.clone()),
             |worker, context, mut operation, was_sent_elsewhere| {
                 if !was_sent_elsewhere {
                     return worker.admit_operation(context, operation, route);
@@ -443,6 +443,10 @@ impl FrontWorker {
             DataResponse::SchemaRequired => {
                 operation.needs_schema_definition = true;
                 self.admit_operation(context, operation, route);
+            }
+            DataResponse::StaleCopy { copy_token } => {
+                self.record_copy_token(route.database, copy_token);
+                self.send_operation(context, operation, route);
             }
             DataResponse::StaleTerm => self.send_operation(context, operation, route),
             DataResponse::Overloaded => self.shed_operation(context, operation),

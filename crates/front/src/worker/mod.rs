@@ -42,7 +42,7 @@ use arrival_order::ArrivalQueues;
 use connection::Connection;
 use continuation::{Continuation, Continuations};
 use forwarding::{CallOutcome, Operation};
-use hearthdb_base::Instant;
+use hearthdb_base::{DatabaseId, Instant};
 use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::message::{Message, Response};
@@ -125,6 +125,8 @@ pub struct FrontWorker {
     directory: DirectoryClient,
     sessions: SessionTable,
     registry: RegistryClient,
+    /// The `Statement::copy_token` of each staged database.
+    copy_tokens: FxHashMap<DatabaseId, u64>,
     /// The idle sessions under which writes without a `txnNumber` are sent.
     internal_sessions: Vec<TransactionId>,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
@@ -157,6 +159,7 @@ impl FrontWorker {
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
             sessions: SessionTable::new(shared.sessions.clone(), settings),
             registry: RegistryClient::default(),
+            copy_tokens: FxHashMap::default(),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
             resumable_connections: Vec::new(),
@@ -221,7 +224,7 @@ impl FrontWorker {
     }
 
     /// A write or commit continues without its client, which may have sent it with `w: 0`. Nothing continues without its
-    /// credential, because the router would resend it.
+    /// credential.
     fn cancel_abandoned_operations(&mut self) {
         let has_proof = self.should_await_proof() || self.directory.has_revocation_proof(self.now);
         self.router.expire_matching_calls(|owner| {
@@ -305,7 +308,12 @@ impl Worker for FrontWorker {
             let options = CallOptions { timeout, expects_claim: hearthdb_catalog::expects_claim(&request) };
             self.router.start_call(context, shard, request, options, CallOwner::Directory)
         });
-        let router_deadline = self.router.flush(context);
+        let router_deadline = self.router.flush_with_filter(context, |owner| {
+            let CallOwner::Operation(operation) = owner else { return true };
+            let connection = self.connections.get(&operation.request.connection).map(Box::as_ref);
+            reply::check_credential(now, &operation.request, connection, self.directory.has_revocation_proof(now))
+                .is_ok()
+        });
         if self.handle_completions(context) || !self.resumable_connections.is_empty() {
             return now;
         }

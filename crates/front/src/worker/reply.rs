@@ -103,7 +103,11 @@ pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
 /// Returns whether the session object that sent `read_concern` was last used in a transaction. Drivers pool an `lsid`,
 /// but each session object sends back only the latest `operationTime` that it has received itself.
 pub fn follows_transaction(read_concern: &RawDocument) -> bool {
-    read_concern.get_timestamp("afterClusterTime").is_ok_and(|time| time.increment == TRANSACTION_TIME_INCREMENT)
+    get_session_time(read_concern).is_some_and(|time| time.increment == TRANSACTION_TIME_INCREMENT)
+}
+
+pub fn get_session_time(read_concern: &RawDocument) -> Option<Timestamp> {
+    read_concern.get_timestamp("afterClusterTime").ok()
 }
 
 pub fn build_revoked_failure() -> Failure {
@@ -157,8 +161,11 @@ impl FrontWorker {
             && !connection.is_closed
         {
             connection.recent_reply_bytes += document.len();
-            let increment = if request.kind.is_in_transaction() { TRANSACTION_TIME_INCREMENT } else { 1 };
-            let operation_time = [increment, self.reply_encoder.unix_time_s].map(u32::to_le_bytes);
+            // A session keeps its highest time, so neither a later read nor another front's clock may hide the mark.
+            let Timestamp { time, increment } = active.session_time.unwrap_or(Timestamp { time: 0, increment: 1 });
+            let is_marked = request.kind.is_in_transaction() || increment == TRANSACTION_TIME_INCREMENT;
+            let increment = if is_marked { TRANSACTION_TIME_INCREMENT } else { 1 };
+            let operation_time = [increment, time.max(self.reply_encoder.unix_time_s)].map(u32::to_le_bytes);
             let append_elements = |output: &mut Vec<u8>| {
                 append_elements(output);
                 append_element_header(output, ElementType::Timestamp, "operationTime");

@@ -14,9 +14,9 @@ use crate::command::{Command, SessionNumber};
 use crate::driver::ObjectMapper;
 use crate::failure::Failure;
 use crate::sessions::{Attempt, derive_transaction_id, derive_write_id, list_requirements};
-use hearthdb_base::{DatabaseId, ShardId};
+use hearthdb_base::ShardId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::User;
+use hearthdb_protocol::catalog::{Route, User};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
@@ -27,6 +27,8 @@ use std::time::Duration;
 const MAX_SPLIT_COUNT: u8 = 5;
 /// An error reply waits this long for the registration of its transaction's abort.
 const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A write waits no longer for the registry of a remote home, which the database may have left.
+const HOME_REGISTRATION_TIMEOUT: Duration = Duration::from_millis(500);
 const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
 
 /// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
@@ -125,9 +127,9 @@ impl FrontWorker {
         else {
             return resume(self, context, operation);
         };
-        let facts = self
-            .sessions
-            .update_attempt(user, number, |attempt| attempt.writes.record_statement(&statement.command, mapper));
+        let facts = self.sessions.update_attempt(user, number, |attempt| {
+            attempt.writes.record_statement(&operation.database_name, &statement.command, mapper)
+        });
         let Some(facts) = facts.flatten() else { return resume(self, context, operation) };
         let id = derive_transaction_id(&operation.user.name, number);
         self.register_session(
@@ -167,19 +169,51 @@ impl FrontWorker {
             if records.into_iter().any(|record| record.is_none_or(is_split)) {
                 worker.sessions.abort_transaction(user.id, number);
             }
-            if worker.find_connection(&request).is_none() {
-                return;
-            }
-            let result = worker.recheck_credential(&request).and_then(|()| {
-                command.attach(|command| worker.end_transaction(context, request, user, command, true, None))
-            });
-            result.unwrap_or_else(|failure| worker.send_failure(context, &request, failure));
+            command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
         });
         for (shard, part) in shards.into_iter().zip(parts) {
-            let record = SessionRecord { id, facts: Vec::new() };
+            let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
             self.register_in_region(context, shard, record, self.get_request_deadline(&request), part);
         }
         Ok(())
+    }
+
+    /// Runs `abortTransaction`. If an object mapper's application has asked for it, first registers that no rerun follows.
+    pub(super) fn start_abort(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+    ) -> Result<(), Failure> {
+        let open_time = self.find_connection(&request).map(|connection| connection.open_time);
+        // A network error clears the driver's pool, so the abort that precedes its rerun arrives on a new connection.
+        let Some(number) = command.role.get_transaction().filter(|number| {
+            request.driver.mapper.is_some() && open_time <= self.sessions.get_last_use_time(user.id, *number)
+        }) else {
+            return self.end_transaction(context, request, user, command, false, None);
+        };
+        let record = SessionRecord { id: derive_transaction_id(&user.name, number), facts: vec![SessionFact::Ended] };
+        let command = command.detach();
+        self.register_session(context, record, self.now + ABORT_REGISTRATION_TIMEOUT, move |worker, context, _| {
+            command.attach(|command| worker.resume_transaction_end(context, request, user, command, false));
+        });
+        Ok(())
+    }
+
+    fn resume_transaction_end(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        is_commit: bool,
+    ) {
+        if self.find_connection(&request).is_some() {
+            self.recheck_credential(&request)
+                .and_then(|()| self.end_transaction(context, request, user, command, is_commit, None))
+                .unwrap_or_else(|failure| self.send_failure(context, &request, failure));
+        }
     }
 
     /// Sends `failure`, with which the transaction `number` has ended, once the other fronts can learn of that.
@@ -235,32 +269,49 @@ impl FrontWorker {
         }
     }
 
-    /// Registers that a retryable write is about to reach `database`, or that its name has none. Tells `resume` whether
+    /// Registers that a retryable write is about to take `route`, or that its name has none. Tells `resume` whether
     /// an earlier attempt was sent elsewhere, so that its outcome record cannot be found.
     pub(super) fn register_write(
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
-        database: Option<DatabaseId>,
+        route: Option<&Route>,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>, bool) + 'static,
     ) {
         let DataOperation::Write { id, has_driver_id: true, statement, .. } = &operation.action else {
             return resume(self, context, operation, false);
         };
         let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
+        let database = route.map(|route| route.database);
+        let remote_home =
+            route.map(|route| route.home.shard).filter(|shard| shard.region != self.shared.settings.region);
         let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
         let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
-        self.register_session(context, record, self.get_deadline(&operation), move |worker, context, record| {
-            let Some(record) = record else {
+        let deadline = self.get_deadline(&operation);
+        let check_records = move |worker: &mut Self, context: &mut dyn Context, records: Vec<Option<SessionRecord>>| {
+            let Some(mut records) = records.into_iter().collect::<Option<Vec<_>>>() else {
                 return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
             };
+            let mut record = records.remove(0);
+            worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
+            records.into_iter().for_each(|home_record| record.merge_record(home_record));
             let was_sent_elsewhere = record.id == id
                 && record.facts.iter().any(|fact| {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
                         && build_fact(attempt).is_none_or(|fact| record.facts.binary_search(&fact).is_err()))
                 });
-            worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
             resume(worker, context, operation, was_sent_elsewhere);
-        });
+        };
+        let parts = split_continuation(1 + usize::from(remote_home.is_some()), check_records);
+        for (home, part) in [None, remote_home].into_iter().zip(parts) {
+            let Some(home) = home else {
+                self.register_session(context, record.clone(), deadline, part);
+                continue;
+            };
+            let deadline = deadline.min(self.now + HOME_REGISTRATION_TIMEOUT);
+            self.register_in_region(context, home, record.clone(), deadline, move |worker, context, record| {
+                part(worker, context, record.or(Some(SessionRecord { id, facts: Vec::new() })));
+            });
+        }
     }
 }

@@ -3,8 +3,10 @@
 use super::forwarding::Operation;
 use super::reply::ClientRequest;
 use super::{CallOwner, FrontWorker};
+use hearthdb_base::DatabaseId;
 use hearthdb_catalog::RefreshReason;
 use hearthdb_protocol::catalog::Route;
+use hearthdb_protocol::data::DataOperation;
 use hearthdb_protocol::worker::Context;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +14,8 @@ use std::time::Duration;
 const SLOW_OPERATION_AGE: Duration = Duration::from_millis(100);
 /// A write waits this long for the home of a dropped database, whose answer would show that it was not applied.
 const DROPPED_HOME_TIMEOUT: Duration = Duration::from_secs(3);
+/// A forgotten token costs one more delivery.
+const MAX_COPY_TOKEN_COUNT: usize = 4096;
 
 impl FrontWorker {
     /// Asks the directory about the databases of the slow operations, and ends the calls to homes that they have left.
@@ -43,10 +47,23 @@ impl FrontWorker {
         }
     }
 
+    pub(super) fn record_copy_token(&mut self, database: DatabaseId, copy_token: u64) {
+        if self.copy_tokens.len() >= MAX_COPY_TOKEN_COUNT {
+            self.copy_tokens.clear();
+        }
+        self.copy_tokens.insert(database, copy_token);
+    }
+
     /// Sends `operation` if the catalog still has its staged name. A switch keeps the database's id and home, so the
     /// cached route would reach the live database.
     pub(super) fn confirm_staged_name(&mut self, mut operation: Box<Operation>, route: Route) {
         operation.required_database = Some(route.database);
+        if let DataOperation::Read { statement, .. }
+        | DataOperation::Write { statement, .. }
+        | DataOperation::Begin { statement, .. } = &mut operation.action
+        {
+            statement.copy_token = self.copy_tokens.get(&route.database).copied().unwrap_or(0);
+        }
         let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
         self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context: &mut dyn Context, result| {
             match result {

@@ -169,6 +169,19 @@ fn close_cursor_whose_batch_was_not_delivered() {
 }
 
 #[test]
+fn never_resend_a_write_before_an_expired_proof_is_renewed() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_insert());
+    front.store_calls.clear();
+    front.catalog.dropped_users.push("alice");
+    front.pause_process(12_000);
+    front.advance_time(500);
+    let is_write = |call: &StoreCall| matches!(call.operation, DataOperation::Write { .. });
+    assert!(!front.store_calls.iter().any(is_write), "{:?}", front.store_calls);
+    assert_failure(&front.poll_reply(connection).unwrap(), 6, &[]);
+}
+
+#[test]
 fn finish_open_transactions_before_shutdown() {
     let (mut front, connection) = start_front();
     let second_connection = front.connect_user("alice");

@@ -15,7 +15,9 @@ static HAS_SPARE_TIME: AtomicBool = AtomicBool::new(false);
 /// The first call starts the sampling. Returns false until there are two samples, and if `/proc/stat` is unreadable.
 pub fn has_spare_cpu_time() -> bool {
     static SAMPLER: LazyLock<()> = LazyLock::new(|| {
-        std::thread::Builder::new().name("cpu-load".to_owned()).spawn(sample_load).expect("cannot start a thread");
+        if let Err(error) = std::thread::Builder::new().name("cpu-load".to_owned()).spawn(sample_load) {
+            tracing::warn!(%error, "cannot start the thread that samples the CPU load");
+        }
     });
     LazyLock::force(&SAMPLER);
     HAS_SPARE_TIME.load(Ordering::Relaxed)

@@ -7,6 +7,7 @@ mod maintenance;
 mod read;
 mod repair;
 mod schema;
+mod staged_name;
 mod statement;
 mod stored_replies;
 mod transaction;
@@ -57,8 +58,7 @@ pub(crate) struct ServingCopy {
     /// The writes that a running move has not sent yet.
     captured_changes: Option<CapturedChanges>,
     is_frozen: bool,
-    /// A statement has arrived under the database's final name, so any staged name has expired.
-    is_live: bool,
+    name_state: staged_name::NameState,
     write_priority: write_priority::WritePriority,
     pub unsent_replies: UnsentReplies,
     size: capacity::DatabaseSize,
@@ -120,7 +120,7 @@ impl ServingCopy {
             unapplied_step: None,
             captured_changes: None,
             is_frozen: false,
-            is_live: false,
+            name_state: staged_name::NameState::Unknown,
             write_priority: Default::default(),
             unsent_replies: UnsentReplies::default(),
             size: Default::default(),
@@ -198,16 +198,8 @@ impl ServingCopy {
         operation: &DataOperation,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
-        match operation.get_statement().map(|statement| (statement.uses_staged_name, self.is_live)) {
-            Some((true, true)) => return Ok(HandlerResult::Respond(DataResponse::NotHere, Validity::Permanent)),
-            Some((false, false)) => {
-                self.is_live = true;
-                // These began under a staged name, and their commits may be on the way.
-                for (id, handle) in Vec::from_iter(self.list_transactions().map(|(id, open)| (id, open.handle))) {
-                    self.close_transaction(id, handle);
-                }
-            }
-            _ => {}
+        if let Some(refusal) = self.check_staged_name(shard, operation)? {
+            return Ok(HandlerResult::Respond(refusal, Validity::Permanent));
         }
         if let Some(hint) = get_schema_hint(operation).filter(|_| progress.finished.is_none()) {
             // A transaction or cursor that started now would be lost to the move or the leader transfer.

@@ -173,15 +173,37 @@ fn never_run_the_duplicate_of_a_write_that_changed_nothing() {
     }
 }
 
+fn add_staged_name(mut operation: DataOperation, copy_token: u64) -> DataOperation {
+    if let DataOperation::Begin { statement, .. } | DataOperation::Write { statement, .. } = &mut operation {
+        (statement.uses_staged_name, statement.copy_token) = (true, copy_token);
+    }
+    operation
+}
+
+fn fetch_copy_token(shard: &mut crate::harness::TestShard) -> u64 {
+    let deletion = Session::new(9).build_write(&build_delete(doc! {}), Default::default());
+    match shard.run_operation(add_staged_name(deletion, 0)) {
+        DataResponse::StaleCopy { copy_token } => copy_token,
+        response => panic!("expected StaleCopy, got {response:?}"),
+    }
+}
+
+#[test]
+fn refuse_a_delayed_request_of_a_staged_name_after_the_live_database_was_idle() {
+    let shard = &mut crate::harness::TestShard::with_database(Limits::default());
+    let copy_token = fetch_copy_token(shard);
+    Session::new(1).run_write(shard, &build_insert([doc! {"_id": 0, "count": 5}]));
+    (0..10).for_each(|_| shard.advance_time(std::time::Duration::from_secs(1)));
+    let deletion = add_staged_name(Session::new(2).build_write(&build_delete(doc! {}), Default::default()), copy_token);
+    assert!(matches!(shard.run_operation(deletion), DataResponse::StaleCopy { .. }));
+    assert_eq!(read_count(shard, 0), 5);
+}
+
 #[test]
 fn refuse_delayed_requests_of_a_staged_name_once_the_database_is_live() {
     let shard = &mut crate::harness::TestShard::with_database(Limits::default());
-    let use_staged_name = |mut operation| {
-        if let DataOperation::Begin { statement, .. } | DataOperation::Write { statement, .. } = &mut operation {
-            statement.uses_staged_name = true;
-        }
-        operation
-    };
+    let copy_token = fetch_copy_token(shard);
+    let use_staged_name = |operation| add_staged_name(operation, copy_token);
     let mut session = Session::new(1);
     let response = shard.run_operation(use_staged_name(session.build_begin(&build_insert([doc! {"_id": 1}]))));
     session.accept_response(response);
