@@ -10,6 +10,11 @@
 - **Test.** `tests/test_session_identity.py`, `tests/node/sessions.test.js`.
 - **Cost.** After a front's crash such a driver's retry takes 2.3 s. A prompt retry reports an unknown outcome if the
   first front does not see the disconnect within 2 s, or if its arguments have changed.
-- **Not covered.** An equal command that arrives over 2 s after the first one's reply is taken for a retry.
+- **Second fix.** A model-run check lost writes with `maxIdleTimeMS` 500, whose disconnect counted as a failure, or as a
+  crash if the connection had carried another request. A disconnect now counts only within 250 ms of the second attempt,
+  which otherwise gets 6 (`tests/test_reruns.py`).
+- **Not covered.** An equal command that arrives over 2 s after the first one's reply is taken for a retry, and so is one
+  whose sibling's connection is closed as idle by then. A real retry looks the same, with a half-open connection in the
+  first case.
 - **Failed attempt.** Refusing the other command with 117 misreported an applied write whose argument object had changed
   before its retry. A window of 200 ms was shorter than a remote client's login.

@@ -16,8 +16,20 @@
   application opts out with the `driverInfo` name `stateless-callbacks`.
 - **Rejected.** Reporting the conflict at the statement only narrows the window. Omitting the label always ends all
   automatic retries. Excusing documents that the attempt had read loses the save of a second copy of such a document.
-- **Not covered.** A mapper that the connection's handshake does not name sends exactly what a plain program with a
-  branch sends, and a session without causal consistency exactly what a new one sends. A rerun after a network error or
-  a front's shutdown is not checked.
+- **Later fixes,** tested in `tests/test_reruns.py`:
+  - After a network error or error 91 no front had registered the abort. The next `txnNumber` now inherits the writes,
+    unless the application had asked to commit, or to abort on a connection older than its last statement. An abort
+    costs a local round trip.
+  - A model-run check lost 8 of 312 saves on two fronts without a fault: a read's later `operationTime` hid the mark. A
+    reply's time is now at least the request's `afterClusterTime`, and keeps its mark.
+  - Without causal consistency, or in a new session object with the same `lsid`, a transaction counts as the rerun if it
+    has the same other statements and only omits writes. That also refuses such a retry that rightly writes less.
+- **Not covered,** because the server receives exactly what a correct program sends:
+  - A mapper that the connection's handshake does not name.
+  - A rerun that sends no statement, as after `if (!entry.isModified()) return`, or when a skipped hook had sent all the
+    others. The driver then reports success without contacting the server. Only omitting the label always would help.
+  - A retry with another `lsid`. Without causal consistency: a rerun with other statements or additional writes, after a
+    network error, or after a second abort before the commit.
+  - A rerun after a socket timeout, whose `abortTransaction` arrives on an old connection like the application's own.
 - **Failed attempt.** Registering the writes only at the abort missed those of another front. Checking every next
   transaction of an `lsid` refused unrelated ones, because drivers pool it. A model-run check of the fix found both.

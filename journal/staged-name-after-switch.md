@@ -8,4 +8,8 @@
   has gone. A leader that has seen the final name refuses the staged one and ends its transactions.
 - **Test.** `tests/test_session_identity.py`.
 - **Cost.** One round trip to the catalog for each request of a restore.
-- **Not covered.** A single request that the network delays until the live database has been used and then idle for 3 s.
+- **Second fix.** A model-run check delayed a deletion until the live database had been idle, so that the leader had
+  forgotten its final name. New work under a staged name now carries a token of the leader's in-memory state, which the
+  front reads before it confirms the name. State that is newer than the switch never matches. That costs a second
+  delivery after each idle period (`crates/transaction/tests/leader/outcomes.rs`).
+- **Rejected.** A stored flag would need a log entry for the first read of every database.

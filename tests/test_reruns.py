@@ -8,7 +8,7 @@ from bson import Int64, Timestamp
 from pymongo.client_session import ClientSession
 from pymongo.driver_info import DriverInfo
 
-from control import PASSWORD, expect_error, send_command
+from control import PASSWORD, expect_error, generate_session_id, send_command
 from harness import Cluster, Database
 from test_session_identity import (
     FIRST,
@@ -64,6 +64,8 @@ def test_rerun_without_causal_consistency_must_repeat_its_writes(cluster: Cluste
         if unsaved_changes:
             entries.update_one({"_id": 2}, {"$set": unsaved_changes.pop()}, session=session)
             entries.update_one({"_id": 1}, {"$set": {"count": 10}})
+        else:
+            entries.find_one({"_id": 2}, {"_id": 1}, session=session)
 
     with entries.database.client.start_session(causal_consistency=False) as session, expect_error(112, "omits a write"):
         session.with_transaction(publish_entry)
@@ -71,7 +73,7 @@ def test_rerun_without_causal_consistency_must_repeat_its_writes(cluster: Cluste
 
 def test_session_time_stays_marked_although_the_fronts_clock_is_behind(database: Database) -> None:
     session_time = Timestamp(int(time.time()) + 100, 1)
-    for fields in (generate_transaction_fields() | FIRST, {}):
+    for fields in (generate_transaction_fields() | FIRST, {"lsid": generate_session_id()}):
         find = {"find": "entries", "readConcern": {"afterClusterTime": session_time}}
         assert send_command(database, find | fields)["operationTime"] == Timestamp(session_time.time, 2)
         session_time = Timestamp(session_time.time, 2)

@@ -111,7 +111,12 @@ pub trait ShardService {
     /// Prepares a planned leader transfer, or cancels the preparation: while draining, new transactions wait.
     fn set_draining(&mut self, _context: &mut dyn LeaderContext, _is_draining: bool) {}
 
-    /// Returns whether a leader transfer would abort nothing.
+    /// Returns whether a transaction or cursor is open, however old.
+    fn has_snapshots(&self) -> bool {
+        false
+    }
+
+    /// Returns whether a leader transfer would abort nothing that is about to finish.
     fn is_drained(&self) -> bool {
         true
     }

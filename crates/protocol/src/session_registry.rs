@@ -14,7 +14,7 @@ pub enum SessionFact {
     Started { owner: u64 },
     /// A front may have sent the retryable write to `database`. `attempt` is random for each request of the client.
     Sent { attempt: u64, database: DatabaseId },
-    /// The write's `attempt` has succeeded and its connection is still open, so the driver has had no cause to retry it.
+    /// The write's `attempt` has succeeded. Unless it has `Failed` too, the driver has had no cause to retry it.
     Answered { attempt: u64 },
     /// The write's `attempt` has ended with an error or a disconnect, so the driver may retry it.
     Failed { attempt: u64 },

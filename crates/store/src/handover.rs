@@ -152,7 +152,8 @@ impl Handover {
     /// Transfers the leadership of drained shards, and ends the drains that have timed out.
     pub fn advance_drains(&mut self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders, now: Instant) {
         self.drains.retain(|&Drain { shard, ref successors, deadline, is_forced }| {
-            if leaders.is_drained(shard) || (is_forced && now >= deadline) {
+            let is_drained = leaders.is_drained(shard) && (is_forced || !leaders.has_snapshots(shard));
+            if is_drained || (is_forced && now >= deadline) {
                 leaders.propose_open_batches(host);
                 if successors.iter().any(|node| host.replication.transfer_leadership(shard, *node).is_ok()) {
                     return false;

@@ -55,6 +55,10 @@ impl Leaders {
         self.get_term(id.shard) == Some(id.term)
     }
 
+    pub fn has_snapshots(&self, shard: ShardId) -> bool {
+        self.leaders.get(&shard).is_some_and(|leader| leader.service.has_snapshots())
+    }
+
     pub fn is_drained(&self, shard: ShardId) -> bool {
         self.leaders.get(&shard).is_some_and(|leader| leader.service.is_drained())
     }

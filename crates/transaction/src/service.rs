@@ -43,6 +43,8 @@ pub struct DataService {
     sweep: Sweep,
     next_maintenance_at: Instant,
     has_recent_transactions: bool,
+    /// Updated only while the shard drains.
+    has_snapshots: bool,
 }
 
 impl DataService {
@@ -60,6 +62,7 @@ impl DataService {
             sweep: Sweep::default(),
             next_maintenance_at: Instant::default(),
             has_recent_transactions: false,
+            has_snapshots: false,
         }
     }
 
@@ -153,6 +156,7 @@ impl DataService {
     fn check_drain(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
         let mut copies = self.databases.values().filter_map(|database| database.get_copy());
+        self.has_snapshots = copies.clone().any(|copy| copy.has_snapshots());
         self.has_recent_transactions = copies.any(|copy| copy.has_transaction_within(MAX_DRAINED_TRANSACTION_AGE, now));
         context.set_timer(now + DRAIN_CHECK_INTERVAL);
     }
@@ -306,6 +310,10 @@ impl ShardService for DataService {
         if is_draining {
             self.check_drain(context);
         }
+    }
+
+    fn has_snapshots(&self) -> bool {
+        self.has_snapshots
     }
 
     fn is_drained(&self) -> bool {

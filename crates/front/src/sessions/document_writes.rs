@@ -44,6 +44,11 @@ fn find_id(document: Document<'_>) -> Option<&[u8]> {
     element.get_value().as_document().is_none_or(|id| !id.starts_with_operator()).then_some(element.bytes)
 }
 
+/// Mongoose sends such a `find` for the `save` of an unchanged document.
+fn is_existence_check(command: Document<'_>) -> bool {
+    command.get("projection").as_document().is_some_and(|fields| fields.iter().map(|(name, _)| name).eq([b"_id"]))
+}
+
 fn merge_counts(counts: &mut BTreeMap<u64, u32>, other_counts: impl IntoIterator<Item = (u64, u32)>) {
     for (hash, other_count) in other_counts {
         counts.entry(hash).and_modify(|count| *count = other_count.max(*count)).or_insert(other_count);
@@ -92,7 +97,9 @@ impl DocumentWrites {
         let tracked_count = entries.filter(|entry| self.record_entry(name, collection, *entry)).count();
         self.has_repeated_statement |= tracked_count == 0;
         if tracked_count == 0 && name != b"getMore" && self.statements.len() < MAX_STATEMENT_COUNT {
-            self.statements.insert(compute_hash(&[database_name.as_bytes(), command_bytes]));
+            let hash = compute_hash(&[database_name.as_bytes(), command_bytes]);
+            let is_new = !self.previous_statements.is_empty() && !self.previous_statements.contains(&hash);
+            self.statements.extend((self.is_rerun || !is_new || !is_existence_check(command)).then_some(hash));
         }
         Some(self.list_facts()).filter(|facts| *facts != previous_facts)
     }

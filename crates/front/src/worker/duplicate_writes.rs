@@ -33,7 +33,10 @@ pub struct DuplicateCheck {
 
 impl WriteAttempt {
     fn has_other_answer(self, record: &SessionRecord) -> bool {
-        record.facts.iter().any(|fact| matches!(*fact, SessionFact::Answered { attempt } if attempt != self.attempt))
+        record.facts.iter().any(|fact| {
+            matches!(*fact, SessionFact::Answered { attempt }
+                if attempt != self.attempt && record.facts.binary_search(&SessionFact::Failed { attempt }).is_err())
+        })
     }
 
     fn have_others_failed(self, record: &SessionRecord) -> bool {
@@ -82,8 +85,9 @@ impl FrontWorker {
     ) {
         let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
         self.continuations.await_time(answer_time, move |worker, context| {
-            if worker.connections.get(&connection).is_some_and(|connection| !connection.is_closed)
-                && !context.has_pending_disconnect(connection)
+            // A closed connection has either carried a later request, or registered `Failed`, which takes precedence.
+            if worker.connections.get(&connection).is_none_or(|connection| connection.is_closed)
+                || !context.has_pending_disconnect(connection)
             {
                 worker.announce_fact(context, write.id, SessionFact::Answered { attempt: write.attempt });
             }
