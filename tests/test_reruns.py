@@ -79,8 +79,14 @@ def test_session_time_stays_marked_although_the_fronts_clock_is_behind(database:
         session_time = Timestamp(session_time.time, 2)
 
 
-def test_idle_disconnect_does_not_make_an_equal_write_a_retry(cluster: Cluster, database: Database) -> None:
-    first, second = (cluster.connect_client(driver=DriverInfo("async"))[database.name] for _ in range(2))
+@pytest.mark.parametrize("max_idle_time_ms", [None, 500])
+def test_idle_disconnect_does_not_make_an_equal_write_a_retry(
+    cluster: Cluster, database: Database, max_idle_time_ms: int | None
+) -> None:
+    first, second = (
+        cluster.connect_client(driver=DriverInfo("async"), maxIdleTimeMS=timeout_ms)[database.name]
+        for timeout_ms in (max_idle_time_ms, None)
+    )
     second.command("ping")
     write = INCREMENT | generate_write_fields()
     send_command(first, write)

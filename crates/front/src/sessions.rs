@@ -404,6 +404,18 @@ impl SessionTable {
         transaction_count
     }
 
+    /// Returns whether a transaction with writes is in progress, and has started a statement within `max_age`.
+    pub fn has_recent_writer(&self, now: Instant, max_age: Duration) -> bool {
+        let mut has_writer = false;
+        self.entries.retain_entries(.., |_, session| {
+            let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_in_progress());
+            has_writer |= now - session.last_use_time < max_age
+                && transaction.and_then(|transaction| transaction.store.as_ref()).is_some_and(|store| store.has_writes);
+            true
+        });
+        has_writer
+    }
+
     /// Expires the abandoned transactions and idle sessions in a part of the table.
     pub fn sweep_sessions(&mut self, now: Instant) {
         // A client that returns within twice the limit gets the error from `check_usable`, which names the limit.

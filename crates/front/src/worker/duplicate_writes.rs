@@ -119,7 +119,7 @@ impl FrontWorker {
                 }
                 Some(_) => {
                     worker.continuations.await_time(worker.now + POLL_INTERVAL, move |worker, context| {
-                        worker.await_other_attempts(context, operation, write, end_time, resume);
+                        worker.await_other_attempts(context, operation, write, start_time, resume);
                     });
                 }
             }

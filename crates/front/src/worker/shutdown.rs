@@ -12,6 +12,8 @@ use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The drain continues for at most this long while a transaction that has written keeps sending statements.
+const MAX_DRAIN_EXTENSION: Duration = Duration::from_secs(8);
 /// The part of `DRAIN_TIMEOUT` that is left to a transaction that had to wait for admission.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
 
@@ -47,7 +49,9 @@ impl FrontWorker {
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
         let is_drained =
             request_count == shutdown.deferred_requests.len() && self.sessions.count_transactions_in_progress() == 0;
-        if is_drained || self.now >= shutdown.deadline {
+        let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION
+            || (self.now >= shutdown.deadline && !self.sessions.has_recent_writer(self.now, DRAIN_TIMEOUT));
+        if is_drained || has_timed_out {
             shutdown.is_complete = true;
             for request in std::mem::take(&mut shutdown.deferred_requests) {
                 self.send_failure(context, &request, Failure::for_shutdown(request.kind));

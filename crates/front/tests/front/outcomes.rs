@@ -193,3 +193,17 @@ fn finish_open_transactions_before_shutdown() {
     assert_failure(&front.poll_reply(second_connection).unwrap(), 91, &["NoWritesPerformed"]);
     assert_eq!(front.worker.get_status(), WorkerStatus::Stopped);
 }
+
+#[test]
+fn finish_a_slow_transaction_before_shutdown() {
+    let (mut front, connection) = start_front();
+    front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
+    front.deliver_event(Event::ShutdownRequested);
+    for _ in 0..5 {
+        front.advance_time(1000);
+        assert_ne!(front.worker.get_status(), WorkerStatus::Stopped);
+        assert_success(&front.forward_command(connection, continue_transaction(build_insert(), 1), build_open(true)));
+    }
+    front.advance_time(2100);
+    assert_eq!(front.worker.get_status(), WorkerStatus::Stopped);
+}
