@@ -10,7 +10,7 @@
   the error is 117, because a load balancer would otherwise cause retries for 120 s.
 - **Test.** `tests/test_session_identity.py`, `crates/front/tests/front/other_fronts.rs`.
 - **Cost.** Two more local round trips per transaction, and two more to the home region for a remote database. The Rust
-  clients, which borrow a session exclusively, pay neither. Up to 32 MiB on each store.
+  clients, which borrow a session exclusively, pay neither. Up to 64 MiB on each store.
 - **Failed attempt.** Registering only in the front's own region missed a load balancer that spans regions.
 - **Not covered.** Fronts of two regions that each receive a first statement for a database of their own region, and a
   statement that fails on a front of another region before it reaches a store. Detecting those would make every

@@ -12,7 +12,8 @@
   stale, and so did cancelling a call to the old home early. A store now says when it has refused a request on arrival,
   and a write waits 3 s for the old home.
 - **Second fix.** A model-run check repeated it through a front of another region. A write now registers in a remote
-  home region too, which costs a round trip there (`tests/test_reruns.py`).
+  home region too, which costs a round trip there (`tests/test_reruns.py`). The same check evicted a write's record
+  with 16,000 transactions of a mapper, so writes have their own table of 32 MiB.
 - **Not covered.** A retry whose front and home are both in other regions than those of the first attempt: finding it
   would make every write wait for every region. A remote registry that takes over 500 ms is skipped, because the
   database may have left it. The registry may also have forgotten the session.
