@@ -209,6 +209,48 @@ def test_higher_version_of_another_cluster_deletes_nothing(
     assert read_contents(target.connect_client()[database.name]) == read_contents(database)
 
 
+def test_ttl_of_another_cluster_spares_a_database_that_cannot_adopt_it(
+    cluster: Cluster, target: Cluster, tmp_path: Path
+) -> None:
+    schema = generate_name("schema")
+    apply_indexes(target.connect_client(), schema, build_ttl_index(HOUR_S), UNIQUE_TITLE)
+    apply_indexes(cluster.connect_client(), schema)
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_many({"title": "same", **build_entry(2 * HOUR_S)} for _ in range(2))
+    restore_backup(target, write_backup(cluster, tmp_path, database))
+    client = target.connect_client()
+    assert read_contents(client[database.name]) == read_contents(database)
+    # With the schema, it would adopt the TTL once the duplicate is corrected.
+    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+
+
+@pytest.mark.parametrize("has_document", [True, False])
+def test_ttl_of_another_cluster_does_not_override_an_own_one(
+    cluster: Cluster, target: Cluster, tmp_path: Path, has_document: bool
+) -> None:
+    schema, client = generate_name("schema"), target.connect_client()
+    apply_indexes(client, schema, build_ttl_index(HOUR_S))
+    apply_indexes(cluster.connect_client(), schema)
+    database = cluster.create_database(schema=schema)
+    database.entries.create_index("created_at", expireAfterSeconds=YEAR_S)
+    if has_document:
+        database.entries.insert_one(build_entry(2 * HOUR_S))
+    restore_backup(target, write_backup(cluster, tmp_path, database))
+    assert client[database.name].entries.count_documents({}) == int(has_document)
+    assert client.admin.command("describeDatabase", database.name).get("schema") == (None if has_document else schema)
+
+
+def test_dropped_collection_gets_its_collation_back(cluster: Cluster) -> None:
+    client, schema, collation = cluster.connect_client(), generate_name("schema"), {"locale": "de"}
+    client.admin.command("applySchema", schema, collections={})
+    database = cluster.create_database(schema=schema)
+    database.command("create", "entries", collation=collation)
+    apply_indexes(client, schema, UNIQUE_TITLE)
+    database.entries.drop()
+    database.command("create", "entries", collation=collation)
+    assert database.entries.options()["collation"]["locale"] == "de"
+
+
 def test_create_gives_no_collation_to_a_declared_unique_index(cluster: Cluster) -> None:
     schema, collation = generate_name("schema"), {"locale": "en", "strength": 2}
     apply_indexes(cluster.connect_client(), schema, UNIQUE_TITLE, {"key": {"day": 1}, "collation": collation})

@@ -101,13 +101,22 @@ impl CollectionView<'_> {
         declared.filter_map(get_ttl_seconds).min()
     }
 
-    fn find_mismatch(&self) -> Option<SchemaMismatch> {
-        let is_ttl_index = |index: &Document<'_>| get_ttl_seconds(*index).is_some();
-        let has_ttl =
-            |declared| self.iter_indexes().filter(is_ttl_index).any(|index| has_same_expiry_scope(declared, index));
-        if !self.iter_declared_indexes().filter(is_ttl_index).all(has_ttl) {
-            return Some(SchemaMismatch::Documents);
-        }
+    fn is_schema_index(&self, index: Document<'_>) -> bool {
+        self.find_own_index(index).is_none_or(|own| self.is_declared_index(own))
+    }
+
+    /// Returns whether adopting the declaration of `target` would expire documents that this collection keeps. An
+    /// adoption preserves a longer TTL only of a schema's index.
+    fn has_new_expiry_under(&self, target: &Self) -> bool {
+        target.iter_declared_indexes().any(|declared| {
+            let Some(declared_seconds) = get_ttl_seconds(declared) else { return false };
+            !self.iter_indexes().filter(|index| has_same_expiry_scope(declared, *index)).any(|index| {
+                get_ttl_seconds(index).is_some_and(|seconds| seconds <= declared_seconds || self.is_schema_index(index))
+            })
+        })
+    }
+
+    fn find_definition_mismatch(&self) -> Option<SchemaMismatch> {
         let is_kept = |index| {
             let names = ["key", "unique", "sparse", "partialFilterExpression"];
             self.find_own_index(index).is_some()
@@ -123,8 +132,20 @@ impl CollectionView<'_> {
 }
 
 /// Compares the entry's definitions with those that the `collections` document `schema` would give the database.
-pub fn find_schema_mismatch(header: &DatabaseHeader, schema: &RawDocument) -> Option<SchemaMismatch> {
-    list_collections(header, Some(schema)).iter().filter_map(CollectionView::find_mismatch).max()
+/// `may_gain_ttl` gets the name of a collection.
+pub fn find_schema_mismatch(
+    header: &DatabaseHeader,
+    schema: &RawDocument,
+    may_gain_ttl: impl Fn(&str) -> bool,
+) -> Option<SchemaMismatch> {
+    let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
+    let mismatches = views.iter().zip(list_collections(header, Some(schema))).filter_map(|(view, target_view)| {
+        match view.has_new_expiry_under(&target_view) && !may_gain_ttl(&view.effective.name) {
+            true => Some(SchemaMismatch::Documents),
+            false => target_view.find_definition_mismatch(),
+        }
+    });
+    mismatches.max()
 }
 
 fn replace_ttl(index: Document<'_>, seconds: Option<i64>) -> RawDocumentBuf {
@@ -148,9 +169,7 @@ pub fn list_restored_collections<'a>(
     let mut collections = Vec::new();
     for (view, target_view) in views.into_iter().zip(list_collections(header, target)) {
         let build_index = |index| {
-            let own_index = view.find_own_index(index);
-            let (is_own, is_from_schema) =
-                (own_index.is_some(), own_index.is_none_or(|own| view.is_declared_index(own)));
+            let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
             let shorter_ttl = target_view
                 .find_declared_ttl(index)
                 .filter(|seconds| is_from_schema && Some(*seconds) < get_ttl_seconds(index));
@@ -185,7 +204,7 @@ mod tests {
             (rawdoc! {"indexes": [unique_index.clone()]}, Some(SchemaMismatch::Definitions)),
             (rawdoc! {"validator": {"a": 1}, "indexes": [unique_index, ttl_index]}, Some(SchemaMismatch::Documents)),
         ] {
-            assert_eq!(find_schema_mismatch(&header, &rawdoc! {"entries": declaration}), expected_mismatch);
+            assert_eq!(find_schema_mismatch(&header, &rawdoc! {"entries": declaration}, |_| false), expected_mismatch);
         }
     }
 }

@@ -8,6 +8,7 @@ use bson::{RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
 use futures_util::{TryStreamExt, stream};
 use hearthdb_client::{Client, Error, Session, retry_request};
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A larger document is inserted alone. A batch of this size has fewer than `maxWriteBatchSize` documents.
@@ -74,7 +75,11 @@ pub async fn restore_timestamp(client: &Client, database: &str, timestamp: Times
     run_definition_command(client, database, rawdoc! {"restoreTimestamp": timestamp}).await
 }
 
+/// The number of documents of each collection that has any.
+pub type DocumentCounts<'a> = BTreeMap<&'a str, i64>;
+
 struct Batch<'a> {
+    collection_name: &'a str,
     command: RawDocumentBuf,
     document_count: i64,
     _permit: SemaphorePermit<'a>,
@@ -118,29 +123,29 @@ impl<'a> BatchReader<'a> {
                     "insert": collection.name.as_str(), "documents": documents,
                     "bypassDocumentValidation": true, "bypassEmptyTsReplacement": true,
                 };
-                return Ok(Some(Batch { command, document_count, _permit: permit }));
+                return Ok(Some(Batch { collection_name: &collection.name, command, document_count, _permit: permit }));
             }
         }
         Ok(None)
     }
 }
 
-/// Inserts the documents that follow the header in `entry`, and returns their number. `byte_permits` has
+/// Inserts the documents that follow the header in `entry`, and returns their numbers. `byte_permits` has
 /// `MAX_BYTES_IN_FLIGHT` permits.
-pub async fn insert_documents(
+pub async fn insert_documents<'a>(
     client: &Client,
     database: &str,
-    collections: &[CollectionDefinition],
+    collections: &'a [CollectionDefinition],
     entry: EntryReader,
-    byte_permits: &Semaphore,
-) -> anyhow::Result<i64> {
+    byte_permits: &'a Semaphore,
+) -> anyhow::Result<DocumentCounts<'a>> {
     let reader = BatchReader { entry, collections, next_record: None, byte_permits };
     let batches = stream::try_unfold(reader, async |mut reader| {
         anyhow::Ok(reader.read_batch().await?.map(|batch| (batch, reader)))
     });
     // Each session leaves an outcome record in the database, so sessions are reused.
     let idle_sessions = RefCell::new(Vec::<Session>::new());
-    let insert_batch = async |batch: Batch| {
+    let insert_batch = async |batch: Batch<'a>| {
         let mut session = idle_sessions.borrow_mut().pop().unwrap_or_else(|| client.start_session());
         // An attempt that ends with an overload may have been applied, if it lost a reply first.
         let mut was_sent = false;
@@ -151,8 +156,12 @@ pub async fn insert_documents(
         retry_request(Error::is_overload, write).await?;
         session.release_connection();
         idle_sessions.borrow_mut().push(session);
-        Ok(batch.document_count)
+        Ok((batch.collection_name, batch.document_count))
     };
     let counts = batches.map_ok(insert_batch).try_buffer_unordered(MAX_BATCHES_IN_FLIGHT_PER_DATABASE);
-    counts.try_fold(0, async |total, count| Ok(total + count)).await
+    let add_count = async |mut totals: DocumentCounts<'a>, (name, count): (&'a str, i64)| {
+        *totals.entry(name).or_default() += count;
+        Ok(totals)
+    };
+    counts.try_fold(DocumentCounts::new(), add_count).await
 }

@@ -9,7 +9,8 @@
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
 use super::definitions::{SchemaMismatch, find_schema_mismatch, list_restored_collections};
 use super::fill::{
-    MAX_BYTES_IN_FLIGHT, build_indexes, create_collections, insert_documents, restore_timestamp, wait_for_adoption,
+    DocumentCounts, MAX_BYTES_IN_FLIGHT, build_indexes, create_collections, insert_documents, restore_timestamp,
+    wait_for_adoption,
 };
 use super::schemas::read_newest_schemas;
 use super::staging::{StagedDatabase, StagingOptions};
@@ -79,22 +80,20 @@ struct TargetSchema {
 }
 
 impl TargetSchema {
-    /// Returns whether this definition is at least as new as the one that a database had, given the copy in its entry.
-    /// A copy without a version may be older than its database, and a restore may have created version 1 from it.
+    /// Returns whether this definition is known to be at least as new as the one that a database had, given the copy in
+    /// its entry. A copy without a version may be older than its database, and does not identify its cluster.
     fn is_current_for(&self, copy: &SchemaDefinition) -> bool {
-        let is_comparable = self.is_created
-            || copy.version.is_none()
-            || copy.history.is_some_and(|history| self.histories.contains(&history));
-        (is_comparable && self.version > copy.version.or(Some(1)))
-            || (copy.version.is_some() && self.collections == copy.collections)
+        let is_comparable = self.is_created || copy.history.is_some_and(|history| self.histories.contains(&history));
+        copy.version.is_some()
+            && (self.collections == copy.collections || (is_comparable && self.version > copy.version))
     }
 
     /// Returns what the database must not lose to this definition. A database follows the indexes and validators of an
-    /// existing schema that differs from the backup.
-    fn find_mismatch(&self, header: &DatabaseHeader) -> Option<SchemaMismatch> {
+    /// existing schema that differs from the backup, and its empty collections follow any existing schema's TTLs.
+    fn find_mismatch(&self, header: &DatabaseHeader, document_counts: &DocumentCounts<'_>) -> Option<SchemaMismatch> {
         let copy = header.schema.as_ref().filter(|copy| !self.is_current_for(copy))?;
         let is_from_backup = self.is_created || self.collections == copy.collections;
-        find_schema_mismatch(header, &self.collections)
+        find_schema_mismatch(header, &self.collections, |name| !self.is_created && !document_counts.contains_key(name))
             .filter(|mismatch| is_from_backup || *mismatch == SchemaMismatch::Documents)
     }
 }
@@ -310,7 +309,7 @@ impl Restorer<'_> {
 
     async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
         let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
-        let (mut is_schema_outdated, mut violates_schema) = (false, false);
+        let mut is_schema_outdated = false;
         let document_count = loop {
             let mut reader = open_entry(entry).await?;
             let mut header: DatabaseHeader = reader.read_value()?;
@@ -318,14 +317,13 @@ impl Restorer<'_> {
             if header.schema.is_none() && order == FillOrder::SchemaFirst {
                 order = FillOrder::IndexesFirst;
             }
-            let error = match self.copy_and_switch(&header, reader, order, violates_schema).await {
+            let error = match self.copy_and_switch(&header, reader, order).await {
                 Ok(document_count) => break document_count,
                 Err(error) => error,
             };
-            violates_schema |= has_cause(&error, &[ErrorCode::DuplicateKey]);
             order = match order {
                 _ if matches!(error.downcast_ref(), Some(FillError::OutdatedSchema)) => {
-                    is_schema_outdated = true;
+                    (is_schema_outdated, schema_error) = (true, None);
                     continue;
                 }
                 _ if matches!(error.downcast_ref(), Some(FillError::AdoptionFailed(_))) => FillOrder::IndexesFirst,
@@ -368,20 +366,12 @@ impl Restorer<'_> {
         header: &DatabaseHeader,
         reader: EntryReader,
         order: FillOrder,
-        violates_schema: bool,
     ) -> anyhow::Result<i64> {
         let (mut target, mut is_target_newer) = (None, false);
         if let Some(copy) = &header.schema {
             is_target_newer = target.insert(self.create_missing_schema(copy).await?).is_current_for(copy);
         }
         let (target, adopts_schema) = (target.as_deref(), order == FillOrder::SchemaFirst);
-        let mismatch = target.and_then(|target| target.find_mismatch(header));
-        // A violated index explains why the database lacks a TTL index. The operator must have provided the schema.
-        let is_explained = violates_schema && target.is_some_and(|target| !target.is_created);
-        ensure!(
-            adopts_schema || is_explained || mismatch != Some(SchemaMismatch::Documents),
-            FillError::OutdatedSchema
-        );
         let options = StagingOptions {
             name: self.args.new_name.as_ref().unwrap_or(&header.name),
             region: self.args.region.as_deref(),
@@ -403,14 +393,18 @@ impl Restorer<'_> {
             if let Some(timestamp) = header.latest_timestamp {
                 restore_timestamp(client, database, timestamp).await?;
             }
-            let document_count =
+            let document_counts =
                 insert_documents(client, database, &header.collections, reader, &self.byte_permits).await?;
-            // The database could have adopted this definition, so no failed adoption explains the mismatch.
-            ensure!(!adopts_schema || mismatch.is_none(), FillError::OutdatedSchema);
+            let is_outdated = match target.and_then(|target| target.find_mismatch(header, &document_counts)) {
+                // A database that cannot adopt the definition is expected to have other indexes.
+                Some(SchemaMismatch::Definitions) => adopts_schema,
+                mismatch => mismatch.is_some(),
+            };
+            ensure!(!is_outdated, FillError::OutdatedSchema);
             if order == FillOrder::IndexesLast {
                 build_indexes(client, database, &collections).await?;
             }
-            Ok(document_count)
+            Ok(document_counts.values().sum())
         };
         staged.fill_and_switch(fill).await
     }
