@@ -313,6 +313,8 @@ pub enum CatalogRequest {
     Command {
         id: CommandId,
         order: CommandOrder,
+        /// The sender's history. A catalog that does not continue it may be another cluster's, and defers the command.
+        history: HistoryStart,
         command: Command,
     },
     Query(Query),

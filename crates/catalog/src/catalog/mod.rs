@@ -162,6 +162,11 @@ impl Catalog {
         request: &CatalogRequest,
     ) -> Result<(), Blocked> {
         let outcome = match request {
+            CatalogRequest::Command { history, .. }
+                if self.state.metadata.history.iterate_starts().all(|start| start != *history) =>
+            {
+                return Err(Blocked::Temporarily("the catalog does not have the front's history".to_owned()));
+            }
             CatalogRequest::Command { order, .. } if order.position > self.ordering.get_last_position() => {
                 return Err(Blocked::Temporarily("the catalog's leader has been replaced".to_owned()));
             }
@@ -173,7 +178,7 @@ impl Catalog {
                 );
                 return Ok(());
             }
-            CatalogRequest::Command { id, order, command } => {
+            CatalogRequest::Command { id, order, command, .. } => {
                 let age = context.get_time() - arrival_time;
                 self.execute_command_once(context, *id, *order, command, age)?
             }

@@ -65,7 +65,7 @@ impl Commands {
         command: Command,
     ) {
         let id = CommandId { generation, client: self.client_id, serial: ticket.0 };
-        self.start_operation(now, ticket, CatalogRequest::Command { id, order, command });
+        self.start_operation(now, ticket, CatalogRequest::Command { id, order, history: Default::default(), command });
     }
 
     pub fn start_query(&mut self, now: Instant, ticket: Ticket, query: Query) {
@@ -90,7 +90,10 @@ impl Commands {
         while let Some((_, operation)) = self.delayed_operations.pop_front_if(|(time, _)| *time <= now) {
             self.ready_operations.push(operation);
         }
-        for operation in self.ready_operations.drain(..) {
+        for mut operation in self.ready_operations.drain(..) {
+            if let Step::AskCatalog(CatalogRequest::Command { history, .. }) = &mut operation.step {
+                *history = caches.history.start;
+            }
             let operation_count = self.sent_operations.len() + self.delayed_operations.len();
             if operation_count >= MAX_OPERATIONS && !operation.may_have_executed {
                 let message = format!("more than {MAX_OPERATIONS} control commands are in progress on this front");

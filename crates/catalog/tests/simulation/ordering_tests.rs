@@ -63,6 +63,26 @@ fn an_abandoned_command_never_follows_a_later_one_on_its_name() {
 }
 
 #[test]
+fn a_command_of_another_cluster_is_not_executed() {
+    for command in [build_drop("journal"), build_move("journal", 2, false), build_schema("first")] {
+        for is_from_other_cluster in [true, false] {
+            let [mut cluster, mut other_cluster] = [1, 2].map(|seed| {
+                let mut cluster = Cluster::new(3, seed);
+                cluster.run_command(1, build_create("journal", 1)).unwrap();
+                cluster.run_for_ms(1000);
+                cluster
+            });
+            let sender = if is_from_other_cluster { &mut other_cluster } else { &mut cluster };
+            let request = abandon_command(sender, command.clone());
+            let expected_entries = describe_entries(&mut cluster);
+            cluster.inject_request(CallId(0), ShardId::CATALOG, request);
+            cluster.run_for_ms(3000);
+            assert_eq!(describe_entries(&mut cluster) == expected_entries, is_from_other_cluster, "{command:?}");
+        }
+    }
+}
+
+#[test]
 fn a_stream_of_commands_on_one_name_does_not_starve_another_command() {
     let mut cluster = Cluster::new(3, 2);
     cluster.run_command(1, build_create_user("app", 0)).unwrap();
