@@ -8,6 +8,9 @@ started first, overrode the quorum again, and the two replicas with the newest c
 interrupted override can be repeated. Without the file, as after an upgrade, no shard is overridden. The first version
 exempted only shards with a recorded override, and a model-run test of upgrades lost commits: 0.1.0 records none, nor do later shards.
 
+The simulator showed that a shard can also recover without an override and need one after the next restart. So it stays eligible
+while a minority of its voters is declared lost and none of those has started again.
+
 **Cost.** Declaring the same nodes lost a second time needs one start without the flag in between.
 
 **Test.** `tests/test_repeated_override.py`.

@@ -90,3 +90,18 @@ def test_override_proceeds_after_the_preferred_survivor_has_lost_its_data(surviv
             shutil.rmtree(cluster.get_node(store).data_dir)
             cluster.restart_node(store)
         wait_until_ready(cluster, stores[survivor_index])
+
+
+def test_flag_still_applies_to_a_shard_that_recovered_without_an_override() -> None:
+    with run_region(store_count=5) as cluster:
+        survivor, other_store, *_, lost_store = list_stores(cluster)
+        cluster.wait_for_replicas(REGION)
+        cluster.kill_nodes(lost_store)
+        arguments = ["cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", lost_store]
+        run_hearthdb(*arguments)
+        wait_until_ready(cluster, survivor)
+        time.sleep(1)
+        cluster.kill_nodes(survivor, other_store)
+        cluster.restart_node(other_store)
+        run_hearthdb(*arguments)
+        wait_until_ready(cluster, survivor)

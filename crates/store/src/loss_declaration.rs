@@ -1,15 +1,17 @@
 //! Applies the operator's `--lost-nodes` once to each replica, even if the flag stays among the node's arguments.
 //!
 //! The named nodes may return and hold the only copies of later commits, which a second override would discard. So the
-//! data directory records the names, and the shards that have not had a quorum since. Only a start with other names, or
-//! with none, ends a declaration.
+//! data directory records the names, and the shards that may still need the override. Only a start with other names,
+//! or with none, ends a declaration.
 
 use crate::data_directory::WorkerDirectory;
 use crate::host::{Host, JobOwner};
-use hearthdb_base::{Instant, Job, JobClass, JobOutput, ShardId};
+use hearthdb_base::{Instant, Job, JobClass, JobOutput, NodeId, ShardId};
+use hearthdb_protocol::replication::ReplicaState;
 use hearthdb_protocol::worker::Context;
+use hearthdb_replication::GroupStatus;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
@@ -21,8 +23,9 @@ const REPETITION_NOTICE: &str = "--lost-nodes is ignored for shards to which an 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct StoredDeclaration {
     node_names: BTreeSet<String>,
-    /// The `ShardId::index` of each replica to which the declaration still applies.
-    pending_indexes: BTreeSet<u32>,
+    /// The `ShardId::index` of each replica to which the declaration still applies, with the term and index of its last
+    /// entry at the first start with these names.
+    pending_indexes: BTreeMap<u32, (u64, u64)>,
 }
 
 pub(crate) struct LossDeclaration {
@@ -42,13 +45,15 @@ impl LossDeclaration {
             result => Some(result?),
         };
         let node_names = BTreeSet::from_iter(host.settings.lost_nodes.iter().cloned());
-        let is_pending = |shard: &&ShardId| match &stored {
-            _ if node_names.is_empty() => false,
-            Some(stored) => stored.node_names != node_names || stored.pending_indexes.contains(&shard.index),
+        let find_position = |shard: ShardId| match &stored {
+            _ if node_names.is_empty() => None,
+            Some(stored) if stored.node_names == node_names => stored.pending_indexes.get(&shard.index).copied(),
+            Some(_) => host.replication.get_last_position(shard).map(|last| (last.term, last.index)),
             // The file is damaged, or an earlier release wrote none. The declaration may have been carried out.
-            None => false,
+            None => None,
         };
-        let pending_indexes: BTreeSet<_> = host.replicas.keys().filter(is_pending).map(|shard| shard.index).collect();
+        let pending_indexes: BTreeMap<_, _> =
+            host.replicas.keys().filter_map(|shard| Some((shard.index, find_position(*shard)?))).collect();
         let is_repeated = !node_names.is_empty() && pending_indexes.len() < host.replicas.len();
         if is_repeated {
             tracing::warn!("{REPETITION_NOTICE}");
@@ -59,7 +64,7 @@ impl LossDeclaration {
     }
 
     pub fn iterate_pending_shards(&self, host: &Host) -> impl Iterator<Item = ShardId> {
-        host.replicas.keys().copied().filter(|shard| self.current.pending_indexes.contains(&shard.index))
+        host.replicas.keys().copied().filter(|shard| self.current.pending_indexes.contains_key(&shard.index))
     }
 
     pub fn extend_wait_reason(&self, reason: String) -> String {
@@ -67,10 +72,11 @@ impl LossDeclaration {
     }
 
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
-        let is_recovering =
-            |shard: &ShardId| host.replication.get_probe_answer(*shard).is_some_and(|answer| !answer.is_recovered);
-        let pending_indexes =
-            self.iterate_pending_shards(host).filter(is_recovering).map(|shard| shard.index).collect();
+        let pending_indexes = (self.iterate_pending_shards(host))
+            .map(|shard| (shard, self.current.pending_indexes[&shard.index]))
+            .filter(|(shard, position)| may_need_override(host, *shard, *position))
+            .map(|(shard, position)| (shard.index, position))
+            .collect();
         self.needs_write |= self.current.pending_indexes != pending_indexes;
         self.current.pending_indexes = pending_indexes;
         if self.needs_write && self.next_write_time.take_if(|time| *time <= now).is_some() {
@@ -90,13 +96,26 @@ impl LossDeclaration {
     }
 }
 
+/// A group that has recovered beside a lost minority of its voters needs the override after further restarts, unless one
+/// of those voters has registered since `declaration_position`.
+fn may_need_override(host: &Host, shard: ShardId, declaration_position: (u64, u64)) -> bool {
+    let Some(GroupStatus { state, membership, .. }) = host.replication.get_status(shard) else { return false };
+    let lost_nodes = host.settings.lost_nodes.iter().map(|name| NodeId::from_name(name));
+    let lost_voter_count = lost_nodes.clone().filter(|node| membership.voters.contains(node)).count();
+    let mut positions = lost_nodes.filter_map(|node| Some(membership.find_registration(node)?.position));
+    state != ReplicaState::Recovered
+        || (lost_voter_count > 0
+            && 2 * lost_voter_count < membership.voters.len()
+            && positions.all(|position| (position.term, position.index) <= declaration_position))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn fuzz_loss_declarations() {
-        hearthdb_fuzz::run_target([b"\x02\x01a\x01b\x02\x01\xac\x02"], |value| {
+        hearthdb_fuzz::run_target([b"\x02\x01a\x01b\x02\x01\x03\x04\xac\x02\x05\x06"], |value| {
             postcard::from_bytes::<StoredDeclaration>(value).is_ok()
         });
     }
