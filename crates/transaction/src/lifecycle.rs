@@ -30,9 +30,10 @@ fn list_unused_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocke
     let page = read_or_prefetch(&snapshot, move |snapshot, mode| {
         scan_records(&**snapshot, first_database, LISTED_RECORD_COUNT, mode)
     })?;
-    let own_shard = shard.context.get_shard();
+    let (own_shard, override_term) = (shard.context.get_shard(), ownership::get_override_term(shard.context));
     let copies = page.records.into_iter().flat_map(|(database, record)| {
-        let retired = record.retired.zip(record.get_home(own_shard));
+        // The ownership check may still revoke the decision. A move that stands is in its target's listing.
+        let retired = record.retired.zip(record.get_home(own_shard)).filter(|_| !record.is_unchecked(override_term));
         let retired = retired.map(|(copy, home)| UnusedCopyKind::Retired { epoch: copy.epoch, home });
         let incoming =
             record.incoming.and(record.last_attempt).map(|attempt| UnusedCopyKind::Incoming(attempt.move_id));

@@ -163,6 +163,12 @@ impl Database {
 
     fn handle_location(&mut self, shard: &mut Shard<'_>, location: Option<&DatabaseLocation>) {
         let (own_shard, applied_index) = (shard.context.get_shard(), shard.context.get_applied_index());
+        // A catalog that has lost a move away and back names this shard as the source. A call to it would never end.
+        let location = location.map(|location| DatabaseLocation {
+            activating_source: location.activating_source.filter(|source| source.shard != location.home.shard),
+            ..*location
+        });
+        let location = location.as_ref();
         let mut record = reconcile_record(self.record.clone(), location, own_shard, applied_index);
         let Some(location @ &DatabaseLocation { home, running_move, activating_source, .. }) = location else {
             return self.finish_ownership_check(shard, record);

@@ -154,6 +154,19 @@ fn keep_the_old_copy_if_the_source_of_its_return_has_lost_the_database_too() {
 }
 
 #[test]
+fn keep_the_old_copy_if_the_catalog_has_lost_the_source_of_its_return() {
+    let (shard, _) = &mut create_shards();
+    increment_count(shard);
+    override_quorum(shard);
+    shard.route_epoch = 3;
+    send_read(shard);
+    let activating_source = Some(Home { shard: shard.context.shard, epoch: 1 });
+    answer_catalog_call(shard, Some(DatabaseLocation { activating_source, ..build_location(shard, 3, 2) }));
+    assert!(shard.context.calls.is_empty(), "the shard waits for itself");
+    assert_eq!(read_count(shard, 0), 1);
+}
+
+#[test]
 fn complete_a_move_whose_decision_may_be_lost() {
     for is_target_serving in [false, true] {
         let (source, target) = &mut create_shards();
@@ -271,6 +284,26 @@ fn check_idle_databases_in_the_background_until_a_pass_succeeds() {
     assert_eq!(run_sweep(shard, Some(DatabaseId(300))), databases);
     assert_eq!(run_sweep(shard, None), [DatabaseId(300)]);
     assert_eq!(run_sweep(shard, None), []);
+}
+
+#[test]
+fn list_a_retired_copy_only_after_its_decision_is_confirmed() {
+    let count_listed_copies = |shard: &mut TestShard| {
+        let caller = shard.send_lifecycle(LifecycleOperation::ListUnusedCopies);
+        shard.run_until_idle();
+        match &shard.context.responses[&caller].0 {
+            Response::Lifecycle(LifecycleResponse::UnusedCopies { copies, .. }) => copies.len(),
+            response => panic!("expected a listing: {response:?}"),
+        }
+    };
+    let (source, target) = &mut create_shards();
+    start_move(source, target, 1);
+    let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    deliver_response(source, prepared);
+    override_quorum(source);
+    assert_eq!((count_listed_copies(source), count_listed_copies(target)), (0, 1));
+    check_running_move(source, target);
+    assert_eq!(count_listed_copies(source), 1);
 }
 
 #[test]
