@@ -9,12 +9,13 @@
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
 use super::definitions::{SchemaMismatch, find_schema_mismatch, list_restored_collections};
 use super::fill::{
-    MAX_BYTES_IN_FLIGHT, build_indexes, create_collections, insert_documents, restore_timestamp, wait_for_adoption,
+    DocumentCounts, MAX_BYTES_IN_FLIGHT, build_indexes, create_collections, insert_documents, restore_timestamp,
+    wait_for_adoption,
 };
 use super::schemas::read_newest_schemas;
 use super::staging::{StagedDatabase, StagingOptions};
 use super::users::restore_users;
-use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition};
+use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition, list_histories};
 use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_failure, print_reply};
 use crate::remote::{Connection, has_cause, ignore_error};
@@ -74,21 +75,25 @@ struct TargetSchema {
     /// The version that it has in the backup if this restore has created it, and otherwise the one in the cluster.
     version: Option<i64>,
     is_created: bool,
+    /// A copy with one of these comes from this cluster, so that its version is comparable.
+    histories: Vec<i64>,
 }
 
 impl TargetSchema {
-    /// Returns whether this definition is at least as new as the one that a database had, given the copy in its entry.
-    /// A copy without a version may be older than its database, and a restore may have created version 1 from it.
+    /// Returns whether this definition is known to be at least as new as the one that a database had, given the copy in
+    /// its entry. A copy without a version may be older than its database, and does not identify its cluster.
     fn is_current_for(&self, copy: &SchemaDefinition) -> bool {
-        self.version > copy.version.or(Some(1)) || (copy.version.is_some() && self.collections == copy.collections)
+        let is_comparable = self.is_created || copy.history.is_some_and(|history| self.histories.contains(&history));
+        copy.version.is_some()
+            && (self.collections == copy.collections || (is_comparable && self.version > copy.version))
     }
 
     /// Returns what the database must not lose to this definition. A database follows the indexes and validators of an
-    /// existing schema that differs from the backup.
-    fn find_mismatch(&self, header: &DatabaseHeader) -> Option<SchemaMismatch> {
+    /// existing schema that differs from the backup, and its empty collections follow any existing schema's TTLs.
+    fn find_mismatch(&self, header: &DatabaseHeader, document_counts: &DocumentCounts<'_>) -> Option<SchemaMismatch> {
         let copy = header.schema.as_ref().filter(|copy| !self.is_current_for(copy))?;
         let is_from_backup = self.is_created || self.collections == copy.collections;
-        find_schema_mismatch(header, &self.collections)
+        find_schema_mismatch(header, &self.collections, |name| !self.is_created && !document_counts.contains_key(name))
             .filter(|mismatch| is_from_backup || *mismatch == SchemaMismatch::Documents)
     }
 }
@@ -304,7 +309,7 @@ impl Restorer<'_> {
 
     async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
         let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
-        let (mut is_schema_outdated, mut violates_schema) = (false, false);
+        let mut is_schema_outdated = false;
         let document_count = loop {
             let mut reader = open_entry(entry).await?;
             let mut header: DatabaseHeader = reader.read_value()?;
@@ -312,14 +317,13 @@ impl Restorer<'_> {
             if header.schema.is_none() && order == FillOrder::SchemaFirst {
                 order = FillOrder::IndexesFirst;
             }
-            let error = match self.copy_and_switch(&header, reader, order, violates_schema).await {
+            let error = match self.copy_and_switch(&header, reader, order).await {
                 Ok(document_count) => break document_count,
                 Err(error) => error,
             };
-            violates_schema |= has_cause(&error, &[ErrorCode::DuplicateKey]);
             order = match order {
                 _ if matches!(error.downcast_ref(), Some(FillError::OutdatedSchema)) => {
-                    is_schema_outdated = true;
+                    (is_schema_outdated, schema_error) = (true, None);
                     continue;
                 }
                 _ if matches!(error.downcast_ref(), Some(FillError::AdoptionFailed(_))) => FillOrder::IndexesFirst,
@@ -345,7 +349,8 @@ impl Restorer<'_> {
         if is_schema_outdated {
             self.print_warning(format_args!(
                 "{} has no schema, and the validators and indexes of the backup as its own, because the schema \
-                 may be older than they are; to keep the schema, apply its newest version and restore again",
+                 may be older than they are; to keep the schema, apply its newest version, without a TTL index \
+                 that the database lacks, and restore again",
                 entry.label
             ));
         }
@@ -361,20 +366,12 @@ impl Restorer<'_> {
         header: &DatabaseHeader,
         reader: EntryReader,
         order: FillOrder,
-        violates_schema: bool,
     ) -> anyhow::Result<i64> {
         let (mut target, mut is_target_newer) = (None, false);
         if let Some(copy) = &header.schema {
             is_target_newer = target.insert(self.create_missing_schema(copy).await?).is_current_for(copy);
         }
         let (target, adopts_schema) = (target.as_deref(), order == FillOrder::SchemaFirst);
-        let mismatch = target.and_then(|target| target.find_mismatch(header));
-        // A violated index explains why the database lacks a TTL index. The operator must have provided the schema.
-        let is_explained = violates_schema && target.is_some_and(|target| !target.is_created);
-        ensure!(
-            adopts_schema || is_explained || mismatch != Some(SchemaMismatch::Documents),
-            FillError::OutdatedSchema
-        );
         let options = StagingOptions {
             name: self.args.new_name.as_ref().unwrap_or(&header.name),
             region: self.args.region.as_deref(),
@@ -396,14 +393,18 @@ impl Restorer<'_> {
             if let Some(timestamp) = header.latest_timestamp {
                 restore_timestamp(client, database, timestamp).await?;
             }
-            let document_count =
+            let document_counts =
                 insert_documents(client, database, &header.collections, reader, &self.byte_permits).await?;
-            // The database could have adopted this definition, so no failed adoption explains the mismatch.
-            ensure!(!adopts_schema || mismatch.is_none(), FillError::OutdatedSchema);
+            let is_outdated = match target.and_then(|target| target.find_mismatch(header, &document_counts)) {
+                // A database that cannot adopt the definition is expected to have other indexes.
+                Some(SchemaMismatch::Definitions) => adopts_schema,
+                mismatch => mismatch.is_some(),
+            };
+            ensure!(!is_outdated, FillError::OutdatedSchema);
             if order == FillOrder::IndexesLast {
                 build_indexes(client, database, &collections).await?;
             }
-            Ok(document_count)
+            Ok(document_counts.values().sum())
         };
         staged.fill_and_switch(fill).await
     }
@@ -449,7 +450,7 @@ impl Restorer<'_> {
                         "schema {name:?} differs from the backup, and keeps its current definition"
                     ));
                 }
-                break TargetSchema { collections, version, is_created: false };
+                break TargetSchema { collections, version, is_created: false, histories: list_histories(&listing) };
             }
             let read_schemas = || read_newest_schemas(self.args.input.clone());
             let newest = self.newest_backup_schemas.get_or_try_init(read_schemas).await?.get(name);
@@ -461,7 +462,7 @@ impl Restorer<'_> {
             if ignore_error(result, ErrorCode::WriteConflict)?.is_some() {
                 self.summary.borrow_mut().schemas += 1;
                 let SchemaDefinition { collections, version, .. } = newest.clone();
-                break TargetSchema { collections, version, is_created: true };
+                break TargetSchema { collections, version, is_created: true, histories: Vec::new() };
             }
         };
         Ok(schemas.entry(name.clone()).or_insert(Rc::new(schema)).clone())

@@ -345,6 +345,11 @@ impl SessionTable {
         result.ok()?
     }
 
+    /// Returns when the transaction's latest statement started, or `None` if this front has run none.
+    pub fn get_last_use_time(&mut self, user: UserId, request: SessionNumber) -> Option<Instant> {
+        self.update_session(user, request, |session, _| Some(session.last_use_time)).ok()?
+    }
+
     /// Returns false only if this front knows that the transaction has not committed.
     pub fn may_have_committed(&mut self, user: UserId, request: SessionNumber) -> bool {
         let phase = self.update_session(user, request, |session, _| Some(session.transaction.as_ref()?.phase));
@@ -397,6 +402,18 @@ impl SessionTable {
             true
         });
         transaction_count
+    }
+
+    /// Returns whether a transaction with writes is in progress, and has started a statement within `max_age`.
+    pub fn has_recent_writer(&self, now: Instant, max_age: Duration) -> bool {
+        let mut has_writer = false;
+        self.entries.retain_entries(.., |_, session| {
+            let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_in_progress());
+            has_writer |= now - session.last_use_time < max_age
+                && transaction.and_then(|transaction| transaction.store.as_ref()).is_some_and(|store| store.has_writes);
+            true
+        });
+        has_writer
     }
 
     /// Expires the abandoned transactions and idle sessions in a part of the table.

@@ -16,6 +16,8 @@ use std::time::Duration;
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A front that has registered nothing this long after `DISCONNECT_TIMEOUT` has failed.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(300);
+/// A driver closes the connection before it retries. A disconnect that comes this much later may be an idle timeout.
+const MAX_FAILURE_DELAY: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
@@ -31,7 +33,10 @@ pub struct DuplicateCheck {
 
 impl WriteAttempt {
     fn has_other_answer(self, record: &SessionRecord) -> bool {
-        record.facts.iter().any(|fact| matches!(*fact, SessionFact::Answered { attempt } if attempt != self.attempt))
+        record.facts.iter().any(|fact| {
+            matches!(*fact, SessionFact::Answered { attempt }
+                if attempt != self.attempt && record.facts.binary_search(&SessionFact::Failed { attempt }).is_err())
+        })
     }
 
     fn have_others_failed(self, record: &SessionRecord) -> bool {
@@ -80,14 +85,15 @@ impl FrontWorker {
     ) {
         let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
         self.continuations.await_time(answer_time, move |worker, context| {
-            if worker.connections.get(&connection).is_some_and(|connection| !connection.is_closed)
-                && !context.has_pending_disconnect(connection)
+            // A closed connection has either carried a later request, or registered `Failed`, which takes precedence.
+            if worker.connections.get(&connection).is_none_or(|connection| connection.is_closed)
+                || !context.has_pending_disconnect(connection)
             {
                 worker.announce_fact(context, write.id, SessionFact::Answered { attempt: write.attempt });
             }
         });
         match has_recent_attempt {
-            true => self.await_other_attempts(context, operation, write, answer_time + REGISTRATION_TIMEOUT, resume),
+            true => self.await_other_attempts(context, operation, write, self.now, resume),
             false => resume(self, context, operation),
         }
     }
@@ -97,20 +103,23 @@ impl FrontWorker {
         context: &mut dyn Context,
         operation: Box<Operation>,
         write: WriteAttempt,
-        end_time: Instant,
+        start_time: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
         let (record, deadline) = (SessionRecord { id: write.id, facts: Vec::new() }, self.get_deadline(&operation));
+        let is_late = self.now - start_time > MAX_FAILURE_DELAY;
+        let end_time = start_time + DISCONNECT_TIMEOUT + REGISTRATION_TIMEOUT;
         self.register_session(context, record, deadline, move |worker, context, record| {
             // A session that waits for a retry takes no later number.
-            match record.filter(|record| record.id == write.id && !write.has_other_answer(record)) {
+            let record = record.filter(|record| record.id == write.id && !write.has_other_answer(record));
+            match record.filter(|record| !(is_late && write.have_others_failed(record))) {
                 None => worker.fail_operation(context, &operation, build_reused_number_failure(write.id)),
                 Some(record) if write.have_others_failed(&record) || worker.now >= end_time => {
                     resume(worker, context, operation);
                 }
                 Some(_) => {
                     worker.continuations.await_time(worker.now + POLL_INTERVAL, move |worker, context| {
-                        worker.await_other_attempts(context, operation, write, end_time, resume);
+                        worker.await_other_attempts(context, operation, write, start_time, resume);
                     });
                 }
             }
