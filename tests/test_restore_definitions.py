@@ -21,8 +21,10 @@ from harness import (
     wait_until,
 )
 from test_backup import read_contents
+from test_fault_cases import BrokenPromiseError
 from test_restore import UNIQUE_TITLE, assert_round_trip, restore_backup, write_backup
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
+from test_schemas import describe_after_use
 
 
 @pytest.fixture(scope="module")
@@ -269,3 +271,43 @@ def test_schema_changes_a_repeated_index_after_the_restore(cluster: Cluster, tmp
     restore_backup(cluster, path, "--drop")
     indexes = database.entries.index_information()
     assert (indexes["by_title"].get("unique"), indexes["retention"]["expireAfterSeconds"]) == (True, HOUR_S)
+
+
+def restore_without_adoption(cluster: Cluster, directory: Path, schema: str) -> Database:
+    """Returns a database with a TTL of a year, whose two entries violate version 2 of `schema`."""
+    client = cluster.connect_client()
+    apply_indexes(client, schema, build_ttl_index(YEAR_S))
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_many({"title": "same", **build_entry(2 * HOUR_S)} for _ in range(2))
+    path = write_backup(cluster, directory, database)
+    apply_indexes(client, schema, build_ttl_index(YEAR_S), UNIQUE_TITLE)
+    restore_backup(cluster, path, "--drop")
+    return database
+
+
+def test_later_version_shortens_the_ttl_after_a_failed_adoption(cluster: Cluster, tmp_path: Path) -> None:
+    schema = generate_name("schema")
+    database = restore_without_adoption(cluster, tmp_path, schema)
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S))
+    assert database.entries.count_documents({}) == 0
+
+
+def test_failed_adoption_is_listed_after_the_restore(cluster: Cluster, tmp_path: Path) -> None:
+    database = restore_without_adoption(cluster, tmp_path, generate_name("schema"))
+
+    def is_listed() -> bool:
+        assert database.entries.count_documents({}) == 2
+        return bool(database.client.admin.command("listSchemaFailures", prefix=database.name)["failures"])
+
+    wait_until(is_listed, "the database has reported its failure", 30)
+
+
+@pytest.mark.xfail(reason="a restored database can keep a longer TTL", raises=BrokenPromiseError, strict=True)
+def test_version_that_fails_first_shortens_the_ttl_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
+    schema = generate_name("schema")
+    database = restore_without_adoption(cluster, tmp_path, schema)
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S), UNIQUE_TITLE)
+    database.entries.delete_one({})
+    wait_until(lambda: describe_after_use(database)["schemaVersion"] == 3, "the database adopts version 3")
+    if database.entries.count_documents({}):
+        raise BrokenPromiseError("the database keeps the TTL of its backup")

@@ -53,7 +53,7 @@ const DOCUMENT_SIZE_ERRORS: [ErrorCode; 2] = [ErrorCode::ExceededMemoryLimit, Er
 enum FillOrder {
     /// The database's own definitions, then the schema, then the documents.
     SchemaFirst,
-    /// All indexes of the backup, then the documents. The schema follows after the switch.
+    /// All indexes of the backup, then the documents. The schema follows last.
     IndexesFirst,
     /// As `IndexesFirst`, but each index is built separately after the documents, which is slower. The indexes
     /// may then exceed the size limit, as those of a schema may.
@@ -403,6 +403,10 @@ impl Restorer<'_> {
             ensure!(!is_outdated, FillError::OutdatedSchema);
             if order == FillOrder::IndexesLast {
                 build_indexes(client, database, &collections).await?;
+            }
+            if target.is_some() && !adopts_schema {
+                // Only a version after the first attempted one shortens a TTL. After an error, the first use attempts one.
+                let _ = wait_for_adoption(client, &staged.name).await;
             }
             Ok(document_counts.values().sum())
         };

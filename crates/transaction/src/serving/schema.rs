@@ -223,7 +223,9 @@ impl ServingCopy {
         }
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
-        let schema = SchemaContext { adopted_version: previous.version, ..SchemaContext::default() };
+        // A restore that left the database without a version has set its TTLs for the one that failed.
+        let adopted_version = if previous.version > 0 { previous.version } else { previous.get_failed_version() };
+        let schema = SchemaContext { adopted_version, ..SchemaContext::default() };
         let is_retry = version == previous.get_failed_version() && self.schema.failure.is_none();
         let failed_reply = self.schema.failed_reply.as_ref().filter(|_| is_retry);
         let probe = failed_reply.map(|reply| Bytes::from(hearthdb_query::build_schema_probe(collections, reply)));
@@ -267,7 +269,8 @@ impl ServingCopy {
         };
         let is_report_due = self.schema.reported_at.is_none_or(|time| shard.now - time >= REPORT_INTERVAL);
         if (state.failure.is_some() || previous.failure.is_some()) && (state != previous || is_report_due) {
-            self.schema.reported_at = Some(shard.now);
+            // The first attempt may be that of a staged database, so the next one is reported too.
+            self.schema.reported_at = (previous != SchemaState::default()).then_some(shard.now);
             reports::queue_report(shard, self.get_name(), state.version, reason);
         }
         if state == previous && writes.is_empty() {
