@@ -37,6 +37,9 @@ pub enum StoreMessage {
     LeadershipRefusal {
         is_stopping: bool,
     },
+    /// From a leader of the catalog that reaches no majority of the regions. Only a follower that reaches one replies.
+    CatalogSuccessorQuery,
+    CatalogSuccessorReply,
     /// An operator has declared `lost_nodes` permanently lost, with effect for `remaining_time`.
     OverrideQuery {
         shard: ShardId,

@@ -3,6 +3,7 @@
 mod maintenance;
 
 use crate::applier::{Applier, Role};
+use crate::catalog_reachability::CatalogReachability;
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
 use crate::founding::{Founding, build_member_reply};
 use crate::handover::Handover;
@@ -44,6 +45,7 @@ pub struct StoreWorker {
     founding: Option<Founding>,
     placement_client: PlacementClient,
     handover: Handover,
+    catalog_reachability: CatalogReachability,
     rebuild_arbiter: RebuildArbiter,
     quorum_override: QuorumOverride,
     declaration: LossDeclaration,
@@ -81,6 +83,7 @@ impl StoreWorker {
             founding: Founding::start(context, &host),
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
+            catalog_reachability: CatalogReachability::default(),
             rebuild_arbiter: RebuildArbiter::default(),
             quorum_override: QuorumOverride::default(),
             declaration,
@@ -193,6 +196,12 @@ impl StoreWorker {
             StoreMessage::RebuildGrant { .. } => {}
             StoreMessage::OverrideQuery { .. } | StoreMessage::OverrideReply { .. } => {
                 self.quorum_override.handle_message(context, host, from.node, message);
+            }
+            StoreMessage::CatalogSuccessorQuery => {
+                self.catalog_reachability.handle_query(context, host, from.node, now)
+            }
+            StoreMessage::CatalogSuccessorReply => {
+                self.catalog_reachability.handle_reply(host, &mut self.leaders, from.node, now)
             }
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)

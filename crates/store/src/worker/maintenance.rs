@@ -85,6 +85,7 @@ impl StoreWorker {
         }
         self.view_cache.handle_tick(context, host, now);
         self.handover.announce_condition(context, host, condition);
+        self.catalog_reachability.handle_tick(context, host, condition == Condition::Healthy, now);
         for shard in self.leaders.list_shards() {
             let target = self.placement_client.get_target(host, shard, now).unwrap_or_default();
             self.handover.review_shard(context, host, &mut self.leaders, &self.rebuild_arbiter, shard, &target);
