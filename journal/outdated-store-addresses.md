@@ -17,4 +17,3 @@ record never replaces a live store's address.
 **Remains.** A front that starts while the catalog and every store in its configuration are down knows no running node,
 and has no disk. No change to the code can help it; its configuration may list the current stores, which the tests
 cover. Two live stores of one name in different regions are not refused.
-A running front does not learn the new address of a catalog node, and must be restarted with the new configuration.

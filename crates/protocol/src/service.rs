@@ -11,7 +11,7 @@
 use crate::message::{CallId, Request, Response};
 use crate::topology::Topology;
 use crate::worker::Environment;
-use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, ShardId, WorkClock};
+use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId, ShardId, WorkClock};
 use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,6 +93,11 @@ pub trait LeaderContext: Environment {
 
     /// Makes a newer topology known to this node.
     fn update_topology(&mut self, topology: &Topology);
+
+    /// Returns the address in the own configuration of `node`, if it is this node or has been connected to it.
+    fn get_announced_address(&self, _node: NodeId) -> Option<String> {
+        None
+    }
 }
 
 pub trait ShardService {

@@ -94,6 +94,11 @@ pub trait Context: Environment {
     /// Makes `node` a valid destination. A worker that has sent a message can be answered without registration.
     fn register_peer(&mut self, node: &NodeDescriptor);
 
+    /// Returns the address that `node` gave for itself in its latest handshake with this node.
+    fn get_announced_address(&self, _node: NodeId) -> Option<String> {
+        None
+    }
+
     fn send_message(&mut self, to: Address, message: &Message);
 
     fn spawn_job(&mut self, job: Job) -> JobId;

@@ -32,8 +32,9 @@ pub struct Connector {
     pub authenticator: Authenticator,
     pub tls: Option<TlsContext>,
     pub address_overrides: BTreeMap<String, String>,
-    /// The address that each node last announced, or else its configured one.
-    pub fallback_addresses: Mutex<BTreeMap<NodeId, String>>,
+    /// The configured addresses, for nodes that have announced none.
+    pub fallback_addresses: BTreeMap<NodeId, String>,
+    pub announced_addresses: Mutex<BTreeMap<NodeId, String>>,
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub control_runtime: tokio::runtime::Handle,
 }
@@ -48,12 +49,17 @@ impl Connector {
                 sleep((RETRY_DELAY_STEP * failure_count).min(MAX_RETRY_DELAY)).await;
             }
             let mut result = connector.try_address(source_worker, link, &address).await;
-            let fallback = connector.lock_fallback_addresses().get(&link.address.node).cloned();
+            let node = link.address.node;
+            let fallback =
+                connector.get_announced_address(node).or_else(|| connector.fallback_addresses.get(&node).cloned());
             if let Some(fallback) = fallback.filter(|fallback| result.is_err() && *fallback != address) {
                 result = connector.try_address(source_worker, link, &fallback).await.or(result);
             }
             let command = match result {
-                Ok((remote, stream)) => Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true },
+                Ok((remote, stream)) => {
+                    connector.record_announced_address(&remote);
+                    Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true }
+                }
                 Err(error) => {
                     metrics::counter!("hearthdb_peer_connect_failures_total").increment(1);
                     if failure_count >= MIN_LOGGED_FAILURE_COUNT && failure_count.is_power_of_two() {
@@ -71,8 +77,18 @@ impl Connector {
         });
     }
 
-    fn lock_fallback_addresses(&self) -> MutexGuard<'_, BTreeMap<NodeId, String>> {
-        self.fallback_addresses.lock().expect("no code panics while it holds the addresses")
+    pub fn get_announced_address(&self, node: NodeId) -> Option<String> {
+        self.lock_announced_addresses().get(&node).cloned()
+    }
+
+    fn record_announced_address(&self, remote: &Hello) {
+        if !remote.peer_address.is_empty() && !self.address_overrides.contains_key(&remote.node.name) {
+            self.lock_announced_addresses().insert(remote.get_source().node, remote.peer_address.clone());
+        }
+    }
+
+    fn lock_announced_addresses(&self) -> MutexGuard<'_, BTreeMap<NodeId, String>> {
+        self.announced_addresses.lock().expect("no code panics while it holds the addresses")
     }
 
     async fn try_address(&self, worker: u8, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
@@ -102,9 +118,7 @@ impl Connector {
             async move {
                 let (remote, stream) = connector.accept_connection(socket).await?;
                 drop(permit);
-                if !remote.peer_address.is_empty() && !connector.address_overrides.contains_key(&remote.node.name) {
-                    connector.lock_fallback_addresses().insert(remote.get_source().node, remote.peer_address.clone());
-                }
+                connector.record_announced_address(&remote);
                 let inbox = &connector.inboxes[usize::from(remote.get_destination().worker)];
                 inbox.send_command(Command::AddPeer { stream, remote: Box::new(remote), is_outbound: false });
                 Ok(())

@@ -6,7 +6,7 @@ use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, WORK_CLOCK};
 use crate::peers::Peers;
 use bytes::Bytes;
-use hearthdb_base::{Address, Instant, Job, JobId, WorkClock};
+use hearthdb_base::{Address, Instant, Job, JobId, NodeId, WorkClock};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
@@ -61,6 +61,10 @@ impl Context for LoopContext {
 
     fn get_work_clock(&self) -> Option<WorkClock> {
         Some(WORK_CLOCK)
+    }
+
+    fn get_announced_address(&self, node: NodeId) -> Option<String> {
+        self.peers.get_announced_address(node)
     }
 
     fn register_peer(&mut self, node: &NodeDescriptor) {

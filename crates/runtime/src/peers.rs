@@ -130,6 +130,10 @@ impl Peers {
         }
     }
 
+    pub fn get_announced_address(&self, node: NodeId) -> Option<String> {
+        self.connector.get_announced_address(node)
+    }
+
     pub fn register_peer(&mut self, node: &NodeDescriptor) {
         let address = self.connector.address_overrides.get(&node.name).unwrap_or(&node.peer_address);
         if !address.is_empty() {

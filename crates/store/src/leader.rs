@@ -1,7 +1,7 @@
 //! One term of leadership of one shard: its service, and the `LeaderContext` that the service sees.
 
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
-use hearthdb_base::{Instant, Job, JobId, ShardId, WorkClock};
+use hearthdb_base::{Instant, Job, JobId, NodeId, ShardId, WorkClock};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
 use hearthdb_protocol::replication::QuorumOverride;
@@ -177,6 +177,13 @@ impl LeaderContext for ServiceContext<'_> {
 
     fn get_topology(&self) -> &Topology {
         self.host.router.get_topology()
+    }
+
+    fn get_announced_address(&self, node: NodeId) -> Option<String> {
+        match node == self.host.address.node {
+            true => Some(self.host.settings.node.peer_address.clone()),
+            false => self.context.get_announced_address(node),
+        }
     }
 
     fn update_topology(&mut self, topology: &Topology) {

@@ -282,7 +282,21 @@ impl Catalog {
         self.acknowledge_control_changes(context);
     }
 
+    /// No catalog node connects to a front, so a front learns their new addresses only from the topology.
+    fn publish_changed_addresses(&mut self, context: &dyn LeaderContext) {
+        for (index, node) in self.state.metadata.topology.clone().catalog_nodes.iter().enumerate() {
+            if let Some(address) = context.get_announced_address(node.get_id())
+                && address != node.peer_address
+            {
+                let mut topology = Topology::clone(&self.state.metadata.topology);
+                topology.catalog_nodes[index].peer_address = address;
+                self.state.publish_topology(topology);
+            }
+        }
+    }
+
     fn handle_tick(&mut self, context: &mut dyn LeaderContext, now: Instant) {
+        self.publish_changed_addresses(context);
         self.regions.send_pushes(context, &self.state, self.ordering.get_last_position(), PerFeed::default());
         self.regions.refresh_shards(context);
         self.tasks.resend_steps(context, self.state.get_applied_commit_number());
