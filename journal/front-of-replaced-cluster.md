@@ -12,6 +12,9 @@ exits. The catalog and the directories ignore a region that has outlived its clu
 
 A model-run test then rebuilt a cluster within the 8 s of a paused front's proof, and a pending `deleteMany` reached another
 database. So the counter in database ids now starts at a value that the nonce gives, one of 2^39.
+The same test showed a pending `dropDatabase` dropping the new cluster's database of that name. So each control command
+carries its front's history, and a catalog without that history does not execute it
+(`a_command_of_another_cluster_is_not_executed` in `ordering_tests.rs`). A pending listing has no such check.
 
 **Tests.** `crates/catalog/tests/simulation/identity_tests.rs`, `tests/test_replaced_cluster.py`, and
 `reject_another_cluster_id_on_both_sides` in `crates/runtime`.

@@ -9,8 +9,8 @@
   (`stored_schema.rs`), and an adoption shortens a TTL only if that version is newer than the adopted one. A restore
   carries over a TTL that is longer than the backup's schema declares.
 - **Tests:** `test_schema_ttl.py::test_coll_mod_cannot_change_an_index_of_the_schema` and
-  `test_restore_definitions.py::test_extended_ttl_lasts_until_a_version_changes_it`. Upgrades from both releases, and
-  their backups, were run by a script outside CI.
+  `test_restore_definitions.py::test_extended_ttl_lasts_until_a_version_changes_it`. `tests/test_ttl_upgrade.py` opens
+  such a database of release 6d89d5c, and restores its backup.
 - **Cost:** A new stored form of schemas. A shorter TTL that an earlier release accepted, and that a database had not
   adopted at the upgrade, is indistinguishable from `collMod`: it applies only once a later version changes that TTL
   again.

@@ -10,7 +10,7 @@
   step, or the validators-only step after a failure, has stored its longer and removed TTLs. A failure that an earlier
   release stored does not count as that step.
 - **Tests:** `tests/test_schema_ttl.py`, and in `crates/transaction/tests/leader/ttl.rs` the tests of an unconfirmed
-  schema and of a version that builds an index. Upgrades from both releases were run by a script outside CI.
+  schema and of a version that builds an index. `tests/test_ttl_upgrade.py` opens such databases of release 6d89d5c.
 - **Failed attempt:** Trusting a request's version alone still deleted the documents after its front had been paused. A
   request that finds due documents now asks the directory first, and its version counts only if that names no newer one
   within 200 ms.

@@ -16,5 +16,5 @@
 - **Later:** A model-run check of this fix lost documents under a schema that an older file, or an older entry of the
   same file, had created. Schema entries are now restored last. Unless the cluster's definition equals the backup's or
   has a higher version, no TTL becomes shorter, and a TTL index that the database lacked makes it lose its schema
-  instead of its documents (`test_older_schema_of_the_target_deletes_nothing`). Schemas have no identity across
-  clusters, so a higher version always counts as newer.
+  instead of its documents (`test_older_schema_of_the_target_deletes_nothing`). That was
+  [not enough across clusters](restore-under-unrelated-schema.md).
