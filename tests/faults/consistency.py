@@ -243,7 +243,7 @@ def check_login_before_user_creation_control(cluster: Cluster) -> Verdict:
     return run_login_before_user_creation(cluster, has_early_login=False)
 
 
-def run_login_in_isolated_region(cluster: Cluster, new_password: str) -> Verdict:
+def run_login_in_isolated_region(cluster: Cluster, new_password: str, expected_code: int) -> Verdict:
     cluster.create_database()
     cluster.create_user("ada", "read", "user_a")
     cluster.create_client(REGIONS[2], username="ada", password=PASSWORD).user_a.entries.find_one()
@@ -253,19 +253,19 @@ def run_login_in_isolated_region(cluster: Cluster, new_password: str) -> Verdict
     time.sleep(5)
     client = cluster.create_client(REGIONS[2], username="ada", password=new_password)
     status = capture_status(client.user_a.entries.find_one)
-    return isinstance(status, Failure) and status.code == 133, f"the current password gives {status}"
+    return isinstance(status, Failure) and status.code == expected_code, f"the current password gives {status}"
 
 
 @define_case("consistency", region_count=3)
 def check_new_password_in_isolated_region(cluster: Cluster) -> Verdict:
-    """A front without a revocation proof refuses a changed password with 133, and does not report it as wrong."""
-    return run_login_in_isolated_region(cluster, "new-password")
+    """A front without a revocation proof refuses a changed password with 6, and does not report it as wrong."""
+    return run_login_in_isolated_region(cluster, "new-password", 6)
 
 
 @define_case("consistency", region_count=3)
 def check_new_password_in_isolated_region_control(cluster: Cluster) -> Verdict:
     """That front refuses an unchanged password with 133."""
-    return run_login_in_isolated_region(cluster, PASSWORD)
+    return run_login_in_isolated_region(cluster, PASSWORD, 133)
 
 
 if __name__ == "__main__":

@@ -86,6 +86,16 @@ const scenarios = {
     await recordOutcome(session.withTransaction(() => Entry.create([{ _id: 1, value: 1 }], { session })));
   },
 
+  async incrementDuringMove() {
+    const callback = async (session) => {
+      report.attemptCount++;
+      await Entry.updateOne({ _id: 0 }, { $inc: { value: 1 } }, { session });
+      await connection.db.admin().command({ moveDatabase: "user_a", toRegion: options.targetRegion });
+      return Entry.findById(0).session(session);
+    };
+    await recordOutcome(connection.transaction(callback));
+  },
+
   async measureIncrement() {
     const startTime = Date.now();
     await recordOutcome(Entry.collection.updateOne({ _id: 0 }, { $inc: { value: 1 } }));

@@ -545,5 +545,22 @@ def check_shortened_ttl_after_restore_control(cluster: Cluster) -> Verdict:
     return run_shortened_ttl(cluster, is_restored=False)
 
 
+def run_increment_during_move(cluster: Cluster, target_region: str) -> Verdict:
+    report = run_scenario(cluster, cluster.get_uri(), "incrementDuringMove", targetRegion=target_region)
+    return not report["errors"] and report["storedCount"] == 1, str(report)
+
+
+@define_case("retries", region_count=2)
+def check_increment_during_move(cluster: Cluster) -> Verdict:
+    """After a move, connection.transaction reruns a callback of updateOne and findById that saves no document."""
+    return run_increment_during_move(cluster, REGIONS[1])
+
+
+@define_case("retries", region_count=2)
+def check_increment_during_move_control(cluster: Cluster) -> Verdict:
+    """The same if the database stays at its home."""
+    return run_increment_during_move(cluster, REGIONS[0])
+
+
 if __name__ == "__main__":
     sys.exit(run_cases([sys.modules[__name__]]))
