@@ -68,6 +68,9 @@ fn follow_mongodb_if_no_element_satisfies_all_conditions() {
     check_selected_day([10, 20, 40], "{'entries.day': {$gte: 25, $lt: 35}}", 40);
     check_selected_day([10, 20, 40], "{'entries.day': {$lt: 35, $gte: 25}}", 40);
     check_selected_day([10, 20, 40], "{'entries.day': {$all: [40, 20]}}", 20);
+    let conditions =
+        "{$elemMatch: {day: {$gt: 30}}}, {$elemMatch: {day: {$lt: 15}}}, {$elemMatch: {day: 20, tags: 'a'}}";
+    check_selected_day([10, 20, 40], &format!("{{entries: {{$all: [{conditions}]}}}}"), 40);
 }
 
 #[test]

@@ -7,6 +7,9 @@ use super::{Filter, Predicate, try_all, try_any};
 use crate::path::{follow_path, strip_ancestor};
 use crate::{Comparison, Document, Result, Scope, Value};
 
+/// A condition's rank and path. For `$elemMatch`, then whether it has a single condition, and its first condition.
+type EvaluationOrder<'a> = ((u8, &'a [u8]), bool, Option<(u8, &'a [u8])>);
+
 impl Filter<'_> {
     /// Returns the index that `$` stands for in the array at `array_path` of `document`, which has matched the filter.
     pub(crate) fn find_matched_position(
@@ -45,9 +48,20 @@ impl Filter<'_> {
     }
 
     /// Returns the key by which MongoDB sorts conjuncts, or `None` for one in which it records no position.
-    fn get_evaluation_order(&self) -> Option<(u8, &[u8])> {
+    fn get_evaluation_order(&self) -> Option<EvaluationOrder<'_>> {
         match self {
-            Self::Field(path, predicate) => Some((predicate.get_evaluation_rank(), path)),
+            Self::Field(path, predicate) => {
+                let conditions = match predicate {
+                    Predicate::ElementFields(filter) | Predicate::ElementValue(filter) => filter.get_conjuncts(),
+                    _ => &[],
+                };
+                let orders = conditions.iter().filter_map(|condition| match condition {
+                    Self::Field(path, predicate) => Some((predicate.get_evaluation_rank(), *path)),
+                    _ => None,
+                });
+                let is_conjunction = conditions.len() > 1 && matches!(predicate, Predicate::ElementFields(_));
+                Some(((predicate.get_evaluation_rank(), path), !is_conjunction, orders.min()))
+            }
             // MongoDB rewrites an `$or` of values and patterns on one path as `$in`.
             Self::Or(branches) => {
                 let Self::Field(path, _) = branches.first()? else { return None };
@@ -55,7 +69,10 @@ impl Filter<'_> {
                     use Predicate::{Compare, In, Regex};
                     matches!(branch, Self::Field(other, Compare(Comparison::Equal, _) | In(_) | Regex(_)) if other == path)
                 };
-                branches.iter().all(is_member).then(|| (Predicate::In(Vec::new()).get_evaluation_rank(), *path))
+                branches
+                    .iter()
+                    .all(is_member)
+                    .then(|| ((Predicate::In(Vec::new()).get_evaluation_rank(), *path), true, None))
             }
             _ => None,
         }
