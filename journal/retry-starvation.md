@@ -10,6 +10,7 @@
 - **Failed attempt.** With only that, a model-run check starved an `updateMany` of four contended documents, whose slots were never
   free together. A delayed commit now keeps new slots off all its ranges.
 - **Many documents.** The same check starved a transaction that read 200 documents by an index, because each retry protected one more.
-  After conflicts on three ranges, a retry now protects all its reads of that collection as one range.
+  After conflicts on three ranges, a retry now protects all its reads. Protecting one range around them halved the commits of
+  clients with scattered reads in a second check.
 - **Test.** `crates/transaction/tests/leader/fairness.rs`.
 - **Cost.** A write to a contended key can wait for one replication and one slot.

@@ -40,13 +40,6 @@ impl ReadSet {
         self.is_merged
     }
 
-    /// Extends `start..end` over all ranges that start with the same byte, which are those of one collection or index.
-    pub fn widen_range(&self, start: &[u8], end: &[u8]) -> (Vec<u8>, Vec<u8>) {
-        let neighbors = self.iter().filter(|(other_start, _)| other_start.first() == start.first());
-        let (start, end) = neighbors.fold((start, end), |bounds, other| (bounds.0.min(other.0), bounds.1.max(other.1)));
-        (start.to_vec(), end.to_vec())
-    }
-
     /// Only for a result of `merge_ranges`. The number of lookups is bounded by both the ranges and the writes.
     pub fn overlaps_writes(&self, writes: &WriteSet) -> bool {
         let mut ranges = &self.ranges[..];

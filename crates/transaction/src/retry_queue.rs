@@ -14,6 +14,7 @@
 //! - The commit of a holder waits only for holders that are ahead of it in that order.
 
 use crate::execution::ReadWriteSet;
+use crate::read_set::ReadSet;
 use crate::task::TaskId;
 use crate::versions::Conflict;
 use crate::write_set::WriteSet;
@@ -38,7 +39,7 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A delayed commit keeps its ranges for this long after the slots that delay it expire, in case it has been cancelled.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_QUEUE_COUNT: usize = 64;
-/// A session that has lost on more ranges than this gets one range for all its reads of the contended collection.
+/// A session that has lost on more ranges than this gets a slot that covers all its reads.
 const MAX_NEW_RANGE_COUNT: usize = 2;
 
 /// Entitles a session's next transaction to a position in the queues of its contended ranges.
@@ -89,11 +90,16 @@ struct Queue {
     /// A commit to this range that waits for a holder, possibly of another range. No slot is given before it runs or
     /// this time passes, because its ranges might otherwise never be free together.
     reserved_for: Option<(TaskId, Instant)>,
-    /// The range keeps its width for as long as this session retries.
-    widened_for: Option<SessionKey>,
+    /// The queue also covers these reads for as long as their session retries.
+    widened_for: Option<(SessionKey, ReadSet)>,
 }
 
 impl Queue {
+    fn overlaps_writes(&self, writes: &WriteSet) -> bool {
+        writes.overlaps_range(&self.start, &self.end)
+            || self.widened_for.iter().any(|(_, reads)| reads.overlaps_writes(writes))
+    }
+
     fn is_held_by(&self, session: SessionKey) -> bool {
         matches!(self.slot, Slot::Held { session: holder, .. } if holder == session)
     }
@@ -152,8 +158,7 @@ impl RetryQueues {
             .any(|queue| (&queue.start[..]..&queue.end[..]).contains(&&conflict.key[..]));
         let new_range_count = retry.map_or(0, |retry| retry.new_range_count) + usize::from(!is_protected);
         let is_widened = new_range_count > MAX_NEW_RANGE_COUNT;
-        let (start, end) =
-            if is_widened { reads.widen_range(&conflict.start, &conflict.end) } else { (conflict.start, conflict.end) };
+        let Conflict { start, end, .. } = conflict;
         let queue_index = match self.queues.iter().position(|queue| queue.start < end && start < queue.end) {
             Some(queue_index) => queue_index,
             None if self.queues.len() == MAX_QUEUE_COUNT => return,
@@ -181,11 +186,11 @@ impl RetryQueues {
         // The range follows the latest conflict, because "the newest entry" of an index is a moving range.
         let queue = &mut self.queues[queue_index];
         queue.last_conflict_at = now;
-        if queue.widened_for.is_none_or(|other| !self.retries.contains_key(&other)) {
-            self.has_queue_changed |= (&queue.start, &queue.end) != (&start, &end);
-            (queue.start, queue.end, queue.widened_for) = (start, end, is_widened.then_some(session));
-            if let (true, Some(proposal), Slot::Free | Slot::Committing(_)) = (is_widened, pending_proposal, queue.slot)
-            {
+        self.has_queue_changed |= (&queue.start, &queue.end) != (&start, &end);
+        (queue.start, queue.end) = (start, end);
+        if is_widened && queue.widened_for.is_none() {
+            queue.widened_for = Some((session, reads.merge_ranges()));
+            if let (Some(proposal), Slot::Free | Slot::Committing(_)) = (pending_proposal, queue.slot) {
                 queue.slot = Slot::Committing(proposal);
             }
         }
@@ -204,7 +209,7 @@ impl RetryQueues {
         let is_needed = |queue: &&Queue| {
             queue.id == conflict_queue_id
                 || previous.as_ref().is_some_and(|retry| retry.queue_ids.contains(&queue.id))
-                || writes.overlaps_range(&queue.start, &queue.end)
+                || queue.overlaps_writes(writes)
         };
         let queue_ids = self.queues.iter().filter(is_needed).map(|queue| queue.id).collect();
         let retry = Retry {
@@ -254,8 +259,7 @@ impl RetryQueues {
             Slot::Held { priority, expires_at, .. } if now < expires_at && priority < own_priority => Some(expires_at),
             _ => None,
         };
-        let queues: SmallVec<[_; 4]> =
-            self.queues.iter_mut().filter(|queue| writes.overlaps_range(&queue.start, &queue.end)).collect();
+        let queues: SmallVec<[_; 4]> = self.queues.iter_mut().filter(|queue| queue.overlaps_writes(writes)).collect();
         let blocked_until = queues.iter().filter_map(|queue| get_blocking_expiry(queue)).max();
         let mut is_delayed = blocked_until.is_some();
         for queue in queues {
@@ -272,7 +276,7 @@ impl RetryQueues {
 
     pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
         for queue in &mut self.queues {
-            if writes.overlaps_range(&queue.start, &queue.end) {
+            if queue.overlaps_writes(writes) {
                 self.has_slot_ended |= matches!(queue.slot, Slot::Held { .. });
                 queue.slot = Slot::Committing(proposal);
             }
@@ -357,6 +361,15 @@ impl RetryQueues {
             is_held || !queue.waiting.is_empty() || now - queue.last_conflict_at < RETRY_TIMEOUT
         });
         self.retries.retain(|_, retry| retry.is_valid(now));
+        self.narrow_queues();
+    }
+
+    /// Removes the reads of sessions that no longer have a retry.
+    fn narrow_queues(&mut self) {
+        for queue in &mut self.queues {
+            self.has_queue_changed |=
+                queue.widened_for.take_if(|(session, _)| !self.retries.contains_key(session)).is_some();
+        }
     }
 
     fn release_slots(&mut self, session: SessionKey) {
@@ -368,6 +381,7 @@ impl RetryQueues {
 
     fn remove_retry(&mut self, session: SessionKey) -> Option<Retry> {
         let retry = self.retries.remove(&session)?;
+        self.narrow_queues();
         if let Some(task) = retry.task {
             for queue in &mut self.queues {
                 queue.waiting.remove(&retry.priority);

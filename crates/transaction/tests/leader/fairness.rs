@@ -179,3 +179,19 @@ fn finish_the_second_run_of_a_slow_write_ahead_of_retries() {
     shard.run_jobs();
     assert!(!shard.context.unapplied.is_empty());
 }
+
+#[test]
+fn delay_no_write_between_the_scattered_reads_of_a_retry() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 100), Session::new(1));
+    let find = build_find(doc! {"_id": {"$in": [20, 40, 60, 80]}});
+    for attempt in 1..=3 {
+        session.begin_transaction(shard, &find);
+        send_write(shard, 10 + attempt as u64, &build_increment(20 * attempt));
+        session.run_statement(shard, &build_increment(0));
+        assert_eq!(session.commit_transaction(shard), Some(112));
+    }
+    session.begin_transaction(shard, &find);
+    let callers = [50, 80].map(|id| send_write(shard, id as u64, &build_increment(id)));
+    shard.run_until_idle();
+    assert_eq!(callers.map(|caller| shard.get_response(caller).is_some()), [true, false]);
+}
