@@ -22,6 +22,8 @@
     costs a local round trip.
   - A model-run check lost 8 of 312 saves on two fronts without a fault: a read's later `operationTime` hid the mark. A
     reply's time is now at least the request's `afterClusterTime`, and keeps its mark.
+  - The same check found that a read after a write by `_id` lost its retry label at a move. The failed statement now
+    counts as one that the rerun sends.
   - Without causal consistency, or in a new session object with the same `lsid`, a transaction counts as the rerun if it
     has the same other statements and only omits writes. That also refuses such a retry that rightly writes less.
 - **Not covered,** because the server receives exactly what a correct program sends:

@@ -7,6 +7,7 @@ import pytest
 from bson import Int64, Timestamp
 from pymongo.client_session import ClientSession
 from pymongo.driver_info import DriverInfo
+from pymongo.errors import OperationFailure
 
 from control import PASSWORD, expect_error, generate_session_id, send_command
 from harness import Cluster, Database
@@ -95,6 +96,15 @@ def test_idle_disconnect_does_not_make_an_equal_write_a_retry(
         time.sleep(1.7)
         first.client.close()
         equal_write.result()
+
+
+def test_failed_read_after_a_write_permits_a_rerun(cluster: Cluster, database: Database) -> None:
+    target, fields = connect_mapper(cluster, database), generate_transaction_fields()
+    send_command(target, INCREMENT | fields | FIRST)
+    database.client.admin.command("moveDatabase", database.name, toRegion="eu-west")
+    with pytest.raises(OperationFailure) as failure:
+        send_command(target, {"find": "entries"} | fields)
+    assert failure.value.has_error_label("TransientTransactionError")
 
 
 def test_next_session_may_repeat_the_reads_and_write_another_document(cluster: Cluster, database: Database) -> None:

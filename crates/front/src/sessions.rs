@@ -9,7 +9,7 @@
 mod document_writes;
 mod statement_queue;
 
-pub use document_writes::list_requirements;
+pub use document_writes::{is_repeated_statement, list_requirements};
 pub use statement_queue::{StatementQueue, Ticket, Wait, compute_poll_interval};
 
 use crate::command::{SessionId, SessionNumber};

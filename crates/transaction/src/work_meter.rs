@@ -157,3 +157,20 @@ impl Drop for JobMeter {
         self.run_time.record_pause();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn measure_the_run_time_since_the_latest_progress() {
+        static TIME_US: AtomicU64 = AtomicU64::new(1);
+        let get_time = || Instant::from_micros(TIME_US.load(Ordering::Relaxed));
+        let (clock, run_time) = (WorkClock { get_time, get_thread_cpu_time: Duration::default }, Arc::default());
+        let meter = WorkMeter::for_job_thread(Some(clock), Duration::from_secs(10), &run_time);
+        TIME_US.fetch_add(300_000, Ordering::Relaxed);
+        assert_eq!(run_time.compute_duration(get_time()), Duration::from_millis(300));
+        meter.charge_work_ns(WorkMeter::CHECK_INTERVAL_NS).unwrap();
+        assert_eq!(run_time.compute_duration(get_time()), Duration::ZERO);
+    }
+}

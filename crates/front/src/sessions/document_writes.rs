@@ -166,6 +166,13 @@ impl DocumentWrites {
     }
 }
 
+/// Returns whether a rerun sends `command` again, whatever the state of the mapper's documents.
+pub fn is_repeated_statement(command: &[u8], mapper: ObjectMapper) -> bool {
+    let mut writes = DocumentWrites::default();
+    writes.record_statement("", command, mapper);
+    writes.has_repeated_statement
+}
+
 /// Returns what the rerun of the transaction with `facts` must write, or `None` if an omission could go unnoticed.
 pub fn list_requirements(facts: &[SessionFact]) -> Option<Vec<SessionFact>> {
     let get_write = |fact: &SessionFact| match *fact {

@@ -62,6 +62,8 @@ pub struct Connection {
     pub driver: DriverProperties,
     /// The latest request, if the registry must learn of its failure.
     pub last_write: Option<WriteAttempt>,
+    /// The serial of the latest statement that any rerun of an object mapper's transaction sends again.
+    pub repeated_statement_serial: Option<u64>,
     pub origin: RequestOrigin,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
@@ -129,6 +131,7 @@ impl FrontWorker {
             application_name: None,
             driver: DriverProperties::default(),
             last_write: None,
+            repeated_statement_serial: None,
             origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),

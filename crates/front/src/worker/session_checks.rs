@@ -258,13 +258,11 @@ impl FrontWorker {
                 },
             );
         };
+        let mut facts = vec![SessionFact::Aborted];
+        let serial = self.find_connection(&request).and_then(|connection| connection.repeated_statement_serial);
+        facts.extend((serial == Some(request.serial)).then_some(SessionFact::HasRepeatedStatement));
         match needs_requirements {
-            true => self.register_session(
-                context,
-                SessionRecord { id, facts: vec![SessionFact::Aborted] },
-                deadline,
-                register_next,
-            ),
+            true => self.register_session(context, SessionRecord { id, facts }, deadline, register_next),
             false => register_next(self, context, None),
         }
     }

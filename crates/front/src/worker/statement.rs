@@ -12,7 +12,7 @@ use crate::origin::Origin;
 use crate::recovery_token::RecoveryToken;
 use crate::sessions::{
     EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
-    derive_version_1_key,
+    derive_version_1_key, is_repeated_statement,
 };
 use bson::raw::RawDocumentBuf;
 use hearthdb_document::{CommandError, ErrorCode};
@@ -74,6 +74,12 @@ impl FrontWorker {
         class: CommandClass,
         driver_id: Option<TransactionId>,
     ) -> Result<(), Failure> {
+        if let (Some(mapper), TransactionRole::Later(_)) = (request.driver.mapper, command.role)
+            && is_repeated_statement(command.body.as_bytes(), mapper)
+            && let Some(connection) = self.find_connection(&request)
+        {
+            connection.repeated_statement_serial = Some(request.serial);
+        }
         match command.role {
             TransactionRole::Later(_) => self.continue_transaction(context, request, user, command, class, None),
             _ => self.run_statement(context, request, user, command, class, SessionUse::New(driver_id)),

@@ -207,3 +207,14 @@ fn finish_a_slow_transaction_before_shutdown() {
     front.advance_time(2100);
     assert_eq!(front.worker.get_status(), WorkerStatus::Stopped);
 }
+
+#[test]
+fn free_the_stores_cursor_after_its_last_batch() {
+    let (mut front, connection) = start_front();
+    let get_more = front.open_cursor(connection);
+    let expected_id = get_more.get_i64("getMore").unwrap();
+    assert_success(&front.forward_command(connection, get_more, build_closed()));
+    assert!(
+        matches!(front.store_calls[0].operation, DataOperation::KillCursor { cursor_id } if cursor_id == expected_id)
+    );
+}

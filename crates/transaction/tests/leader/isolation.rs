@@ -67,9 +67,11 @@ fn require_a_probe_for_answers_without_a_log_entry() {
         session.build_begin(&build_insert([doc! {"_id": 0}])),
         session.build_write(&doc! {"create": "habits"}, Default::default()),
     ];
-    // Only a full disk leaves a write without an outcome record.
-    shard.context.pressure = hearthdb_protocol::service::WritePressure::DiskFull;
     for operation in operations {
+        if matches!(operation, hearthdb_protocol::data::DataOperation::Write { .. }) {
+            // Only a full disk leaves a write without an outcome record.
+            shard.context.pressure = hearthdb_protocol::service::WritePressure::DiskFull;
+        }
         let caller = shard.send_operation(operation);
         assert!(shard.context.responses[&caller].1 && shard.context.unapplied.is_empty());
     }
