@@ -19,13 +19,16 @@
 - **Later fixes,** tested in `tests/test_reruns.py`:
   - After a network error or error 91 no front had registered the abort. The next `txnNumber` now inherits the writes,
     unless the application had asked to commit, or to abort on a connection older than its last statement. An abort
-    costs a local round trip.
+    costs a local round trip. A model-run check found that an undelivered rerun dropped the writes, so they pass over
+    unused numbers. It also showed a cost: after the application's own abort on a new connection, the same session
+    object's next transaction gets 112 unless it repeats them. Trusting that the old connection is still open would
+    lose saves, because a cleared pool keeps the connections that are in use.
   - A model-run check lost 8 of 312 saves on two fronts without a fault: a read's later `operationTime` hid the mark. A
     reply's time is now at least the request's `afterClusterTime`, and keeps its mark.
   - The same check found that a read after a write by `_id` lost its retry label at a move. The failed statement now
     counts as one that the rerun sends.
   - Without causal consistency, or in a new session object with the same `lsid`, a transaction counts as the rerun if it
-    has the same other statements and only omits writes. That also refuses such a retry that rightly writes less.
+    has the same other statements and only omits writes. That also refuses such a transaction that rightly writes less.
 - **Not covered,** because the server receives exactly what a correct program sends:
   - A mapper that the connection's handshake does not name.
   - A rerun that sends no statement, as after `if (!entry.isModified()) return`, or when a skipped hook had sent all the

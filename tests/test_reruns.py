@@ -107,6 +107,22 @@ def test_failed_read_after_a_write_permits_a_rerun(cluster: Cluster, database: D
     assert failure.value.has_error_label("TransientTransactionError")
 
 
+@pytest.mark.parametrize("lost_rerun_count", [1, 2])
+def test_required_writes_outlast_undelivered_reruns(
+    cluster: Cluster, database: Database, lost_rerun_count: int
+) -> None:
+    target, fields = connect_mapper(cluster, database), generate_transaction_fields()
+    operation_time = send_command(target, {"find": "entries"} | fields | FIRST)["operationTime"]
+    send_command(target, INCREMENT | fields)
+    database.entries.insert_one({"_id": 2})
+    with expect_error(112):
+        commit_transaction(target.client, fields)
+    fields["txnNumber"] = Int64(2 + lost_rerun_count)
+    send_command(target, {"find": "entries", "readConcern": {"afterClusterTime": operation_time}} | fields | FIRST)
+    with expect_error(112, "omits a write"):
+        commit_transaction(target.client, fields)
+
+
 def test_next_session_may_repeat_the_reads_and_write_another_document(cluster: Cluster, database: Database) -> None:
     target, fields = connect_mapper(cluster, database), generate_transaction_fields()
     send_command(target, {"find": "entries"} | fields | FIRST)

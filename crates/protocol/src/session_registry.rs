@@ -51,19 +51,25 @@ pub struct SessionRecord {
 
 /// Returns whether the transaction with `facts` must make the writes that they list as `RequiresWrite`.
 pub fn is_rerun(facts: &[SessionFact]) -> bool {
+    facts.contains(&SessionFact::MayBeRerun) && allows_rerun(facts)
+}
+
+fn allows_rerun(facts: &[SessionFact]) -> bool {
     let get_permission = |fact: &SessionFact| match *fact {
         SessionFact::FollowsAbort { allows_rerun, .. } => Some(allows_rerun),
         SessionFact::FollowsEnd => Some(false),
         _ => None,
     };
     // After a network error, no front has registered how the previous transaction ended.
-    facts.contains(&SessionFact::MayBeRerun) && facts.iter().filter_map(get_permission).max().unwrap_or(true)
+    facts.iter().filter_map(get_permission).max().unwrap_or(true)
 }
 
 impl SessionRecord {
-    /// Returns what this record implies for the next `txnNumber`.
+    /// Returns what this record implies for the next `txnNumber` that reaches a front.
     fn list_inherited_facts(&self) -> impl Iterator<Item = SessionFact> {
-        let is_rerun = is_rerun(&self.facts);
+        // The first statement of a rerun may have been lost.
+        let has_started = self.facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }));
+        let is_rerun = if has_started { is_rerun(&self.facts) } else { allows_rerun(&self.facts) };
         let has_ended = self.facts.contains(&SessionFact::Ended);
         self.facts.iter().filter_map(move |fact| match *fact {
             SessionFact::Ended => Some(SessionFact::FollowsEnd),
@@ -81,10 +87,9 @@ impl SessionRecord {
         if other.id.number > self.id.number {
             std::mem::swap(self, &mut other);
         }
-        match self.id.number - other.id.number {
-            0 => self.facts.extend(other.facts),
-            1 => self.facts.extend(other.list_inherited_facts()),
-            _ => {}
+        match self.id.number == other.id.number {
+            true => self.facts.extend(other.facts),
+            false => self.facts.extend(other.list_inherited_facts()),
         }
         self.facts.sort_unstable();
         self.facts.dedup_by(|later, earlier| match (*later, *earlier) {
