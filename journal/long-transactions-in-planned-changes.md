@@ -7,6 +7,8 @@
   Balancing transfers a shard with open snapshots only at its last attempt, after more than the default
   `max_transaction_duration_ms`.
 - **Test.** `finish_a_slow_transaction_before_shutdown`, `tests/test_long_transactions.py`.
-- **Cost.** New requests on a stopping front wait as long. A leader returns up to 63 s later.
+- **Cost.** A leader returns up to 63 s later.
+- **Failed attempt.** Holding new requests for the whole wait made other clients time out, as a model-run check showed.
+  They get 91 after 2 s, which can also end a slow transaction of the same client.
 - **Not covered.** A longer or idle transaction on a stopping front, and one that is open at the last attempt to balance,
   get a retryable error. Without these limits, one client could stall a front's other clients, or prevent balancing.

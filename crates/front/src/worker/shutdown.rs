@@ -35,7 +35,7 @@ impl FrontWorker {
         self.shutdown.get_or_insert(Shutdown { deadline, deferred_requests: Vec::new(), is_complete: false });
     }
 
-    /// Returns whether `request` is new work that will be refused at the end of the shutdown.
+    /// Returns whether `request` is new work that will be refused, after `DRAIN_TIMEOUT` at the latest.
     pub(super) fn defer_until_shutdown(&mut self, request: &ClientRequest, command: &Command<'_>) -> bool {
         let Some(shutdown) = &mut self.shutdown else { return false };
         let is_new_work = !matches!(request.kind, RequestKind::LaterStatement | RequestKind::TransactionEnd)
@@ -51,8 +51,8 @@ impl FrontWorker {
             request_count == shutdown.deferred_requests.len() && self.sessions.count_transactions_in_progress() == 0;
         let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION
             || (self.now >= shutdown.deadline && !self.sessions.has_recent_writer(self.now, DRAIN_TIMEOUT));
-        if is_drained || has_timed_out {
-            shutdown.is_complete = true;
+        shutdown.is_complete |= is_drained || has_timed_out;
+        if shutdown.is_complete || self.now >= shutdown.deadline {
             for request in std::mem::take(&mut shutdown.deferred_requests) {
                 self.send_failure(context, &request, Failure::for_shutdown(request.kind));
             }

@@ -198,12 +198,15 @@ fn finish_open_transactions_before_shutdown() {
 fn finish_a_slow_transaction_before_shutdown() {
     let (mut front, connection) = start_front();
     front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
+    let other_connection = front.connect_user("alice");
     front.deliver_event(Event::ShutdownRequested);
+    front.send_command(other_connection, build_find());
     for _ in 0..5 {
         front.advance_time(1000);
         assert_ne!(front.worker.get_status(), WorkerStatus::Stopped);
         assert_success(&front.forward_command(connection, continue_transaction(build_insert(), 1), build_open(true)));
     }
+    assert_failure(&front.poll_reply(other_connection).unwrap(), 91, &[]);
     front.advance_time(2100);
     assert_eq!(front.worker.get_status(), WorkerStatus::Stopped);
 }
