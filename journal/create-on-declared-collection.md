@@ -11,6 +11,4 @@
 - **Cost:** `create` ignores its validator if the schema has one.
 - **Later:** A model-run check of this fix found that the dump's validator outlasted the schema's, and that a new
   collation made a later adoption fail on a unique index. The first is now ignored, and the second refused
-  (`test_create_does_not_override_later_versions`). If the schema has changed an index since the dump, `mongorestore`
-  still exits with 1 after the documents, without that collection's other indexes: accepting its `createIndexes` would
-  acknowledge an index that does not exist.
+  (`test_create_does_not_override_later_versions`). [Indexes](dump-of-a-changed-index.md) had the same problem.

@@ -24,7 +24,7 @@ Targets recompute the outer checksum of their input. Storage also nests checksum
 
 ## Runs
 
-No run under libFuzzer failed. They used four cores of a busy machine. The targets with 2 s still need a longer run.
+No run under libFuzzer failed. They used four cores of a busy machine.
 
 | Target | Seconds | Inputs | Edges covered |
 | --- | --- | --- | --- |
@@ -40,16 +40,30 @@ No run under libFuzzer failed. They used four cores of a busy machine. The targe
 | `schemas` | 60 | 599,625 | 4,122 |
 | `stored_definitions` | 60 | 240,298 | 2,374 |
 | `aggregations` | 60 | 490,671 | 8,183 |
-| `log_frames` | 2 | 57,543 | 308 |
-| `peer_frames` | 2 | 12,560 | 1,623 |
-| `writes` | 2 | 12,831 | 5,620 |
-| `peer_handshakes` | 2 | 19,684 | 433 |
-| `blocks` | 2 | 42,367 | 232 |
-| `database_chunks` | 2 | 3,405 | 3,242 |
-| `manifests` | 2 | 3,539 | 3,817 |
-| `segments` | 2 | 941 | 3,568 |
-| `shard_chunks` | 2 | 2,005 | 3,640 |
-| `write_batches` | 2 | 3,361 | 2,795 |
+| `json_files` | 120 | 660,584 | 2,756 |
+| `catalog_rows` | 120 | 3,100,654 | 2,439 |
+| `scram_challenges` | 120 | 399,067 | 404 |
+| `name_lists` | 120 | 733,646 | 1,206 |
+| `session_fields` | 120 | 2,027,775 | 421 |
+| `driver_metadata` | 120 | 9,576,736 | 424 |
+| `placement_records` | 120 | 4,254,675 | 458 |
+| `stored_schemas` | 120 | 1,252,325 | 1,190 |
+| `checkpoint_metadata` | 120 | 3,941,951 | 490 |
+| `log_frames` | 120 | 8,022,576 | 566 |
+| `writes` | 120 | 2,959,052 | 7,781 |
+| `peer_frames` | 120 | 915,494 | 7,216 |
+| `peer_handshakes` | 120 | 1,542,351 | 513 |
+| `blocks` | 120 | 3,204,125 | 244 |
+| `database_chunks` | 120 | 487,416 | 3,932 |
+| `manifests` | 120 | 259,016 | 5,491 |
+| `segments` | 120 | 127,545 | 4,446 |
+| `shard_chunks` | 120 | 219,809 | 4,690 |
+| `write_batches` | 120 | 690,943 | 3,556 |
+| `cluster_views` | 120 | 2,787,948 | 805 |
+| `identities` | 120 | 665,186 | 847 |
+| `loss_declarations` | 120 | 2,372,608 | 237 |
+| `outcome_records` | 120 | 2,516,312 | 368 |
+| `database_records` | 120 | 3,762,385 | 448 |
 
-No target covers the postcard records of the catalog, placement and transaction layers, the data directory's identity, or
-the client's side of SCRAM.
+No target covers the adopted schema, schema reports, sweep progress and statistics, which are plain postcard values, or
+the files of the load generator and the local cluster. `staged_parts` and `version_1_recovery_tokens` have no run here.

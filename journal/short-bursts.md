@@ -11,4 +11,9 @@
 - **Cost:** At the start of a lasting overload, requests wait up to about 3 s. Closed-loop clients above the capacity
   wait instead of being refused.
 - **Later:** The simulator's load spikes then caused no 462, and its coverage check failed. The wait became the setting
-  `max_burst_wait_ms`, which is 0 in the simulator's layouts with one thread, so that both paths run.
+  `max_burst_wait_ms`. It was first 0 in all layouts with one thread, so that no front with two threads refused anything.
+  Each seed now draws 0, 100 or the default. About 3% of the seeds see a 462.
+- **A model-run second reading** found two errors, both tested in `crates/front/tests/front/admission.rs`. A stopping front
+  exited after 2 s without answering its queue: it now refuses what still waits after 0.5 s. And the reads of closed
+  connections still ran: they are now discarded. `maxTimeMS` and revocations were already enforced during the wait, and the
+  connection limit bounds the queue. All databases of a shard share the wait, and no refusal comes in a backlog's first second.

@@ -185,6 +185,25 @@ fn a_move_that_only_its_target_knows_is_found() {
     assert_eq!(cluster.check_converged()[0].region, "3");
 }
 
+/// An open bug: see `journal/erasure-exceptions.md`.
+#[test]
+#[should_panic(expected = "the target keeps a dropped database")]
+fn a_drop_reaches_a_move_that_only_its_target_knows() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.copy_completion_probability = 1.0;
+    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+    withhold_feed(&mut cluster, Feed::Names, &[1, 2, 3]);
+    execute_commands(&mut cluster, 1, [build_move("journal", 3, false)]);
+    wipe_catalog(&mut cluster, 1);
+    // The source has lost the database's record, so it does not redirect the drop.
+    cluster.data_shards.accepts_stale_homes = true;
+    let (id, database) = cluster.data_shards.databases.pop_first().unwrap();
+    execute_commands(&mut cluster, 1, [build_drop("journal")]);
+    cluster.data_shards.databases.insert(id, database);
+    cluster.run_for_ms(300_000);
+    assert!(cluster.data_shards.databases[&id].get_home().is_none(), "the target keeps a dropped database");
+}
+
 #[test]
 fn the_directories_learn_that_a_move_has_started() {
     let mut cluster = Cluster::new(3, 7);

@@ -166,6 +166,24 @@ fn keep_the_old_copy_if_the_catalog_has_lost_the_source_of_its_return() {
     assert_eq!(read_count(shard, 0), 1);
 }
 
+/// An open bug: see `journal/review-of-allowances.md`.
+#[test]
+#[should_panic(expected = "the redirect leads to a released copy")]
+fn report_the_loss_if_the_override_has_committed_the_return_of_a_completed_move() {
+    let (source, target) = &mut create_shards();
+    let source = Home { shard: source.context.shard, epoch: 1 };
+    run_lifecycle(target, LifecycleOperation::CompleteMove { epoch: 2, source });
+    override_quorum(target);
+    target.route_epoch = 2;
+    let read = send_read(target);
+    if !target.context.calls.is_empty() {
+        answer_catalog_call(target, Some(build_location(target, 2, 1)));
+    }
+    let response = target.get_response(read).unwrap();
+    assert!(!matches!(response, DataResponse::Moved(_)), "the redirect leads to a released copy");
+    assert!(matches!(response, DataResponse::Lost), "{response:?}");
+}
+
 #[test]
 fn complete_a_move_whose_decision_may_be_lost() {
     for is_target_serving in [false, true] {
