@@ -13,6 +13,7 @@ from pymongo.errors import NetworkTimeout
 from audit_log import list_audit_records
 from control import PASSWORD, create_user
 from harness import Client, Cluster, generate_name, run_cluster, wait_until
+from test_fault_cases import BrokenPromiseError
 
 REGION = "us-east"
 
@@ -77,7 +78,7 @@ def test_delayed_drop_spares_the_next_database_of_that_name(cluster: Cluster) ->
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="commands of other drivers are ordered from their arrival"
+    raises=BrokenPromiseError, strict=True, reason="commands of other drivers are ordered from their arrival"
 )
 def test_delayed_drop_of_another_driver_spares_the_next_database(cluster: Cluster) -> None:
     database = cluster.create_database()
@@ -85,17 +86,19 @@ def test_delayed_drop_of_another_driver_spares_the_next_database(cluster: Cluste
         database.command("dropDatabase")
         database.client.admin.command("createDatabase", database.name, region=REGION)
         database.client.admin.command("applySchema", generate_name(), collections={})
-    assert database.name in database.client.list_database_names()
+    if database.name not in database.client.list_database_names():
+        raise BrokenPromiseError(f"the delayed command has dropped database {database.name}")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bulk commands are ordered from their arrival")
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="bulk commands are ordered from their arrival")
 def test_delayed_bulk_creation_does_not_undo_a_later_drop(cluster: Cluster) -> None:
     admin, user = cluster.connect_client().admin, generate_name("app")
     users = [{"user": user, "pwd": PASSWORD, "roles": []}]
     with delay_command(cluster, "admin", "createUsers", users):
         admin.command("createUsers", users)
         admin.command("dropUser", user)
-    assert not admin.command("usersInfo", user)["users"]
+    if admin.command("usersInfo", user)["users"]:
+        raise BrokenPromiseError(f"the delayed command has created user {user} again")
 
 
 def test_delayed_drop_spares_a_user_that_was_updated_since(cluster: Cluster) -> None:
