@@ -113,6 +113,23 @@ def test_dump_is_restored_after_the_schema_has_changed_an_index(
         database.command(command | {"indexes": [own_index | {"unique": False}]})
 
 
+@pytest.mark.parametrize(
+    "old_index",
+    [
+        build_ttl_index(YEAR_S),
+        {"key": {"created_at": 1}, "name": "retention"},
+        build_ttl_index(HOUR_S) | {"key": {"updated_at": 1}},
+        build_ttl_index(HOUR_S) | {"partialFilterExpression": {"day": 2}},
+    ],
+)
+def test_restore_of_a_dump_fails_if_the_schema_expires_more(
+    database: Database, schema: str, old_index: Document
+) -> None:
+    command = dump_indexes_before_change(database, schema, old_index, build_ttl_index(HOUR_S))
+    with pytest.raises(OperationFailure, match="index exists with"):
+        database.command(command)
+
+
 @pytest.mark.xfail(
     reason="mongorestore fails if the schema has weakened a unique index", raises=BrokenPromiseError, strict=True
 )

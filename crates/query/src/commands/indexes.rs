@@ -28,7 +28,7 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         let specification =
             normalize_index_specification(specification, Document::new(&record.options), ignores_unknown_options)?;
         let Some(index) = specification.map(|specification| IndexRecord::new(specification, false)) else { continue };
-        let is_superseded = record.indexes.iter().any(|other| is_superseded_by(&index, other));
+        let is_superseded = is_superseded_by(&index, &record.indexes);
         match record.indexes.iter_mut().find(|other| other.has_same_specification(&index)) {
             // A TTL index stays the schema's alone, so that a version without it ends the deletions.
             Some(existing) => existing.is_from_command |= existing.get_ttl_seconds().is_none(),
@@ -57,10 +57,21 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     Ok(StatementOutput::from_reply(reply))
 }
 
-/// Returns whether `other` is the schema's current form of a dump's `index`, and enforces its uniqueness, if any.
-fn is_superseded_by(index: &IndexRecord, other: &IndexRecord) -> bool {
-    let is_unique = || Document::new(&index.specification).get("unique").is_truthy();
-    other.is_from_schema && (other.has_same_signature(index) || (other.get_name() == index.get_name() && !is_unique()))
+/// Returns whether a dump's `index` conflicts with some of `others`, and each of those is the schema's, enforces its
+/// uniqueness, if any, and expires no document earlier.
+fn is_superseded_by(index: &IndexRecord, others: &[IndexRecord]) -> bool {
+    let is_unique = Document::new(&index.specification).get("unique").is_truthy();
+    let mut conflicts = others
+        .iter()
+        .filter(|other| other.get_name() == index.get_name() || other.has_same_signature(index))
+        .peekable();
+    conflicts.peek().is_some()
+        && conflicts.all(|other| {
+            let keeps_documents = other.get_ttl_seconds().is_none_or(|seconds| {
+                other.has_same_expiry_scope(index) && index.get_ttl_seconds().is_some_and(|dumped| dumped <= seconds)
+            });
+            other.is_from_schema && keeps_documents && (!is_unique || other.has_same_signature(index))
+        })
 }
 
 fn check_conflicts(index: &IndexRecord, others: &[IndexRecord]) -> Result<()> {
