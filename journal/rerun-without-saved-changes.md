@@ -20,15 +20,21 @@
   - After a network error or error 91 no front had registered the abort. The next `txnNumber` now inherits the writes,
     unless the application had asked to commit, or to abort on a connection older than its last statement. An abort
     costs a local round trip. A model-run check found that an undelivered rerun dropped the writes, so they pass over
-    unused numbers. It also showed a cost: after the application's own abort on a new connection, the same session
-    object's next transaction gets 112 unless it repeats them. Trusting that the old connection is still open would
-    lose saves, because a cleared pool keeps the connections that are in use.
+    unused numbers.
+  - That check also showed 112 for a session's next transaction, after the application's own abort in a growing pool.
+    An abort now also counts as the application's if the last statement's connection is open, and was reused after the
+    abort's connection had opened: a cleared pool reuses no old connection. Without such reuse the 112 remains. Being
+    open proves nothing, because a reset may reach only the client.
   - A model-run check lost 8 of 312 saves on two fronts without a fault: a read's later `operationTime` hid the mark. A
     reply's time is now at least the request's `afterClusterTime`, and keeps its mark.
   - The same check found that a read after a write by `_id` lost its retry label at a move. The failed statement now
     counts as one that the rerun sends.
   - Without causal consistency, or in a new session object with the same `lsid`, a transaction counts as the rerun if it
     has the same other statements and only omits writes. That also refuses such a transaction that rightly writes less.
+    A model-run check showed one: after an abandoned conflict, a new session repeats the read and finds nothing to
+    write. It stays refused. A retry that loses a `bulkSave`, or a save behind `isModified()`, sends the same `lsid`,
+    read and commit. `endSession()` sends nothing, and the read's result has changed in both. Only a plain `save()`
+    reveals itself, by an existence check, so accepting the one would acknowledge the others' loss.
 - **Not covered,** because the server receives exactly what a correct program sends:
   - A mapper that the connection's handshake does not name.
   - A rerun that sends no statement, as after `if (!entry.isModified()) return`, or when a skipped hook had sent all the
@@ -36,5 +42,7 @@
   - A retry with another `lsid`. Without causal consistency: a rerun with other statements or additional writes, after a
     network error, or after a second abort before the commit.
   - A rerun after a socket timeout, whose `abortTransaction` arrives on an old connection like the application's own.
+    Likewise if the last statement's connection delivers a request from before a network error so late that the pool has
+    reconnected, and is still open at the abort.
 - **Failed attempt.** Registering the writes only at the abort missed those of another front. Checking every next
   transaction of an `lsid` refused unrelated ones, because drivers pool it. A model-run check of the fix found both.

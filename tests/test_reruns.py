@@ -55,6 +55,21 @@ def test_rerun_after_a_network_error_must_repeat_its_writes(
     assert sum(database.entries.distinct("count")) == repeats_write + (ending == "commit")
 
 
+def test_abort_on_a_new_connection_of_a_grown_pool_requires_no_rerun(cluster: Cluster, database: Database) -> None:
+    target, fields = connect_mapper(cluster, database), generate_transaction_fields()
+    operation_time = send_command(target, INCREMENT | fields | FIRST)["operationTime"]
+    new_client = connect_mapper(cluster, database).client
+    new_client.admin.command("ping")
+    target.command("ping")
+    send_command(new_client.admin, {"abortTransaction": 1, **fields})
+
+    fields["txnNumber"] = Int64(2)
+    send_command(target, {"find": "entries", "readConcern": {"afterClusterTime": operation_time}} | fields | FIRST)
+    send_command(target, {"insert": "entries", "documents": [{"_id": 2}]} | fields)
+    commit_transaction(target.client, fields)
+    assert list(database.entries.find()) == [{"_id": 2}]
+
+
 def test_rerun_without_causal_consistency_must_repeat_its_writes(cluster: Cluster, database: Database) -> None:
     entries = connect_mapper(cluster, database).entries
     entries.insert_many([{"_id": 1, "count": 0}, {"_id": 2}])

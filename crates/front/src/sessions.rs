@@ -25,7 +25,7 @@ use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 /// A statement that overtakes its transaction's first one, on another connection, waits this long for it.
 const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -94,6 +94,8 @@ pub struct Attempt {
     pub owner: Option<u64>,
     pub split_count: u8,
     pub writes: DocumentWrites,
+    /// `Connection::answered_request_time` of an object mapper's latest successful statement.
+    pub answered_request_time: Weak<Mutex<Instant>>,
 }
 
 pub struct Session {
@@ -345,9 +347,14 @@ impl SessionTable {
         result.ok()?
     }
 
-    /// Returns when the transaction's latest statement started, or `None` if this front has run none.
+    /// Returns when the transaction's latest statement started, or when its connection, if still open, was last used.
+    /// Returns `None` if this front has run no statement.
     pub fn get_last_use_time(&mut self, user: UserId, request: SessionNumber) -> Option<Instant> {
-        self.update_session(user, request, |session, _| Some(session.last_use_time)).ok()?
+        let result = self.update_session(user, request, |session, _| {
+            let request_time = session.attempt.as_ref().and_then(|attempt| attempt.answered_request_time.upgrade());
+            request_time.and_then(|time| time.lock().ok().map(|time| *time)).max(Some(session.last_use_time))
+        });
+        result.ok()?
     }
 
     /// Returns false only if this front knows that the transaction has not committed.

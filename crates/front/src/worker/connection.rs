@@ -24,8 +24,8 @@ use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::worker::{ConnectionId, Context};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 
 const MAX_UNCHARGED_MESSAGE_BYTES: usize = MAX_UNAUTHENTICATED_MESSAGE_BYTES;
 /// Bounds the replies that pipelined requests can queue for a client that does not read.
@@ -73,6 +73,8 @@ pub struct Connection {
     pub unsent_reply: Option<UnsentReply>,
     pub login_charge: Option<Charge>,
     pub open_time: Instant,
+    /// When the latest answered request arrived. Tracked from the first statement of an object mapper's transaction.
+    pub answered_request_time: Option<Arc<Mutex<Instant>>>,
     /// When the last request ended, or the first bytes of the next one arrived.
     pub last_progress_time: Instant,
     /// When the last wait for memory ended.
@@ -139,6 +141,7 @@ impl FrontWorker {
             unsent_reply: None,
             login_charge: None,
             open_time: self.now,
+            answered_request_time: None,
             last_progress_time: self.now,
             last_resume_time: self.now,
             _connection_reservation: reservation,

@@ -161,6 +161,9 @@ impl FrontWorker {
             && !connection.is_closed
         {
             connection.recent_reply_bytes += document.len();
+            if let Some(mut time) = connection.answered_request_time.as_ref().and_then(|time| time.lock().ok()) {
+                *time = request.arrival_time;
+            }
             // A session keeps its highest time, so neither a later read nor another front's clock may hide the mark.
             let Timestamp { time, increment } = active.session_time.unwrap_or(Timestamp { time: 0, increment: 1 });
             let is_marked = request.kind.is_in_transaction() || increment == TRANSACTION_TIME_INCREMENT;

@@ -20,7 +20,7 @@ use hearthdb_protocol::catalog::{Route, User};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// After this many consecutive transactions of a session were started on two fronts, a retry is unlikely to help.
@@ -127,7 +127,12 @@ impl FrontWorker {
         else {
             return resume(self, context, operation);
         };
+        let answered_request_time = self.find_connection(&operation.request).map(|connection| {
+            let create_time = || Arc::new(Mutex::new(operation.request.arrival_time));
+            Arc::downgrade(connection.answered_request_time.get_or_insert_with(create_time))
+        });
         let facts = self.sessions.update_attempt(user, number, |attempt| {
+            attempt.answered_request_time = answered_request_time.unwrap_or_default();
             attempt.writes.record_statement(&operation.database_name, &statement.command, mapper)
         });
         let Some(facts) = facts.flatten() else { return resume(self, context, operation) };
@@ -188,6 +193,7 @@ impl FrontWorker {
     ) -> Result<(), Failure> {
         let open_time = self.find_connection(&request).map(|connection| connection.open_time);
         // A network error clears the driver's pool, so the abort that precedes its rerun arrives on a new connection.
+        // If the latest statement's connection was reused after that one had opened, the pool has only grown.
         let Some(number) = command.role.get_transaction().filter(|number| {
             request.driver.mapper.is_some() && open_time <= self.sessions.get_last_use_time(user.id, *number)
         }) else {
