@@ -25,6 +25,8 @@
     An abort now also counts as the application's if the last statement's connection is open, and was reused after the
     abort's connection had opened: a cleared pool reuses no old connection. Without such reuse the 112 remains. Being
     open proves nothing, because a reset may reach only the client.
+  - It got the same 112 after a commit on a pooled connection that predated the mapper's name. A commit or abort now
+    takes the mapper from its transaction's statements.
   - A model-run check lost 8 of 312 saves on two fronts without a fault: a read's later `operationTime` hid the mark. A
     reply's time is now at least the request's `afterClusterTime`, and keeps its mark.
   - The same check found that a read after a write by `_id` lost its retry label at a move. The failed statement now

@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 from bson import Int64, Timestamp
@@ -68,6 +69,28 @@ def test_abort_on_a_new_connection_of_a_grown_pool_requires_no_rerun(cluster: Cl
     send_command(target, {"insert": "entries", "documents": [{"_id": 2}]} | fields)
     commit_transaction(target.client, fields)
     assert list(database.entries.find()) == [{"_id": 2}]
+
+
+@pytest.mark.parametrize("ending", ["commitTransaction", "abortTransaction", "conflict"])
+def test_transaction_may_end_on_a_connection_without_the_mappers_name(
+    cluster: Cluster, database: Database, ending: str
+) -> None:
+    plain_client = cluster.connect_client(front_index=0)
+    plain_client.admin.command("ping")
+    target, fields = connect_mapper(cluster, database), generate_transaction_fields()
+    operation_time = send_command(target, {"find": "entries"} | fields | FIRST)["operationTime"]
+    send_command(target, INCREMENT | fields)
+    if ending == "conflict":
+        database.entries.insert_one({"_id": 2})
+    with expect_error(112) if ending == "conflict" else nullcontext():
+        send_command(plain_client.admin, {"commitTransaction" if ending == "conflict" else ending: 1, **fields})
+
+    fields["txnNumber"] = Int64(2)
+    send_command(target, {"find": "entries", "readConcern": {"afterClusterTime": operation_time}} | fields | FIRST)
+    send_command(target, {"insert": "entries", "documents": [{"_id": 3}]} | fields)
+    with expect_error(112, "omits a write") if ending == "conflict" else nullcontext():
+        commit_transaction(target.client, fields)
+    assert database.entries.count_documents({"_id": 3}) == (ending != "conflict")
 
 
 def test_rerun_without_causal_consistency_must_repeat_its_writes(cluster: Cluster, database: Database) -> None:

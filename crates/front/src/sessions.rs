@@ -13,6 +13,7 @@ pub use document_writes::{is_repeated_statement, list_requirements};
 pub use statement_queue::{StatementQueue, Ticket, Wait, compute_poll_interval};
 
 use crate::command::{SessionId, SessionNumber};
+use crate::driver::ObjectMapper;
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
 use crate::sharded_map::ShardedMap;
@@ -94,6 +95,8 @@ pub struct Attempt {
     pub owner: Option<u64>,
     pub split_count: u8,
     pub writes: DocumentWrites,
+    /// Set if the connection of a successful statement names one.
+    pub mapper: Option<ObjectMapper>,
     /// `Connection::answered_request_time` of an object mapper's latest successful statement.
     pub answered_request_time: Weak<Mutex<Instant>>,
 }

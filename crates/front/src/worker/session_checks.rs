@@ -132,6 +132,7 @@ impl FrontWorker {
             Arc::downgrade(connection.answered_request_time.get_or_insert_with(create_time))
         });
         let facts = self.sessions.update_attempt(user, number, |attempt| {
+            attempt.mapper = Some(mapper);
             attempt.answered_request_time = answered_request_time.unwrap_or_default();
             attempt.writes.record_statement(&operation.database_name, &statement.command, mapper)
         });
@@ -150,6 +151,14 @@ impl FrontWorker {
         );
     }
 
+    /// Returns `request` with the mapper of its transaction. A pool's older connections may lack the mapper's name.
+    fn inherit_mapper(&mut self, mut request: ClientRequest, user: &User, command: &Command<'_>) -> ClientRequest {
+        request.driver.mapper = request.driver.mapper.or_else(|| {
+            self.sessions.update_attempt(user.id, command.role.get_transaction()?, |attempt| attempt.mapper)?
+        });
+        request
+    }
+
     /// Runs `commitTransaction`, after aborting the transaction if another front has seen one of its statements.
     pub(super) fn start_commit(
         &mut self,
@@ -158,6 +167,7 @@ impl FrontWorker {
         user: Arc<User>,
         command: Command<'_>,
     ) -> Result<(), Failure> {
+        let request = self.inherit_mapper(request, &user, &command);
         let number = command.role.get_transaction();
         let Some((number, (owner, home))) =
             number.and_then(|number| Some((number, self.sessions.get_open_owner(user.id, number)?)))
@@ -191,6 +201,7 @@ impl FrontWorker {
         user: Arc<User>,
         command: Command<'_>,
     ) -> Result<(), Failure> {
+        let request = self.inherit_mapper(request, &user, &command);
         let open_time = self.find_connection(&request).map(|connection| connection.open_time);
         // A network error clears the driver's pool, so the abort that precedes its rerun arrives on a new connection.
         // If the latest statement's connection was reused after that one had opened, the pool has only grown.
