@@ -20,7 +20,7 @@ use hearthdb_protocol::catalog::{Route, User};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// After this many consecutive transactions of a session were started on two fronts, a retry is unlikely to help.
@@ -127,7 +127,13 @@ impl FrontWorker {
         else {
             return resume(self, context, operation);
         };
+        let answered_request_time = self.find_connection(&operation.request).map(|connection| {
+            let create_time = || Arc::new(Mutex::new(operation.request.arrival_time));
+            Arc::downgrade(connection.answered_request_time.get_or_insert_with(create_time))
+        });
         let facts = self.sessions.update_attempt(user, number, |attempt| {
+            attempt.mapper = Some(mapper);
+            attempt.answered_request_time = answered_request_time.unwrap_or_default();
             attempt.writes.record_statement(&operation.database_name, &statement.command, mapper)
         });
         let Some(facts) = facts.flatten() else { return resume(self, context, operation) };
@@ -145,6 +151,14 @@ impl FrontWorker {
         );
     }
 
+    /// Returns `request` with the mapper of its transaction. A pool's older connections may lack the mapper's name.
+    fn inherit_mapper(&mut self, mut request: ClientRequest, user: &User, command: &Command<'_>) -> ClientRequest {
+        request.driver.mapper = request.driver.mapper.or_else(|| {
+            self.sessions.update_attempt(user.id, command.role.get_transaction()?, |attempt| attempt.mapper)?
+        });
+        request
+    }
+
     /// Runs `commitTransaction`, after aborting the transaction if another front has seen one of its statements.
     pub(super) fn start_commit(
         &mut self,
@@ -153,6 +167,7 @@ impl FrontWorker {
         user: Arc<User>,
         command: Command<'_>,
     ) -> Result<(), Failure> {
+        let request = self.inherit_mapper(request, &user, &command);
         let number = command.role.get_transaction();
         let Some((number, (owner, home))) =
             number.and_then(|number| Some((number, self.sessions.get_open_owner(user.id, number)?)))
@@ -186,8 +201,10 @@ impl FrontWorker {
         user: Arc<User>,
         command: Command<'_>,
     ) -> Result<(), Failure> {
+        let request = self.inherit_mapper(request, &user, &command);
         let open_time = self.find_connection(&request).map(|connection| connection.open_time);
         // A network error clears the driver's pool, so the abort that precedes its rerun arrives on a new connection.
+        // If the latest statement's connection was reused after that one had opened, the pool has only grown.
         let Some(number) = command.role.get_transaction().filter(|number| {
             request.driver.mapper.is_some() && open_time <= self.sessions.get_last_use_time(user.id, *number)
         }) else {
