@@ -159,7 +159,7 @@ with its catalog node, and twice all nine stores, in 180 s at about 2,250 transa
 apply were kept in 84,921 operations. Those machines keep `O_DIRECT` writes across a power loss, so only the simulator
 tests the log's `fsync`.
 
-### Open: a commit after a role removal
+### A commit after a role removal (since fixed)
 
 Seed 34, 3 replicas, small buffers. A user had a transaction with one insert open on `us-east-front-1`. Times are from the
 reply to the `updateUser` that removed the role. The fault `stale_leader` involved that front and its stores until 4.5 s.

@@ -12,4 +12,4 @@ A model read the changelog and journal of that tree for bugs that also exist wit
 | A region that grows to five stores keeps three replicas | Already known |
 | A restarted store recovers slowly under load, and replica copies start again | Already known |
 | Results are charged by their length, but their buffers may have twice that capacity. mimalloc keeps about 900 MiB more. | Two causes of the known excess of memory beside expensive tenants |
-| An override gives up an outdated copy for one that another override has lost, and so deletes the last copy | Seen there only with moves between the shards of one region, which the product does not have |
+| An override gives up an outdated copy for one that another override has lost, and so deletes the last copy | It also takes place with overrides in two regions. That fix was taken over, with a new test |
