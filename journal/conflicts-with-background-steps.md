@@ -8,3 +8,5 @@
   progress, no build or statistics scan has passed a row that it writes, and it does not write them itself.
 - **Test.** `crates/transaction/tests/leader/background_steps.rs`.
 - **Cost.** Two lookups at such a commit. The step that publishes an index changes the definitions, and still conflicts.
+- **Open.** A lone client's transaction therefore fails with 112 if an index of another collection is published before its commit.
+  It writes nothing, and can be retried. `tests/test_index_publication.py` shows it with `createIndexes`, as an expected failure.

@@ -13,4 +13,4 @@ every shard on every store, and added stores would add no capacity. With seven o
 
 **Cost.** Two thirds more disk and replication traffic in a grown region. Version 2 of the placement record.
 
-**Test.** `tests/test_replica_growth.py`.
+**Test.** `tests/test_replica_growth.py`. Its test of seven stores that lose three is an expected failure.

@@ -13,7 +13,16 @@ A model-run test of the fix found two faults. With empty catalog nodes too, a ru
 announce themselves, and an empty catalog node listens for 2 s before it answers. If the other stores are down as well, no node knows
 of them. And a region that was added with a wrong address never started: addresses now count only once the region has been heard.
 
-**Cost.** A new cluster starts 2 s later. A region's first start needs a majority of the catalog nodes or their leader, and waits 3 s for the others. The first
+A second model-run test restored the catalog nodes from disks older than the replacement. They answered at once, before the running
+stores had reconnected, and the region was created again. A node cannot detect an old disk, so it now listens after every start.
+
+**Open.** If the founders are empty, all catalog disks are empty or that old, and the real stores are down or silent for those 2 s, the
+region is created again. The running nodes then have the disks, configuration and messages of a first start. Only an explicit
+initialization command could separate the two, and the documented first start has none.
+
+**Cost.** A new cluster starts 2 s later, and no region is created within 2 s of the start of the catalog nodes.
+A region's first start needs a majority of the catalog nodes or their leader, and waits 3 s for the others. The first
 version required the majority, and the simulator showed that no region could then be added after an override of the catalog.
 
 **Tests.** `tests/test_second_founding.py`, and the case `empty_founders_and_empty_catalog`.
+`test_empty_founder_and_empty_catalog_wait_for_stopped_stores` is an expected failure.

@@ -2,8 +2,13 @@
 
 import time
 
+import pymongo
+import pytest
+from pymongo.errors import PyMongoError
+
 from journal_writers import check_entries, write_entry
 from region_helpers import REGION, add_store, create_databases, list_stores, run_region, wait_for_members
+from test_fault_cases import BrokenPromiseError
 
 
 def test_region_that_grows_to_five_stores_survives_the_loss_of_two() -> None:
@@ -31,3 +36,21 @@ def test_chosen_replica_count_stays() -> None:
             add_store(cluster)
         time.sleep(2)
         assert admin.command("describeRegion", REGION)["replicaCount"] == 3
+
+
+@pytest.mark.xfail(reason="three of seven stores can be a shard's majority", raises=BrokenPromiseError, strict=True)
+def test_region_of_seven_stores_survives_the_loss_of_three() -> None:
+    with run_region(store_count=7) as cluster:
+        database = cluster.create_database()
+        acknowledged, admin = [write_entry(database)], database.client.admin
+        cluster.wait_for_replicas(REGION)
+        shard_id = admin.command("describeDatabase", database.name)["shard"]
+        [shard] = [shard for shard in admin.command("describeRegion", REGION)["shards"] if shard["id"] == shard_id]
+        lost_stores = [replica["node"] for replica in shard["replicas"][:3]]
+        cluster.kill_nodes(*lost_stores)
+        try:
+            with pymongo.timeout(5):
+                acknowledged.append(write_entry(database))
+        except PyMongoError as error:
+            raise BrokenPromiseError(f"shard {shard_id} is unavailable without {lost_stores}: {error}") from error
+        check_entries(database, acknowledged)

@@ -2,6 +2,8 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -9,10 +11,13 @@ from harness import Cluster, Database, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, add_store, list_stores, run_region, wait_for_members, wait_until_ready
+from test_fault_cases import BrokenPromiseError
 
 FOUNDING_MESSAGE = "creating the group"
 # The catalog asks each region for its stores every 2 s.
 STORE_LIST_DELAY_S = 4
+# After its start, a catalog node collects the stores' announcements for this long.
+LISTENING_DURATION_S = 2
 
 
 def replace_founders(cluster: Cluster, database: Database) -> tuple[list[str], list[str]]:
@@ -28,6 +33,12 @@ def replace_founders(cluster: Cluster, database: Database) -> tuple[list[str], l
     for founder in founders:
         shutil.rmtree(cluster.get_node(founder).data_dir)
     return founders, members
+
+
+def restart_nodes(cluster: Cluster, *names: str) -> None:
+    """Starts all `names` concurrently, because each restart waits a few seconds for its node to be ready."""
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(cluster.restart_node, names))
 
 
 def count_foundings(cluster: Cluster, store: str) -> int:
@@ -71,3 +82,45 @@ def test_founders_create_the_region_again_if_its_stores_are_declared_lost() -> N
         wait_until_serving(cluster)
         wait_for_members(cluster, founders)
         assert count_foundings(cluster, founders[0]) == 2
+
+
+def test_catalog_on_old_disks_listens_for_stores_before_it_answers_founders(tmp_path: Path) -> None:
+    with run_region(store_count=1) as cluster:
+        database, catalog_nodes = cluster.create_database(), cluster.list_nodes("catalog")
+        time.sleep(STORE_LIST_DELAY_S)
+        cluster.kill_nodes(*(node.name for node in catalog_nodes))
+        for node in catalog_nodes:
+            shutil.copytree(node.data_dir, tmp_path / node.name)
+        restart_nodes(cluster, *(node.name for node in catalog_nodes))
+        wait_until_serving(cluster)
+        [founder], _ = replace_founders(cluster, database)
+        cluster.close_clients()
+        cluster.kill_nodes(*(node.name for node in catalog_nodes + cluster.list_nodes("front")))
+        for node in catalog_nodes:
+            shutil.rmtree(node.data_dir)
+            shutil.move(tmp_path / node.name, node.data_dir)
+
+        deadline, founding_count = time.monotonic() + LISTENING_DURATION_S, count_foundings(cluster, founder)
+        with ThreadPoolExecutor(1) as executor:
+            restart = executor.submit(restart_nodes, cluster, founder, *(node.name for node in catalog_nodes))
+            # Only a count that was read before the deadline is checked, so a slow machine cannot fail the test.
+            while time.monotonic() < deadline:
+                assert founding_count == 1
+                time.sleep(0.05)
+                founding_count = count_foundings(cluster, founder)
+            restart.result()
+
+
+@pytest.mark.xfail(reason="no running node knows the region's stores", raises=BrokenPromiseError, strict=True)
+def test_empty_founder_and_empty_catalog_wait_for_stopped_stores() -> None:
+    with run_region(store_count=1) as cluster:
+        [founder], members = replace_founders(cluster, cluster.create_database())
+        catalog_nodes = cluster.list_nodes("catalog")
+        cluster.close_clients()
+        cluster.kill_nodes(*(node.name for node in catalog_nodes + cluster.list_nodes("front")))
+        for node in catalog_nodes:
+            shutil.rmtree(node.data_dir)
+        restart_nodes(cluster, founder, *(node.name for node in catalog_nodes))
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: count_foundings(cluster, founder) > 1, "the founder creates the region", timeout_s=30)
+            raise BrokenPromiseError(f"{founder} created the region again while {members} hold its data")

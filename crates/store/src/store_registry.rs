@@ -1,7 +1,8 @@
 //! What a catalog node knows about the stores of each region, which founders ask before they create one.
 //!
 //! The topology is the durable source. Stores also announce themselves, because the catalog nodes may have lost their
-//! disks together with the founders. A catalog node that starts empty therefore listens before it answers.
+//! disks together with the founders. A catalog node cannot detect an old disk, so it listens after every start before
+//! it answers.
 
 use crate::host::Host;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
@@ -26,11 +27,10 @@ pub(crate) struct StoreRegistry {
 }
 
 impl StoreRegistry {
-    pub fn new(host: &Host, now: Instant) -> Self {
-        let first_answer_time = if host.router.get_topology().version == 0 { now + LISTENING_DURATION } else { now };
+    pub fn new(now: Instant) -> Self {
         Self {
             announced_stores: BTreeMap::new(),
-            first_answer_time,
+            first_answer_time: now + LISTENING_DURATION,
             next_announcement_time: now,
             shared_topology_version: 0,
         }

@@ -90,7 +90,7 @@ impl StoreWorker {
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             view_cache,
-            store_registry: StoreRegistry::new(&host, now),
+            store_registry: StoreRegistry::new(now),
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
             shutdown: None,
