@@ -16,6 +16,9 @@ of them. And a region that was added with a wrong address never started: address
 A second model-run test restored the catalog nodes from disks older than the replacement. They answered at once, before the running
 stores had reconnected, and the region was created again. A node cannot detect an old disk, so it now listens after every start.
 
+Founders that create a lost region again with `--lost-nodes` receive the catalog's list of the lost stores, and placement waited 60 s for
+those, which nearly exhausted a test's timeout. It no longer waits for a list that lacks one of the founders.
+
 **Open.** If the founders are empty, all catalog disks are empty or that old, and the real stores are down or silent for those 2 s, the
 region is created again. The running nodes then have the disks, configuration and messages of a first start. Only an explicit
 initialization command could separate the two, and the documented first start has none.

@@ -210,9 +210,9 @@ pub fn restore_groups(
     })?;
     if let Some(shard) = check_sole_voters(context.get_address().node, &mut stored_groups, &replayed, &directory)? {
         let message = format!(
-            "the log is corrupt ({}) and shard {shard} has no other voter to repair it from; restore a backup, or \
-             remove {} to continue from the last checkpoint. If other nodes vote in all its shards by now, \
-             start this node on an empty data directory instead",
+            "the log is corrupt ({}) and shard {shard} has no other voter to repair it from. If other nodes vote in all \
+             its shards by now, start this node on an empty data directory. Only if none does, restore a backup, or \
+             remove {} to continue from the last checkpoint without the later commits",
             replayed.corruption.as_deref().unwrap_or("its oldest segments are missing"),
             config.log_directory
         );
