@@ -124,3 +124,13 @@ def test_empty_founder_and_empty_catalog_wait_for_stopped_stores() -> None:
         with pytest.raises(TimeoutError):
             wait_until(lambda: count_foundings(cluster, founder) > 1, "the founder creates the region", timeout_s=30)
             raise BrokenPromiseError(f"{founder} created the region again while {members} hold its data")
+
+
+def test_second_founding_does_not_wait_for_the_timeout_of_lost_stores() -> None:
+    with run_region("placement.dead_store_timeout_ms=3600000") as cluster:
+        founders, members = replace_founders(cluster, cluster.create_database())
+        cluster.close_clients()
+        for founder in founders:
+            run_hearthdb("cluster", "restart", founder, "--dir", cluster.directory, "--lost-nodes", ",".join(members))
+        wait_until_ready(cluster, founders[0])
+        assert count_foundings(cluster, founders[0]) == 2
