@@ -159,7 +159,7 @@ with its catalog node, and twice all nine stores, in 180 s at about 2,250 transa
 apply were kept in 84,921 operations. Those machines keep `O_DIRECT` writes across a power loss, so only the simulator
 tests the log's `fsync`.
 
-### A commit after a role removal (since fixed)
+### A commit after a role removal
 
 Seed 34, 3 replicas, small buffers. A user had a transaction with one insert open on `us-east-front-1`. Times are from the
 reply to the `updateUser` that removed the role. The fault `stale_leader` involved that front and its stores until 4.5 s.
@@ -172,4 +172,4 @@ reply to the `updateUser` that removed the role. The fault `stale_leader` involv
 | 10.03 s | `find` | 13, "not authorized" |
 
 So the front knew of the removal. Either the first commit was applied and reported as refused, or the second one ran
-without the role. Both violate the manual, and the record does not say which. The cause is not found, and nothing is fixed.
+without the role. Both violate the manual, and the record does not say which. [The cause and the fix](commit-after-revocation.md) came later.
