@@ -1,0 +1,26 @@
+# What the fixes after 6d89d5c cost
+
+Three alternating runs each of 6d89d5c and c4b2039, which has all but the last few fixes, in release builds on one
+32-core AMD EPYC virtual machine. The servers had 9 cores. Nothing was tuned. Each cell has the runs in order.
+
+| | 6d89d5c | c4b2039 |
+| --- | --- | --- |
+| Wait for the host's CPUs, s | 1.1, 23.9, 19.9 | 1.0, 6.4, 3.0 |
+| `wide` saturated: transactions/s | 26,271, 23,918, 25,194 | 24,090, 20,220, 26,312 |
+| `wide` saturated: CPU time, us | 287, 303, 285 | 290, 342, 262 |
+| `wide` at 15,000/s: CPU time, us | 388, 440, 437 | 413, 450, 388 |
+| `wide` at 15,000/s: p99, ms | 15.9, 1,020 (975 timeouts), 22.3 | 21.0, 153, 20.1 |
+| Node.js transactions/s | 12,719, 9,812, 10,313 | 10,229, 9,321, 10,306 |
+| Node.js transactions: CPU time, us | 382, 482, 462 | 444, 500, 432 |
+| Node.js retryable updates/s | 32,681, 30,696, 31,149 | 20,088, 19,554, 20,366 |
+| Node.js retryable updates: p50, ms | 1.94, 2.03, 2.01 | 3.10, 3.18, 3.07 |
+| Node.js retryable updates: CPU time, us | 134, 142, 140 | 197, 212, 192 |
+
+`wide` was `scripts/benchmark_main_job.py wide --rates max,15000 --runs 1 --seconds 30 --preload-seconds 40`, which is
+shorter than the default. Its generator is exempt from the session registry, so a second load used the Node.js driver: a
+closed loop of 64 sessions in 8 processes, each on its own database, for 15 s. A transaction was one find and one update.
+That script is not in the repository, and it did not saturate the servers.
+
+Retryable updates are 36% slower and take 41% more CPU time, probably because of the registry's round trip. The other
+differences are within the spread, but the host disturbed 6d89d5c more. In the only quiet pair, the first, `wide` lost
+8% and Node.js transactions 20%.
