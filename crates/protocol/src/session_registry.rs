@@ -87,9 +87,11 @@ impl SessionRecord {
         if other.id.number > self.id.number {
             std::mem::swap(self, &mut other);
         }
-        match self.id.number == other.id.number {
-            true => self.facts.extend(other.facts),
-            false => self.facts.extend(other.list_inherited_facts()),
+        match self.id.number - other.id.number {
+            0 => self.facts.extend(other.facts),
+            1 => self.facts.extend(other.list_inherited_facts()),
+            // A transaction in between, which `other` has missed, may not have ended.
+            _ => self.facts.extend(other.list_inherited_facts().filter(|fact| *fact != SessionFact::FollowsEnd)),
         }
         self.facts.sort_unstable();
         self.facts.dedup_by(|later, earlier| match (*later, *earlier) {
@@ -101,5 +103,24 @@ impl SessionRecord {
             }
             _ => later == earlier,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data::SessionKey;
+
+    #[test]
+    fn ignore_the_end_of_an_older_transaction() {
+        let build_record = |number, facts: &[SessionFact]| SessionRecord {
+            id: TransactionId { session: SessionKey([0; 16]), number },
+            facts: facts.to_vec(),
+        };
+        for (ended_number, is_rerun_expected) in [(1, true), (2, false)] {
+            let mut record = build_record(3, &[SessionFact::MayBeRerun]);
+            record.merge_record(build_record(ended_number, &[SessionFact::Ended]));
+            assert_eq!(is_rerun(&record.facts), is_rerun_expected, "ended_number={ended_number}");
+        }
     }
 }
