@@ -70,3 +70,10 @@ fn detect_every_planted_bug() {
         assert_eq!(run_seed(seed, &options).err(), None, "seed {seed} also fails without {bug:?}: {options:?}");
     }
 }
+
+/// A known issue. A change of the schedule can hide it on this seed, which then needs a replacement.
+#[test]
+#[should_panic(expected = "the replica has no data and waits for a snapshot")]
+fn recover_from_a_bad_disk_after_full_stores_have_discarded_replicas() {
+    run_seed(23288, &RunOptions::default()).unwrap();
+}
