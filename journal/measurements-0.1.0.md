@@ -172,3 +172,14 @@ These are **extrapolations** from the runs above, for 30 million databases of 4 
 
 Disk space, not CPU time, sets the number of stores. The catalog is one Raft group, so its rate of creates and moves does
 not grow with the cluster, and every region's directory holds all names.
+
+## Against 6d89d5c
+
+Three alternating runs of `wide` on one idle machine showed no gain in 6d89d5c, and a loss that is within their spread.
+
+| | 0.1.0 | 6d89d5c |
+| --- | --- | --- |
+| Saturated: transactions/s | 26,100 to 30,700 | 23,500 to 27,300 |
+| Saturated: CPU time | 236 to 286 us | 260 to 302 us |
+| At 15,000/s: CPU time | 360 to 398 us | 386 to 406 us |
+| At 15,000/s: p99 | 15.0 to 28.2 ms | 16.9 to 21.2 ms |
