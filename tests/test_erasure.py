@@ -14,7 +14,6 @@ from pymongo.errors import OperationFailure
 
 from harness import Cluster, Database, Node, run_cluster, wait_until
 from region_helpers import REGION, list_stores, run_region
-from test_fault_cases import BrokenPromiseError
 
 OTHER_REGION = "eu-west"
 SHORT_DEADLINE = "storage.erasure_deadline_seconds=8"
@@ -138,7 +137,6 @@ def log_uncommitted_write_after_drop(cluster: Cluster) -> tuple[Node, bytes] | N
     return None
 
 
-@pytest.mark.xfail(reason="an entry that cannot commit retains the log", raises=BrokenPromiseError, strict=True)
 def test_dropped_database_leaves_the_log_of_a_store_without_a_quorum() -> None:
     deadline_s = 15
     with run_region(f"storage.erasure_deadline_seconds={deadline_s}") as cluster:
@@ -151,5 +149,4 @@ def test_dropped_database_leaves_the_log_of_a_store_without_a_quorum() -> None:
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: not list_marked_logs(), "no log holds the marker", deadline_s, interval_s=1)
         assert cluster.get_node(store.name).state == "running"
-        if paths := list_marked_logs():
-            raise BrokenPromiseError(f"{paths} hold the dropped database after deadline_s={deadline_s}")
+        assert list_marked_logs() == []

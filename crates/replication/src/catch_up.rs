@@ -46,6 +46,8 @@ impl CatchUpReader {
         for (node, state) in groups.values().flat_map(|group| group.list_catch_ups()) {
             let frame = match state {
                 CatchUpState::InFlight => None,
+                // The entry is being written again. The next heartbeat requests the read once more.
+                CatchUpState::Waiting(frame) if frame > host.log.get_durable_frame() => continue,
                 CatchUpState::Waiting(frame) => Some(frame),
             };
             first_frames.entry(node).and_modify(|first_frame| *first_frame = frame.min(*first_frame)).or_insert(frame);

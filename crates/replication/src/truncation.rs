@@ -3,7 +3,8 @@
 //! # Invariants
 //! - An entry stays in the log until a durable checkpoint covers it.
 //! - Every group, tombstones included, has a state record in a retained segment.
-//! - Only the transfer of a snapshot keeps a checkpointed entry beyond `max_log_age`, so that erased data leaves the log.
+//! - No segment stays in the directory beyond `max_log_age` once its applied entries are checkpointed, so that erased data
+//!   leaves the log. Its other entries are written again, and a segment that a snapshot's transfer needs is detached.
 
 use crate::Replication;
 use crate::group::Groups;
@@ -14,8 +15,8 @@ use hearthdb_base::ShardId;
 const REBUILD_RETENTION_FACTOR: u64 = 8;
 
 impl Replication {
-    /// Keeps the entries after `snapshot_index` beyond `max_log_age`, without which a longer transfer could never
-    /// succeed. Call it about ten times per second while the snapshot is being sent.
+    /// Keeps the entries after `snapshot_index` readable beyond `max_log_age`, without which a longer transfer could
+    /// never succeed. Call it about ten times per second while the snapshot is being sent.
     pub fn hold_log(&mut self, shard: ShardId, snapshot_index: u64) {
         if let Some(frame) = self.groups.get(&shard).and_then(|group| group.entries.get_frame(snapshot_index + 1)) {
             self.host.log.hold_frame(frame, self.host.now);
@@ -32,22 +33,32 @@ pub fn truncate_log(host: &mut Host, groups: &mut Groups) {
         if remaining_request_count > 0 && group.request_checkpoint(host, checkpoint_frame) {
             remaining_request_count -= 1;
         }
+        group.rewrite_unapplied_entries(host, aged_frame);
     }
 
     let retained_bytes = if host.log.is_disk_full() { 0 } else { host.config.max_retained_log_bytes };
     let lagging_frame = host.log.find_expired_frame(retained_bytes);
     let rebuilding_frame = host.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
-    let aged_frame =
+    let unheld_frame =
         host.log.find_first_held_frame(&host.config, host.now).map_or(aged_frame, |held| aged_frame.min(held - 1));
     while let Some(frame) = host.log.get_truncation_frame() {
         let is_obsolete = groups.values().all(|group| {
             let expired_frame = if group.is_rebuilding_follower(host) { rebuilding_frame } else { lagging_frame };
-            group.is_checkpointed(frame) && (frame <= expired_frame.max(aged_frame) || group.is_replicated(frame))
+            group.is_checkpointed(frame) && (frame <= expired_frame.max(unheld_frame) || group.is_replicated(frame))
         });
         if !is_obsolete {
             break;
         }
         groups.values_mut().for_each(|group| group.release_frames(host, frame));
         host.log.retire_oldest_segment();
+    }
+
+    while let Some(frame) = host.log.get_detachment_frame()
+        && frame <= aged_frame
+        && groups.values().all(|group| group.is_checkpointed(frame))
+    {
+        let file = host.log.detach_segment();
+        groups.values_mut().for_each(|group| group.write_state(host));
+        host.log.release_file(file);
     }
 }

@@ -86,6 +86,12 @@ impl EntryLog {
         self.get_slot(index).map(|slot| slot.frame)
     }
 
+    /// Records that the entry at `index` has been written again. The caller must do the same for all later entries.
+    pub fn set_frame(&mut self, index: u64, frame: FrameNumber) {
+        let offset = index - self.get_base_index() - 1;
+        self.slots[offset as usize].frame = frame;
+    }
+
     /// Returns the last index stored in `frame` or before it.
     pub fn find_last_index(&self, frame: FrameNumber) -> u64 {
         self.get_base_index() + self.slots.partition_point(|slot| slot.frame <= frame) as u64

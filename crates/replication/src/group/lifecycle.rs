@@ -7,7 +7,7 @@ use super::progress::Mode;
 use super::{EntryLog, Group};
 use crate::ReplicationEvent;
 use crate::host::Host;
-use crate::log::FrameNumber;
+use crate::log::{FrameNumber, Record};
 use crate::restore::StoredGroup;
 use hearthdb_base::NodeId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -145,6 +145,31 @@ impl Group {
             host.events.push_back(ReplicationEvent::CheckpointNeeded { shard: self.shard });
         }
         is_due
+    }
+
+    /// Writes the unapplied entries again if one is stored up to `frame`, because no checkpoint can release them. They
+    /// replace their originals in one frame, so a crash leaves either all of the copies or all of the originals.
+    pub fn rewrite_unapplied_entries(&mut self, host: &mut Host, frame: FrameNumber) {
+        let (first_index, last_index) = (self.applied_index + 1, self.entries.get_last_index());
+        if self.entries.get_frame(first_index).is_none_or(|first_frame| first_frame > frame) {
+            return;
+        }
+        let (size_bytes, entry_count) =
+            (self.entries.count_bytes(self.applied_index, last_index), last_index - self.applied_index);
+        // A frame that needs new blocks could block the log of a full disk. Several large ones would stall any log.
+        let can_extend_segment = !host.is_space_low
+            && !host.log.is_disk_full()
+            && host.log.get_pending_bytes() < host.config.max_segment_bytes;
+        if !can_extend_segment && !host.log.has_capacity_for(size_bytes, entry_count + 1) {
+            return;
+        }
+        for index in first_index..=last_index {
+            let entry = self.entries.get_cached_entry(index).expect("unapplied entries are cached").clone();
+            let record = Record::Entry { shard: self.shard, index, commit_index: self.commit_index.min(index), entry };
+            let new_frame = self.write_record(host, record);
+            self.entries.set_frame(index, new_frame);
+        }
+        self.write_state(host);
     }
 
     pub fn is_checkpointed(&self, frame: FrameNumber) -> bool {

@@ -268,14 +268,16 @@ impl Group {
         index
     }
 
-    fn write_state(&mut self, host: &mut Host) {
+    pub fn write_state(&mut self, host: &mut Host) {
+        // A restart does not find the entries of detached segments.
+        let base_index = self.entries.find_last_index(host.log.get_first_attached_frame() - 1);
         let state = StateRecord {
             shard: self.shard,
             term: self.term,
             has_voted: self.has_voted,
             has_data: self.has_data(),
             removal: self.removal,
-            base: self.entries.get_base().clone(),
+            base: self.entries.get_metadata(base_index),
             last_index: self.entries.get_last_index(),
         };
         self.state_frame = self.write_record(host, Record::State(Box::new(state)));

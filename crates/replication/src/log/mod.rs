@@ -6,6 +6,7 @@
 //! - A frame in a removed file is not durable. The repeated write first restores every removed segment.
 //! - A segment is released only when the records that replace its contents are durable.
 //! - A segment that holds entry data is closed within a seventh of `max_log_age`, and expires within `max_log_age`.
+//! - The oldest segments may be *detached*: removed from the directory, but open for reads until the process ends.
 
 mod format;
 #[cfg(test)]
@@ -249,7 +250,9 @@ impl SharedLog {
         if self.is_write_due(now) && self.failure.is_none() {
             match std::mem::replace(&mut self.write_state, WriteState::Idle) {
                 WriteState::Failed(records) => {
-                    let files = self.segments.iter().map(|segment| (segment.file.clone(), segment.get_used_bytes()));
+                    let files = self
+                        .iterate_attached_segments()
+                        .map(|segment| (segment.file.clone(), segment.get_used_bytes()));
                     self.start_write(context, records, files.collect());
                 }
                 // An idle log starts its next segment with an empty frame.
@@ -276,12 +279,21 @@ impl SharedLog {
         self.segments.back().expect("the log has a segment")
     }
 
-    /// Takes the pending records, selects their segment and schedules the following write.
-    fn close_frame(&mut self, context: &dyn Context, config: &ReplicationConfig, now: Instant) -> Vec<Record> {
+    fn iterate_attached_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().skip_while(|segment| Some(segment.file.name) <= self.pool.last_detached_name)
+    }
+
+    /// Returns whether the active segment's blocks hold the pending records and `record_count` more with `data_bytes`.
+    pub fn has_capacity_for(&self, data_bytes: u64, record_count: u64) -> bool {
         const MAX_RECORD_OVERHEAD_BYTES: u64 = 128;
         let active = self.get_active_segment();
-        let frame_bytes = self.pending_bytes + self.pending_records.len() as u64 * MAX_RECORD_OVERHEAD_BYTES;
-        let is_full = active.get_used_bytes() + frame_bytes > active.file.capacity_bytes;
+        let overhead_bytes = (self.pending_records.len() as u64 + record_count) * MAX_RECORD_OVERHEAD_BYTES;
+        active.get_used_bytes() + self.pending_bytes + data_bytes + overhead_bytes <= active.file.capacity_bytes
+    }
+
+    /// Takes the pending records, selects their segment and schedules the following write.
+    fn close_frame(&mut self, context: &dyn Context, config: &ReplicationConfig, now: Instant) -> Vec<Record> {
+        let (active, is_full) = (self.get_active_segment(), !self.has_capacity_for(0, 0));
         if (is_full || active.first_frame <= self.damaged_frame || self.is_rotation_due(now))
             && !active.frame_ends.is_empty()
             && let Some(file) = self.pool.take_spare()
@@ -333,7 +345,7 @@ impl SharedLog {
             return self.pool.handle_job(context, now, output);
         }
         let WriteOutput { result, checked_files } = *output.downcast().expect("the output of a log write");
-        // Truncation may have retired the oldest segments meanwhile. None is added during a write.
+        // Truncation may have retired or detached the oldest segments meanwhile. None is added during a write.
         for (segment, (file, _)) in self.segments.iter_mut().rev().zip(checked_files.into_iter().rev()) {
             segment.file = file;
         }
@@ -406,7 +418,7 @@ impl SharedLog {
         self.segments.iter().rev().skip(1).find(is_aged).map_or(0, |segment| segment.get_end_frame() - 1)
     }
 
-    /// Exempts `frame` and the later ones from `max_log_age`. Repeat the call while the snapshot is being sent.
+    /// Keeps `frame` and the later ones readable after `max_log_age`. Repeat the call while the snapshot is being sent.
     pub fn hold_frame(&mut self, frame: FrameNumber, now: Instant) {
         self.held_frames.entry(frame).or_insert((now, now)).1 = now;
     }
@@ -427,6 +439,28 @@ impl SharedLog {
     /// Releases the oldest segment as soon as all records appended so far are durable.
     pub fn retire_oldest_segment(&mut self) {
         let file = self.segments.pop_front().expect("the log has a closed segment").file;
+        self.release_file(file);
+    }
+
+    /// Returns the first frame that a restart may rely on.
+    pub fn get_first_attached_frame(&self) -> FrameNumber {
+        self.iterate_attached_segments().next().expect("the active segment is attached").first_frame
+    }
+
+    /// Returns the last frame of the oldest attached segment, unless that segment receives the writes.
+    pub fn get_detachment_frame(&self) -> Option<FrameNumber> {
+        self.iterate_attached_segments().nth(1).map(|segment| segment.first_frame - 1)
+    }
+
+    /// Detaches the oldest attached segment. Pass the result to `release_file` after the records that replace it.
+    pub fn detach_segment(&mut self) -> SegmentFile {
+        let file = self.iterate_attached_segments().next().expect("the active segment is attached").file.clone();
+        self.pool.last_detached_name = Some(file.name);
+        file
+    }
+
+    /// Recycles or removes `file` as soon as all records appended so far are durable.
+    pub fn release_file(&mut self, file: SegmentFile) {
         let last_frame = self.pending_frame - u64::from(self.pending_records.is_empty());
         if last_frame <= self.durable_frame {
             self.pool.obsolete.push_back(file);

@@ -34,6 +34,8 @@ pub struct SegmentPool {
     pub obsolete: VecDeque<SegmentFile>,
     /// Closed segments, each with the offset from which it may hold bytes of an earlier use.
     pub stale_tails: VecDeque<(SegmentFile, u64)>,
+    /// The log may still read the segments up to this one after their release, so they are removed and not recycled.
+    pub last_detached_name: Option<SegmentName>,
     spares: VecDeque<SegmentFile>,
     next_name: SegmentName,
     /// The choice for the first obsolete segment, once an attempt to release it has started.
@@ -56,6 +58,7 @@ impl SegmentPool {
             directory,
             obsolete: VecDeque::new(),
             stale_tails: VecDeque::new(),
+            last_detached_name: None,
             spares: VecDeque::new(),
             next_name,
             should_recycle: None,
@@ -103,7 +106,8 @@ impl SegmentPool {
                 (config.max_segment_bytes..2 * config.max_segment_bytes).contains(&segment.capacity_bytes);
             let has_stale_tail = self.stale_tails.iter().any(|(file, _)| file.name == segment.name);
             let (directory, name) = (self.directory.clone(), self.next_name);
-            let should_recycle = *self.should_recycle.get_or_insert(has_room && has_full_size && !has_stale_tail);
+            let is_recyclable = has_full_size && !has_stale_tail && Some(segment.name) > self.last_detached_name;
+            let should_recycle = *self.should_recycle.get_or_insert(has_room && is_recyclable);
             self.spawn_job(context, Operation::Release, move || match should_recycle {
                 true => directory.recycle_segment(segment, name),
                 false => directory.remove_segment(segment.name).map(|()| None),

@@ -268,18 +268,88 @@ fn keep_young_entries_for_a_lagging_replica_across_a_restart() {
     assert_eq!(cluster.counts.snapshot_count, 0);
 }
 
-#[test]
-fn keep_the_entries_after_a_snapshot_until_its_transfer_has_ended() {
-    let mut cluster = create_aging_cluster(32);
+/// Holds the log of A for a whole deadline, as a transfer to C does, while later entries fill and release segments.
+fn hold_markers_for_a_transfer(seed: u64) -> Cluster {
+    let mut cluster = create_aging_cluster(seed);
     cluster.kill_node(C);
     let snapshot_index = cluster.history.get_applied_index(SHARD);
-    commit_markers(&mut cluster, 1);
-    for _ in 0..ERASURE_DEADLINE_MS / 100 {
+    commit_markers(&mut cluster, 20);
+    for round in 0..ERASURE_DEADLINE_MS / 100 {
         cluster.update_replication(A, |replication| replication.hold_log(SHARD, snapshot_index));
+        cluster.commit_entries(SHARD, usize::from(round % 10 == 0));
         cluster.advance_time(100);
     }
-    cluster.advance_time(ERASURE_DEADLINE_MS / 2);
-    assert_eq!([A, B].map(|node| count_marked_files(&mut cluster, node)), [1, 0]);
+    assert_eq!([A, B].map(|node| count_marked_files(&mut cluster, node)), [0, 0]);
+    cluster
+}
+
+#[test]
+fn keep_the_entries_after_a_snapshot_until_its_transfer_has_ended() {
+    for (delay_ms, expected_snapshot_count) in [(ERASURE_DEADLINE_MS / 2, 0), (ERASURE_DEADLINE_MS / 2 * 3, 1)] {
+        let mut cluster = hold_markers_for_a_transfer(32);
+        cluster.advance_time(delay_ms);
+        cluster.start_node(C);
+        cluster.wait_for_convergence(SHARD);
+        assert_eq!(cluster.counts.snapshot_count, expected_snapshot_count);
+    }
+}
+
+#[track_caller]
+fn assert_restart_keeps_the_log(cluster: &mut Cluster, node: NodeId) {
+    let last_index = cluster.get_status(node, SHARD).unwrap().last_index;
+    cluster.restart_node(node);
+    assert_eq!(cluster.get_status(node, SHARD).unwrap().last_index, last_index);
+}
+
+#[test]
+fn restart_without_the_segments_that_only_a_transfer_has_held() {
+    let mut cluster = hold_markers_for_a_transfer(33);
+    assert_restart_keeps_the_log(&mut cluster, A);
+    cluster.start_node(C);
+    cluster.wait_for_convergence(SHARD);
+}
+
+#[test]
+fn erase_old_entries_beside_entries_that_cannot_commit() {
+    for seed in 0..40 {
+        let mut cluster = create_aging_cluster(seed);
+        commit_markers(&mut cluster, 1);
+        [B, C].into_iter().for_each(|node| cluster.kill_node(node));
+        // These span several segments.
+        let last_index = (0..8).fold(0, |_, _| {
+            cluster.advance_time(10);
+            cluster.propose_entry(A, SHARD, 100 + 1000 * seed as usize % 20_000).unwrap()
+        });
+        cluster.advance_time(MAX_LOG_AGE_MS / 2);
+        if seed > 0 {
+            // The power fails between the start of the rewrite and the removal of the old segments.
+            let sync_count = cluster.counts.sync_count;
+            cluster.job_delay_us = 2000..4000;
+            cluster.wait_until(|cluster| cluster.counts.sync_count > sync_count);
+            cluster.advance_time(seed / 2);
+            assert_restart_keeps_the_log(&mut cluster, A);
+        }
+        cluster.advance_time(ERASURE_DEADLINE_MS - MAX_LOG_AGE_MS / 2);
+        assert_eq!(count_marked_files(&mut cluster, A), 0, "seed={seed}");
+        assert_restart_keeps_the_log(&mut cluster, A);
+
+        [B, C].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.wait_for_convergence(SHARD);
+        assert!(cluster.history.get_applied_index(SHARD) > last_index, "the rewritten entries commit");
+    }
+}
+
+#[test]
+fn restart_after_the_release_of_a_replaced_entry_that_followed_the_base() {
+    let mut cluster = create_aging_cluster(34);
+    cluster.commit_entries(SHARD, 1);
     cluster.advance_time(ERASURE_DEADLINE_MS);
-    assert_eq!(count_marked_files(&mut cluster, A), 0);
+    cluster.isolate_node(A);
+    cluster.propose_entry(A, SHARD, 100).unwrap();
+    cluster.advance_time(MAX_LOG_AGE_MS / 2);
+    cluster.blocked_links.clear();
+    cluster.wait_for_convergence(SHARD);
+    cluster.commit_entries(SHARD, 1);
+    cluster.advance_time(1000);
+    assert_restart_keeps_the_log(&mut cluster, A);
 }
