@@ -155,18 +155,18 @@ def test_withhold_long_statement_only_after_two_leaders_die() -> None:
             database.entries.find_one(SLOW_FILTER)
 
 
-def test_withhold_large_statement_after_its_leader_dies(cluster: Cluster) -> None:
-    database = create_slow_database(cluster)
-    client = cluster.connect_client(front_index=0)
-    entries = client[database.name].entries
-    group = {"_id": "$_id", "count": {"$first": "$count"}, "texts": {"$push": "x" * 3500}}
-    pipeline: list[Document] = [{"$group": group}, {"$match": SLOW_FILTER}]
-    with ThreadPoolExecutor(1) as executor:
+def test_withhold_large_statement_after_its_leader_dies() -> None:
+    """The statement holds 70 MB, which exceeds the eighth of the memory budget that large statements share."""
+    arguments = ["--fronts=1", "--set", f"storage.memory_budget_bytes={512 << 20}"]
+    with run_cluster(["us-east"], arguments) as cluster, ThreadPoolExecutor(1) as executor:
+        database = create_slow_database(cluster)
+        client, entries = database.client, database.entries
+        group = {"_id": "$_id", "count": {"$first": "$count"}, "texts": {"$push": "x" * 3500}}
+        pipeline: list[Document] = [{"$group": group}, {"$match": SLOW_FILTER}]
         read = executor.submit(entries.aggregate, pipeline)
-        leader = kill_operation_leader(cluster, client, wait_for_operation(client, database, secs_running={"$gte": 3}))
+        kill_operation_leader(cluster, client, wait_for_operation(client, database, secs_running={"$gte": 3}))
         with expect_error(11601, "not sent to another leader"):
             read.result()
-    with expect_error(11601, "identical statement"):
-        entries.aggregate(pipeline)
-    assert entries.find_one() is not None
-    cluster.restart_node(leader)
+        with expect_error(11601, "identical statement"):
+            entries.aggregate(pipeline)
+        assert entries.find_one() is not None

@@ -2,14 +2,9 @@
 
 from collections.abc import Callable
 
-import pytest
-from pymongo.errors import OperationFailure
-
 from harness import Database
 from region_helpers import run_region
-from test_fault_cases import BrokenPromiseError
 
-WRITE_CONFLICT = 112
 # Exceeds a cursor's first batch, so the store cannot repair a conflict by running the statements again.
 ENTRY_COUNT = 150
 
@@ -21,7 +16,6 @@ def add_entry_count(database: Database, before_commit: Callable[[], object]) -> 
         before_commit()
 
 
-@pytest.mark.xfail(reason="a new index conflicts with its whole database", raises=BrokenPromiseError, strict=True)
 def test_transaction_commits_after_publication_of_an_index_of_another_collection() -> None:
     with run_region(store_count=1) as cluster:
         database = cluster.create_database()
@@ -29,10 +23,5 @@ def test_transaction_commits_after_publication_of_an_index_of_another_collection
         database.totals.insert_one({"_id": 0})
         database.readings.insert_one({"day": 1})
         add_entry_count(database, before_commit=lambda: None)
-        try:
-            add_entry_count(database, before_commit=lambda: database.readings.create_index("day"))
-        except OperationFailure as error:
-            if error.code != WRITE_CONFLICT:
-                raise
-            raise BrokenPromiseError(f"the only transaction failed: {error}") from error
+        add_entry_count(database, before_commit=lambda: database.readings.create_index("day"))
         assert database.totals.find_one() == {"_id": 0, "entry_count": 2 * ENTRY_COUNT}

@@ -21,7 +21,6 @@ from harness import (
     wait_until,
 )
 from test_backup import read_contents
-from test_fault_cases import BrokenPromiseError
 from test_restore import UNIQUE_TITLE, assert_round_trip, restore_backup, write_backup
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 from test_schemas import describe_after_use
@@ -302,12 +301,10 @@ def test_failed_adoption_is_listed_after_the_restore(cluster: Cluster, tmp_path:
     wait_until(is_listed, "the database has reported its failure", 30)
 
 
-@pytest.mark.xfail(reason="a restored database can keep a longer TTL", raises=BrokenPromiseError, strict=True)
 def test_version_that_fails_first_shortens_the_ttl_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
     schema = generate_name("schema")
     database = restore_without_adoption(cluster, tmp_path, schema)
     apply_indexes(database.client, schema, build_ttl_index(HOUR_S), UNIQUE_TITLE)
     database.entries.delete_one({})
     wait_until(lambda: describe_after_use(database)["schemaVersion"] == 3, "the database adopts version 3")
-    if database.entries.count_documents({}):
-        raise BrokenPromiseError("the database keeps the TTL of its backup")
+    assert database.entries.count_documents({}) == 0

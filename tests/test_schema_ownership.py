@@ -7,11 +7,11 @@ from pymongo.errors import OperationFailure
 
 from control import expect_error
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
-from test_fault_cases import BrokenPromiseError
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
 from test_schemas import describe_after_use
 
 DAY_INDEX: Document = {"key": {"day": 1}, "name": "by_day"}
+ID_INDEX: Document = {"key": {"_id": 1}, "name": "_id_"}
 
 
 @pytest.fixture(scope="module")
@@ -128,20 +128,45 @@ def test_restore_of_a_dump_fails_if_the_schema_expires_more(
     command = dump_indexes_before_change(database, schema, old_index, build_ttl_index(HOUR_S))
     with pytest.raises(OperationFailure, match="index exists with"):
         database.command(command)
+    assert database.entries.index_information()["code_1"]["unique"]
 
 
-@pytest.mark.xfail(
-    reason="mongorestore fails if the schema has weakened a unique index", raises=BrokenPromiseError, strict=True
-)
-def test_dump_is_restored_after_the_schema_has_removed_uniqueness(database: Database, schema: str) -> None:
-    command = dump_indexes_before_change(database, schema, DAY_INDEX | {"unique": True}, DAY_INDEX)
-    try:
+def test_dump_keeps_its_documents_and_its_longer_ttl(database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), build_ttl_index(HOUR_S))
+    database.entries.drop()
+    database.command("create", "entries", idIndex=ID_INDEX)
+    database.entries.insert_many({"code": age_s, **build_entry(age_s)} for age_s in (2 * HOUR_S, 2 * YEAR_S))
+    database.command("compact", "entries")
+    assert database.entries.count_documents({}) == 2
+    for _ in range(2):
         database.command(command)
-    except OperationFailure as error:
-        if error.code != 86:
-            raise
-    if "code_1" not in database.entries.index_information():
-        raise BrokenPromiseError("the collection lacks its own unique index")
+        assert database.entries.distinct("code") == [2 * HOUR_S]
+    assert database.entries.index_information()["code_1"]["unique"]
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S + 1))
+    assert database.entries.count_documents({}) == 0
+
+
+def test_drop_after_an_unfinished_restore_resumes_expiry(database: Database, schema: str) -> None:
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S))
+    database.command("create", "entries", idIndex=ID_INDEX)
+    database.entries.drop()
+    database.command("create", "entries")
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    assert database.entries.count_documents({}) == 0
+
+
+@pytest.mark.parametrize("new_index", [DAY_INDEX, DAY_INDEX | {"unique": True, "key": {"day": 1, "code": 1}}])
+def test_dump_is_restored_after_the_schema_has_removed_uniqueness(
+    database: Database, schema: str, new_index: Document
+) -> None:
+    command = dump_indexes_before_change(database, schema, DAY_INDEX | {"unique": True}, new_index)
+    for _ in range(2):
+        database.command(command)
+        assert set(database.entries.index_information()) == {"_id_", "by_day", "by_day_restored", "code_1"}
+    with expect_error(11000, "by_day_restored"):
+        database.entries.insert_one({"code": 2, "day": 1})
+    database.entries.drop_index("by_day_restored")
+    database.entries.insert_one({"code": 2, "day": 1})
 
 
 def test_full_definitions_do_not_disable_a_new_validator(database: Database, schema: str) -> None:

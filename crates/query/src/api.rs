@@ -127,6 +127,8 @@ pub struct StatementOutput {
     pub is_unfinished: bool,
     /// The command uses `$currentDate` or `$$NOW`, so a re-execution should get the current time.
     pub reads_clock: bool,
+    /// The command ran in a transaction, and its reply may show which indexes exist.
+    pub may_report_indexes: bool,
     /// The caller should pass this to `run_maintenance`, in a transaction of its own.
     pub maintenance: Option<Maintenance>,
     /// Set by `run_maintenance`.

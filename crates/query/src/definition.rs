@@ -8,7 +8,7 @@ use crate::statement::Statement;
 use crate::writer::{Bypasses, CollectionWriter};
 
 /// Includes the primary index.
-const MAX_INDEXES_PER_COLLECTION: usize = 64;
+pub(crate) const MAX_INDEXES_PER_COLLECTION: usize = 64;
 const MAX_COLLECTION_NAME_BYTES: usize = 255;
 
 pub(crate) fn check_new_collection_name(name: &str) -> Result<()> {
@@ -73,6 +73,7 @@ impl Statement<'_> {
     /// Deletes a collection's rows, and all of its definition that the schema does not declare.
     pub fn drop_collection(&self, record: &CollectionRecord) -> Result<()> {
         self.drop_index_builds(|build| build.collection_id == record.id)?;
+        self.end_expiry_holds(|hold| hold.collection_id == record.id)?;
         record.indexes.iter().map(|index| index.id).chain([record.id]).try_for_each(|id| self.release_id(id))?;
         self.change_definitions(|definitions| definitions.collections.retain(|other| other.id != record.id))?;
         if record.schema_options.is_none() {

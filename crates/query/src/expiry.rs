@@ -7,10 +7,13 @@
 use hearthdb_document::{Comparison, Document, Result, Value};
 
 use crate::keyspace::{KeyRange, METADATA_KEY, StepBudget};
-use crate::metadata::{Collection, Index};
+use crate::metadata::{Collection, ExpiryHold, Index, Metadata};
 use crate::planner::build_comparison_range;
 use crate::statement::Statement;
 use crate::writer::CollectionWriter;
+
+/// Ends a hold whose dump has no indexes, or whose restore has stopped.
+const EXPIRY_HOLD_MS: i64 = 3_600_000;
 
 /// When the next document of a database expires, unless a write changes that.
 #[derive(Clone, Debug)]
@@ -65,7 +68,26 @@ fn build_date_range(index: &Index<'_>, max_date_ms: i64) -> KeyRange {
     build_comparison_range(&index.prefix, (Comparison::LessOrEqual, Value::Date(max_date_ms)), index, 0)
 }
 
+/// Returns the end of the hold that suspends `index`.
+fn find_hold_end_ms(metadata: &Metadata, collection: &Collection<'_>, index: &Index<'_>) -> Option<i64> {
+    metadata.find_expiry_hold(collection.record.id).filter(|_| index.is_from_schema).map(|hold| hold.end_time_ms)
+}
+
 impl Statement<'_> {
+    /// As long as the hold is stored, the schema's indexes have deleted no document of the collection.
+    pub fn start_expiry_hold(&self, collection_id: u16) -> Result<()> {
+        self.end_expiry_holds(|hold| hold.collection_id == collection_id)?;
+        let hold = ExpiryHold { collection_id, end_time_ms: self.context.now_ms.saturating_add(EXPIRY_HOLD_MS) };
+        self.change_definitions(|definitions| definitions.expiry_holds.push(hold))
+    }
+
+    pub fn end_expiry_holds(&self, has_ended: impl Fn(&ExpiryHold) -> bool) -> Result<()> {
+        if !self.borrow_metadata().borrow_owner().expiry_holds.iter().any(&has_ended) {
+            return Ok(());
+        }
+        self.change_definitions(|definitions| definitions.expiry_holds.retain(|hold| !has_ended(hold)))
+    }
+
     /// A newer version may also have declared one of the database's own indexes, and lengthened its TTL.
     fn needs_confirmation(&self, index: &Index<'_>) -> bool {
         index.is_from_schema || self.context.schema.adopted_version > 0
@@ -73,8 +95,12 @@ impl Statement<'_> {
 
     /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.
     pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
+        self.end_expiry_holds(|hold| hold.end_time_ms <= self.context.now_ms)?;
         let metadata = self.get_metadata();
         for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
+            if find_hold_end_ms(&metadata, collection, index).is_some() {
+                continue;
+            }
             let limit_ms =
                 if self.needs_confirmation(index) { self.context.schema.confirmed_time_ms } else { Some(i64::MAX) };
             let Some(time_ms) = limit_ms.min(Some(self.context.now_ms)) else { continue };
@@ -99,8 +125,8 @@ impl Statement<'_> {
 
     /// Reads the oldest entry of each TTL index.
     pub fn forecast_expiry(&self) -> Result<ExpiryForecast> {
-        let mut forecast = ExpiryForecast::NEVER;
-        for (_, index, lifetime_ms) in iter_ttl_indexes(self.borrow_metadata().get_collections()) {
+        let (mut forecast, metadata) = (ExpiryForecast::NEVER, self.borrow_metadata());
+        for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
             let is_descending = index.pattern.fields[0].is_descending;
             let mut oldest_date_ms = None;
             self.keyspace.visit_rows(&mut build_date_range(index, i64::MAX), is_descending, 1, |key, _| {
@@ -108,7 +134,8 @@ impl Statement<'_> {
                     hearthdb_document::key_encoding::decode_date(&key[index.prefix.len()..], is_descending);
                 Ok(false)
             })?;
-            let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms));
+            let hold_end_ms = find_hold_end_ms(&metadata, collection, index).unwrap_or(i64::MIN);
+            let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms).max(hold_end_ms));
             let owner_time_ms =
                 if self.needs_confirmation(index) { &mut forecast.schema_time_ms } else { &mut forecast.own_time_ms };
             for time_ms in [&mut forecast.time_ms, owner_time_ms] {

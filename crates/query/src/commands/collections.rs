@@ -50,7 +50,16 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
             _ => refuse_option(command, option)?,
         }
     }
-    match statement.get_metadata().find_collection(name) {
+    let metadata = statement.get_metadata();
+    // Only `mongorestore` sends `idIndex`. It sends the dump's other indexes after the documents.
+    if !get_option(command, "idIndex").is_missing()
+        && let Some(existing) = metadata.find_collection(name)
+        && existing.indexes.iter().any(|index| index.is_from_schema && index.expire_after_ms.is_some())
+        && is_only_declared(statement, existing.record)?
+    {
+        statement.start_expiry_hold(existing.record.id)?;
+    }
+    match metadata.find_collection(name) {
         None => statement.define_collection(CollectionRecord { options, ..CollectionRecord::new(name) })?,
         Some(existing) if are_equal_options(&options, &existing.record.options) => {}
         Some(existing) if are_equal_options(&options, &existing.build_options()?) => {}

@@ -1,11 +1,12 @@
 //! `createIndexes`, `dropIndexes` and `listIndexes`.
 
-use hearthdb_document::{Document, Result, Value, Writer};
+use hearthdb_document::{CommandError, Document, Result, Value, Writer};
 
+use super::dump_indexes::{adopt_longer_ttls, build_unique_substitute, has_earlier_expiry};
 use super::read::open_list_cursor;
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
-use crate::definition::check_index_count;
+use crate::definition::{MAX_INDEXES_PER_COLLECTION, check_index_count};
 use crate::metadata::{Collection, Index, IndexRecord, check_index_options, normalize_index_specification};
 use crate::statement::Statement;
 
@@ -17,29 +18,42 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     if specifications.is_empty() {
         fail!(BadValue, "'indexes' must specify at least one index");
     }
-    let ignores_unknown_options = parse_flag(command, "ignoreUnknownIndexOptions")?;
+    // Only `mongorestore` sends this flag. After an error it builds no index of the remaining collections.
+    let is_from_dump = parse_flag(command, "ignoreUnknownIndexOptions")?;
     let mut record = metadata.copy_record(name);
-    let previous_count = record.indexes.len();
+    let (previous_count, collection_id) = (record.indexes.len(), record.id);
+    let mut requested = Vec::new();
     for specification in specifications.iter_values() {
-        statement.environment.charge_work(5000 + 500 * record.indexes.len())?;
         let specification = specification.require_document("indexes")?;
-        statement.environment.charge_work(4 * specification.as_bytes().len())?;
+        statement.environment.charge_work(5000 + 4 * specification.as_bytes().len())?;
         check_index_options(specification)?;
-        let specification =
-            normalize_index_specification(specification, Document::new(&record.options), ignores_unknown_options)?;
-        let Some(index) = specification.map(|specification| IndexRecord::new(specification, false)) else { continue };
-        let is_superseded = is_superseded_by(&index, &record.indexes);
-        match record.indexes.iter_mut().find(|other| other.has_same_specification(&index)) {
+        let specification = normalize_index_specification(specification, Document::new(&record.options), is_from_dump)?;
+        let Some(specification) = specification else { continue };
+        statement.environment.retain_memory(2 * size_of::<IndexRecord>() + specification.len())?;
+        requested.push(IndexRecord::new(specification, false));
+    }
+    if is_from_dump && requested.len() >= MAX_INDEXES_PER_COLLECTION {
+        fail!(CannotCreateIndex, "collection {name:?} can have at most {MAX_INDEXES_PER_COLLECTION} indexes");
+    }
+    if is_from_dump && metadata.find_expiry_hold(collection_id).is_some() {
+        adopt_longer_ttls(&mut record.indexes, &requested)?;
+    }
+    let mut expiry_conflict = Ok(());
+    for index in &requested {
+        statement.environment.charge_work(500 * (1 + record.indexes.len()))?;
+        if let Some(existing) = record.indexes.iter_mut().find(|other| other.has_same_specification(index)) {
             // A TTL index stays the schema's alone, so that a version without it ends the deletions.
-            Some(existing) => existing.is_from_command |= existing.get_ttl_seconds().is_none(),
-            // Only `mongorestore` sends this flag. An error would leave the collection without the dump's other indexes.
-            None if ignores_unknown_options && is_superseded => {}
-            None => {
-                check_conflicts(&index, &record.indexes)?;
-                record.indexes.push(index);
-                check_index_count(&record)?;
+            existing.is_from_command |= existing.get_ttl_seconds().is_none();
+        } else if is_from_dump && find_conflict(index, &record.indexes).is_some_and(|other| other.is_from_schema) {
+            if has_earlier_expiry(index, &record.indexes) {
+                expiry_conflict = expiry_conflict.and(check_conflicts(index, &record.indexes));
             }
+            record.indexes.extend(build_unique_substitute(index.clone(), &record.indexes, &requested)?);
+        } else {
+            check_conflicts(index, &record.indexes)?;
+            record.indexes.push(index.clone());
         }
+        check_index_count(&record)?;
     }
     if !statement.context.in_transaction
         && let Some(output) = statement.advance_index_builds(std::slice::from_mut(&mut record))?
@@ -54,31 +68,25 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         existing => reply.append("createdCollectionAutomatically", existing.is_none()),
     }
     statement.define_collection(record)?;
+    if let Err(error) = expiry_conflict {
+        let message = format!(
+            "{}. The schema's TTL deletes documents that the dump's index keeps. The other indexes of {name:?} are built",
+            error.message
+        );
+        let output = StatementOutput::from_error(&CommandError::new(error.code, message));
+        return Ok(StatementOutput { keeps_writes: true, ..output });
+    }
+    statement.end_expiry_holds(|hold| is_from_dump && hold.collection_id == collection_id)?;
     Ok(StatementOutput::from_reply(reply))
 }
 
-/// Returns whether a dump's `index` conflicts with some of `others`, and each of those is the schema's, enforces its
-/// uniqueness, if any, and expires no document earlier.
-fn is_superseded_by(index: &IndexRecord, others: &[IndexRecord]) -> bool {
-    let is_unique = Document::new(&index.specification).get("unique").is_truthy();
-    let mut conflicts = others
-        .iter()
-        .filter(|other| other.get_name() == index.get_name() || other.has_same_signature(index))
-        .peekable();
-    conflicts.peek().is_some()
-        && conflicts.all(|other| {
-            let keeps_documents = other.get_ttl_seconds().is_none_or(|seconds| {
-                other.has_same_expiry_scope(index) && index.get_ttl_seconds().is_some_and(|dumped| dumped <= seconds)
-            });
-            other.is_from_schema && keeps_documents && (!is_unique || other.has_same_signature(index))
-        })
+fn find_conflict<'a>(index: &IndexRecord, others: &'a [IndexRecord]) -> Option<&'a IndexRecord> {
+    let same_name = others.iter().find(|other| other.get_name() == index.get_name());
+    same_name.or_else(|| others.iter().find(|other| other.has_same_signature(index)))
 }
 
 fn check_conflicts(index: &IndexRecord, others: &[IndexRecord]) -> Result<()> {
-    let same_name = others.iter().find(|other| other.get_name() == index.get_name());
-    let Some(other) = same_name.or_else(|| others.iter().find(|other| other.has_same_signature(index))) else {
-        return Ok(());
-    };
+    let Some(other) = find_conflict(index, others) else { return Ok(()) };
     let (requested, existing) = (Document::new(&index.specification), Document::new(&other.specification));
     if other.has_same_signature(index) {
         fail!(

@@ -2,6 +2,7 @@
 
 mod collections;
 mod count;
+mod dump_indexes;
 mod explain;
 mod indexes;
 mod modify;
@@ -67,13 +68,28 @@ pub(crate) fn find_command(name: &[u8]) -> Option<Command> {
 pub(crate) fn run_command(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let name = get_command_name(command);
     match find_command(name) {
-        Some(entry) if entry.is_allowed_in_transaction || !statement.context.in_transaction => {
-            (entry.handler)(statement, command)
+        Some(entry) if !statement.context.in_transaction => (entry.handler)(statement, command),
+        Some(entry) if entry.is_allowed_in_transaction => {
+            let output = (entry.handler)(statement, command)?;
+            Ok(StatementOutput { may_report_indexes: may_report_indexes(command), ..output })
         }
         Some(_) => {
             fail!(OperationNotSupportedInTransaction, "Cannot run '{}' in a multi-document transaction.", to_text(name))
         }
         None => fail!(CommandNotFound, "no such command: '{}'", to_text(name)),
+    }
+}
+
+#[inline]
+fn may_report_indexes(command: Document<'_>) -> bool {
+    match get_command_name(command) {
+        b"find" | b"distinct" | b"insert" | b"update" | b"delete" | b"findAndModify" | b"findandmodify" => false,
+        b"aggregate" => {
+            let first_stage = command.get("pipeline").iter_flattened().next().and_then(Value::as_document);
+            command.get("explain").is_truthy()
+                || first_stage.is_some_and(|stage| stage.get_first_name() == b"$collStats")
+        }
+        _ => true,
     }
 }
 

@@ -135,12 +135,14 @@ impl IndexRecord {
     }
 
     pub fn set_ttl_seconds(&mut self, seconds: Option<i64>) -> Result<()> {
+        self.set_field("expireAfterSeconds", seconds.map_or(Value::Missing, Value::from))
+    }
+
+    pub fn set_field(&mut self, name: &str, value: Value<'_>) -> Result<()> {
         let mut specification = Writer::default();
         let fields = Document::new(&self.specification).iter_elements();
-        fields
-            .filter(|field| field.name != b"expireAfterSeconds")
-            .for_each(|field| specification.append_element(field));
-        specification.append("expireAfterSeconds", seconds.map_or(Value::Missing, Value::from));
+        fields.filter(|field| field.name != name.as_bytes()).for_each(|field| specification.append_element(field));
+        specification.append(name, value);
         let specification = specification.into_value();
         if let Some(normalized) = normalize_index_specification(specification.as_document(), Document::EMPTY, false)? {
             self.specification = normalized;

@@ -2,6 +2,7 @@
 //!
 //! The stored form is a format version, the postcard encoding of the records, sorted by name, and that of the `Progress`
 //! unless it is empty. Nothing else is specific to one database, so those with equal definitions share one cache entry.
+//! Version 2 is written only during a `mongorestore`: it always has the `Progress`, and then the `ExpiryHold`s.
 
 mod collection;
 mod index;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::keyspace::ID_RANGE;
 
 const FORMAT_VERSION: u8 = 1;
+const HOLD_FORMAT_VERSION: u8 = 2;
 /// Every statement reads the definitions.
 const MAX_METADATA_BYTES: usize = 1 << 20;
 const MAX_CACHE_BYTES: usize = 32 << 20;
@@ -71,15 +73,26 @@ impl IndexRecord {
     }
 }
 
+/// Suspends the schema's TTL indexes of a collection until a dump's indexes show which documents the dump keeps.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ExpiryHold {
+    pub collection_id: u16,
+    pub end_time_ms: i64,
+}
+
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Definitions {
     pub collections: Vec<CollectionRecord>,
     pub progress: Progress,
+    pub expiry_holds: Vec<ExpiryHold>,
 }
 
 impl Definitions {
     pub fn encode(&self) -> Result<Vec<u8>> {
         let encoded = match self.progress == Progress::default() {
+            _ if !self.expiry_holds.is_empty() => {
+                postcard::to_stdvec(&(HOLD_FORMAT_VERSION, &self.collections, &self.progress, &self.expiry_holds))
+            }
             true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
             false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, &self.progress)),
         };
@@ -101,16 +114,19 @@ impl Definitions {
             Ok(Self {
                 collections,
                 progress: if rest.is_empty() { Progress::default() } else { postcard::from_bytes(rest)? },
+                expiry_holds: Vec::new(),
             })
         };
-        match encoded {
+        let result = match encoded {
             [] => Ok(Self::default()),
-            [FORMAT_VERSION, fields @ ..] => decode_fields(fields)
-                .map_err(|error| build_error!(InternalError, "cannot decode the collection definitions: {error}")),
+            [FORMAT_VERSION, fields @ ..] => decode_fields(fields),
+            [HOLD_FORMAT_VERSION, fields @ ..] => postcard::from_bytes(fields)
+                .map(|(collections, progress, expiry_holds)| Self { collections, progress, expiry_holds }),
             [version, ..] => {
-                fail!(InternalError, "the collection definitions have format version {version}, not {FORMAT_VERSION}")
+                fail!(InternalError, "the collection definitions have format version {version}, not 1 or 2")
             }
-        }
+        };
+        result.map_err(|error| build_error!(InternalError, "cannot decode the collection definitions: {error}"))
     }
 }
 
@@ -133,6 +149,10 @@ impl Metadata {
     #[inline]
     pub fn get_progress(&self) -> &Progress {
         &self.borrow_owner().progress
+    }
+
+    pub fn find_expiry_hold(&self, collection_id: u16) -> Option<&ExpiryHold> {
+        self.borrow_owner().expiry_holds.iter().find(|hold| hold.collection_id == collection_id)
     }
 
     /// Returns the ids of the collections and of the indexes, including unfinished ones.
@@ -209,13 +229,15 @@ impl MetadataCache {
         let previous_bytes = environment.get_used_memory_bytes();
         environment.charge_work(encoded.len())?;
         environment.retain_memory(1024 + 3 * encoded.len())?;
-        let metadata =
-            Arc::new(Metadata::try_new(Definitions::decode(encoded)?, |Definitions { collections, progress }| {
+        let metadata = Arc::new(Metadata::try_new(
+            Definitions::decode(encoded)?,
+            |Definitions { collections, progress, .. }| {
                 collections
                     .iter()
                     .map(|record| Collection::parse(record, &progress.index_builds, environment))
                     .collect()
-            })?);
+            },
+        )?);
         let size_bytes = environment.get_used_memory_bytes() - previous_bytes;
         if self.size_bytes + size_bytes > MAX_CACHE_BYTES {
             hearthdb_base::drop_in_background(std::mem::take(self));

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Definitions, IndexRecord};
+use super::{CollectionRecord, Definitions, IndexRecord};
 use crate::keyspace::{ID_RANGE, KeyRange, encode_prefix};
 
 /// The first key that has not been processed yet.
@@ -38,9 +38,15 @@ pub(crate) struct StatisticsState {
     pub started_at_ms: i64,
 }
 
-/// Returns whether the encoded definitions differ only by progress that has passed no row of a transaction, so that its
-/// statements would do the same under `current`. `has_write` tells whether it writes a key in `start..end`.
-pub fn is_unaffected_by_progress(previous: &[u8], current: &[u8], has_write: impl Fn(&[u8], &[u8]) -> bool) -> bool {
+/// Returns whether the encoded definitions differ only by progress that has passed no row of a transaction, or by new
+/// indexes of collections that it does not write, so that its statements are still valid under `current`.
+/// `has_write` tells whether it writes a key in `start..end`.
+pub fn is_unaffected_by_progress(
+    previous: &[u8],
+    current: &[u8],
+    may_report_indexes: bool,
+    has_write: impl Fn(&[u8], &[u8]) -> bool,
+) -> bool {
     let (Ok(previous), Ok(current)) = (Definitions::decode(previous), Definitions::decode(current)) else {
         return false;
     };
@@ -56,7 +62,20 @@ pub fn is_unaffected_by_progress(previous: &[u8], current: &[u8], has_write: imp
         has_write_between(positions, &documents.start, documents.end.as_deref().unwrap_or(END_POSITION))
     };
     let counted_positions = states.map(|state| state.statistics.as_ref().map_or(&[][..], |state| &state.position));
-    previous.collections == current.collections
+    let is_equivalent = |(previous, current): (&CollectionRecord, &CollectionRecord)| {
+        let has_only_new_indexes = || {
+            let mut record = current.clone();
+            record.indexes.truncate(previous.indexes.len());
+            record == *previous
+        };
+        let documents = KeyRange::from_prefix(encode_prefix(previous.id));
+        previous == current
+            || (!may_report_indexes
+                && has_only_new_indexes()
+                && !has_write(&documents.start, documents.end.as_deref().unwrap_or(END_POSITION)))
+    };
+    previous.collections.len() == current.collections.len()
+        && previous.collections.iter().zip(&current.collections).all(is_equivalent)
         && !states.iter().flat_map(|state| &state.index_builds).any(affects_writes)
         && !has_write_between(counted_positions, &encode_prefix(ID_RANGE.start), END_POSITION)
 }

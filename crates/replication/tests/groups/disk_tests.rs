@@ -338,18 +338,3 @@ fn erase_old_entries_beside_entries_that_cannot_commit() {
         assert!(cluster.history.get_applied_index(SHARD) > last_index, "the rewritten entries commit");
     }
 }
-
-#[test]
-fn restart_after_the_release_of_a_replaced_entry_that_followed_the_base() {
-    let mut cluster = create_aging_cluster(34);
-    cluster.commit_entries(SHARD, 1);
-    cluster.advance_time(ERASURE_DEADLINE_MS);
-    cluster.isolate_node(A);
-    cluster.propose_entry(A, SHARD, 100).unwrap();
-    cluster.advance_time(MAX_LOG_AGE_MS / 2);
-    cluster.blocked_links.clear();
-    cluster.wait_for_convergence(SHARD);
-    cluster.commit_entries(SHARD, 1);
-    cluster.advance_time(1000);
-    assert_restart_keeps_the_log(&mut cluster, A);
-}

@@ -109,6 +109,11 @@ impl StatementPools {
         Self(Mutex::new(SIZE_CLASSES.map(create_pool)))
     }
 
+    /// Returns the share of the memory budget for the largest statements.
+    pub fn get_largest_capacity_bytes(&self) -> usize {
+        lock_mutex(&self.0)[SIZE_CLASSES.len() - 1].capacity_bytes
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         lock_mutex(&self.0).iter().map(|pool| pool.used_bytes).sum()
     }

@@ -219,7 +219,11 @@ impl TaskScheduler {
                 Some(_) => control.run_time.compute_duration(shard.now),
                 None => shard.now - entry.state_changed_at,
             };
-            if (run_time >= LONG_STATEMENT_DURATION || control.get_memory_bytes() >= LARGE_STATEMENT_BYTES)
+            // Memory within the budget is no evidence, because the store is sized for it.
+            let memory_bytes = control.get_memory_bytes();
+            let is_over_budget = memory_bytes >= LARGE_STATEMENT_BYTES
+                && memory_bytes > shard.resources.store_memory.statements.get_largest_capacity_bytes();
+            if (run_time >= LONG_STATEMENT_DURATION || is_over_budget)
                 && let Some(caller) = entry.task.get_caller()
                 && !std::mem::replace(&mut entry.is_long_running, true)
             {

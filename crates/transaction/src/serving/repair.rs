@@ -40,7 +40,9 @@ fn has_only_unrelated_progress(open: &Transaction, view: &View) -> Result<bool, 
     Ok(previous.len().max(current.len()) <= MAX_INLINE_REPAIR_BYTES
         && previous != current
         && writes.get(METADATA_KEY).is_none()
-        && is_unaffected_by_progress(&previous, &current, |start, end| writes.overlaps_range(start, end)))
+        && is_unaffected_by_progress(&previous, &current, open.may_report_indexes, |start, end| {
+            writes.overlaps_range(start, end)
+        }))
 }
 
 impl ServingCopy {

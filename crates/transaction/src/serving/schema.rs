@@ -13,7 +13,7 @@ pub(crate) use reports::SchemaReporter;
 use super::ServingCopy;
 use super::statement::build_program;
 use crate::execution::{Program, ProgramKind};
-use crate::record::{decode_value, encode_value};
+use crate::record::{decode_with, encode_with_version};
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
 use crate::write_set::WriteSet;
@@ -25,7 +25,6 @@ use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::ProposalId;
 use hearthdb_query::SchemaContext;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const SCHEMA_STATE_KEY: &[u8] = &[0, 0];
@@ -39,14 +38,41 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// Starts the stored message of a failure after which the version's validators do not apply either.
 const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct SchemaState {
     version: u64,
     /// A newer version that the data violates, and how.
     failure: Option<(u64, String)>,
+    /// The first version that failed, if none has been adopted and `failure` has a later one. Otherwise 0.
+    first_failed_version: u64,
 }
 
 impl SchemaState {
+    /// Only a state with a `first_failed_version` needs format version 2.
+    fn encode_state(&self) -> Bytes {
+        match self.first_failed_version {
+            0 => encode_with_version(1, &(self.version, &self.failure)),
+            first_failed_version => encode_with_version(2, &(self.version, &self.failure, first_failed_version)),
+        }
+    }
+
+    fn decode_state(encoded: &[u8]) -> Option<Self> {
+        let ((format_version, version, failure), remainder) = postcard::take_from_bytes::<(u8, _, _)>(encoded).ok()?;
+        let first_failed_version = match format_version {
+            1 => 0,
+            2 => postcard::from_bytes(remainder).ok()?,
+            _ => return None,
+        };
+        Some(Self { version, failure, first_failed_version })
+    }
+
+    /// Returns the version after which a changed TTL applies. A restore that left the database without a version has set
+    /// its TTLs for the first one that failed.
+    fn get_ttl_base_version(&self) -> u64 {
+        let versions = [self.version, self.first_failed_version, self.get_failed_version()];
+        versions.into_iter().find(|version| *version > 0).unwrap_or(0)
+    }
+
     fn build_validator_error(&self) -> Option<CommandError> {
         let (version, cause) =
             self.failure.as_ref().filter(|(_, cause)| cause.starts_with(MISSING_VALIDATORS_PREFIX))?;
@@ -149,7 +175,7 @@ impl SchemaAdoption {
 
 impl ServingCopy {
     pub fn get_status(&mut self, shard: &mut Shard<'_>) -> Result<DatabaseStatus, Blocked> {
-        let SchemaState { version, failure } = self.load_schema_state(shard)?.clone();
+        let SchemaState { version, failure, .. } = self.load_schema_state(shard)?.clone();
         let schema_error = failure.map(|(version, error)| format!("cannot adopt version {version}: {error}"));
         Ok(DatabaseStatus { schema_version: version, schema_error })
     }
@@ -223,8 +249,7 @@ impl ServingCopy {
         }
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
-        // A restore that left the database without a version has set its TTLs for the one that failed.
-        let adopted_version = if previous.version > 0 { previous.version } else { previous.get_failed_version() };
+        let adopted_version = previous.get_ttl_base_version();
         let schema = SchemaContext { adopted_version, ..SchemaContext::default() };
         let is_retry = version == previous.get_failed_version() && self.schema.failure.is_none();
         let failed_reply = self.schema.failed_reply.as_ref().filter(|_| is_retry);
@@ -262,9 +287,12 @@ impl ServingCopy {
         }
 
         let (state, reason) = match self.schema.failure.take() {
-            None => (SchemaState { version, failure: None }, None),
+            None => (SchemaState { version, ..SchemaState::default() }, None),
             Some(Failure { message, reason }) => {
-                (SchemaState { version: previous.version, failure: Some((version, message)) }, Some((version, reason)))
+                let first_failed_version =
+                    if previous.version == 0 && adopted_version < version { adopted_version } else { 0 };
+                let failure = Some((version, message));
+                (SchemaState { version: previous.version, failure, first_failed_version }, Some((version, reason)))
             }
         };
         let is_report_due = self.schema.reported_at.is_none_or(|time| shard.now - time >= REPORT_INTERVAL);
@@ -277,7 +305,7 @@ impl ServingCopy {
             (self.schema.stage, self.should_resume) = (Stage::Idle, true);
             return Ok(());
         }
-        writes.insert(Bytes::from_static(SCHEMA_STATE_KEY), Some(encode_value(&state)));
+        writes.insert(Bytes::from_static(SCHEMA_STATE_KEY), Some(state.encode_state()));
         self.executor.validator_error = state.build_validator_error();
         self.schema.state = Some(state);
         self.schema.stage = Stage::Proposed(self.propose_writes(shard, writes));
@@ -287,7 +315,7 @@ impl ServingCopy {
     pub(super) fn load_schema_state(&mut self, shard: &mut Shard<'_>) -> Result<&SchemaState, Blocked> {
         if self.schema.state.is_none() {
             let state: SchemaState = read_or_prefetch(&self.get_applied_view(shard), |view, mode| {
-                decode_value(view.get(SCHEMA_STATE_KEY, mode)?)
+                decode_with(view.get(SCHEMA_STATE_KEY, mode)?.as_deref(), SchemaState::decode_state)
             })?;
             self.executor.validator_error = state.build_validator_error();
             self.schema.ttl_version = state.version;
@@ -302,11 +330,30 @@ impl ServingCopy {
 mod tests {
     use super::*;
 
+    const VERSION_1_BYTES: &[u8] = b"\x01\x02\x01\xac\x02\x01a";
+    const VERSION_2_BYTES: &[u8] = b"\x02\x00\x01\xac\x02\x01a\x03";
+
     #[test]
     fn the_state_has_the_bytes_of_format_version_1() {
-        let state = SchemaState { version: 2, failure: Some((300, "a".into())) };
-        let encoded = Bytes::from_static(b"\x01\x02\x01\xac\x02\x01a");
-        assert_eq!(encode_value(&state), encoded);
-        assert!(decode_value::<SchemaState>(Some(encoded)) == Ok(state));
+        let state = SchemaState { version: 2, failure: Some((300, "a".into())), first_failed_version: 0 };
+        assert_eq!(state.encode_state(), VERSION_1_BYTES);
+        assert_eq!(SchemaState::decode_state(VERSION_1_BYTES), Some(state));
+    }
+
+    #[test]
+    fn the_state_after_two_failures_has_the_bytes_of_format_version_2() {
+        let state = SchemaState { version: 0, failure: Some((300, "a".into())), first_failed_version: 3 };
+        assert_eq!(state.encode_state(), VERSION_2_BYTES);
+        assert_eq!(SchemaState::decode_state(VERSION_2_BYTES), Some(state));
+    }
+
+    #[test]
+    fn fuzz_adopted_schemas() {
+        hearthdb_fuzz::run_target([VERSION_1_BYTES, VERSION_2_BYTES], |encoded| {
+            let Some(state) = SchemaState::decode_state(encoded) else { return false };
+            state.build_validator_error();
+            assert_eq!(SchemaState::decode_state(&state.encode_state()), Some(state));
+            true
+        });
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Transaction {
     /// `None` once it has outgrown `MAX_STATEMENT_LOG_BYTES`, or the transaction has used a cursor.
     pub statement_log: Option<Vec<ExecutedStatement>>,
     statement_log_bytes: usize,
+    /// The reply of a statement may show which indexes exist.
+    pub may_report_indexes: bool,
     undo_log_bytes: usize,
     read_count: usize,
     last_reply: Bytes,
@@ -67,6 +69,7 @@ pub(crate) struct Transaction {
 impl Transaction {
     fn record_statement(&mut self, program: Program, output: StatementOutput) {
         self.statement_count += 1;
+        self.may_report_indexes |= output.may_report_indexes;
         self.last_reply = output.reply.into();
         self.statement_log_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
         let undo_log = std::mem::take(&mut self.read_write_set.undo_log);
@@ -177,6 +180,7 @@ impl ServingCopy {
             statement_count: 0,
             statement_log: shard.resources.limits.enable_repair.then(Vec::new),
             statement_log_bytes: 0,
+            may_report_indexes: false,
             undo_log_bytes: 0,
             read_count: 0,
             last_reply: Bytes::new(),

@@ -88,6 +88,28 @@ fn conflict_with_new_indexes_after_listing_them() {
 }
 
 #[test]
+fn conflict_with_a_new_index_only_after_writing_its_collection_or_reporting_indexes() {
+    let aggregate = |stage| doc! {"aggregate": "habits", "pipeline": [stage], "cursor": {}};
+    for (command, expected_error) in [
+        (build_note_insert(), None),
+        (build_find(doc! {"title": "swim"}), None),
+        (aggregate(doc! {"$limit": 1}), None),
+        (build_insert([doc! {"_id": -1}]), Some(112)),
+        (doc! {"delete": "habits", "deletes": [{"q": {"_id": 0}, "limit": 1}]}, Some(112)),
+        (doc! {"aggregate": "habits", "pipeline": [], "explain": true}, Some(112)),
+        (doc! {"createIndexes": "habits", "indexes": [{"key": {"_id": 1}}]}, Some(112)),
+    ] {
+        let shard = &mut create_habits(Limits { enable_repair: false, ..Limits::default() }, 10);
+        Session::new(1).run_write(shard, &build_note_insert());
+        let mut session = Session::new(3);
+        session.begin_transaction(shard, &command);
+        session.run_statement(shard, &build_note_insert());
+        Session::new(2).run_write(shard, &doc! {"createIndexes": "habits", "indexes": [{"key": {"title": 1}}]});
+        assert_eq!(session.commit_transaction(shard), expected_error, "{command}");
+    }
+}
+
+#[test]
 fn conflict_with_statistics_that_have_passed_a_written_row() {
     let (shard, mut session) = (&mut create_shard(), Session::new(3));
     session.begin_transaction(shard, &build_insert([doc! {"_id": -1}]));
