@@ -198,6 +198,18 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_layout_files() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let layout = Layout { cluster_id: "local".into(), ..create_layout(2, 1).unwrap() };
+        hearthdb_fuzz::run_target([serde_json::to_vec(&layout).unwrap()], |contents| {
+            hearthdb_fuzz::replace_file(file.path(), contents);
+            let Ok(mut layout) = Layout::load(file.path(), &ShapeArgs::default()) else { return false };
+            layout.list_round_trips(&(60..=150));
+            layout.add_region("added").is_ok()
+        });
+    }
+
+    #[test]
     fn assign_distinct_ports_within_the_range() {
         let nodes = create_layout(3, 100).unwrap().nodes;
         let offsets: BTreeSet<_> = nodes.iter().flat_map(|node| [node.port_offset, node.metrics_port_offset]).collect();

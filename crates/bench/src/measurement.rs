@@ -102,3 +102,23 @@ impl Measurement {
         Ok(total)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn fuzz_histogram_files() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut measurement = Measurement { duration_seconds: 2, event_seconds: Some(0..1), ..Measurement::default() };
+        let series = measurement.series.entry("steady".into()).or_default();
+        series.seconds.entry(1).or_default().latencies.record_latency(Duration::from_millis(5));
+        series.retry_counts.insert("112".into(), 3);
+        measurement.write_file(file.path()).unwrap();
+        hearthdb_fuzz::run_target([std::fs::read(file.path()).unwrap()], |contents| {
+            hearthdb_fuzz::replace_file(file.path(), contents);
+            Measurement::merge_files(&[file.path().to_owned()]).is_ok()
+        });
+    }
+}

@@ -6,7 +6,7 @@
 //! interrupted run cannot leave outdated models.
 
 use crate::model::{DatabaseModel, Draft, Shape};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -92,6 +92,13 @@ impl ModelTable {
         let ((dataset, slots), remainder): ((Dataset, Option<Vec<Mutex<Slot>>>), _) =
             postcard::take_from_bytes(payload)?;
         let unresolved_drafts = if version == 1 { Mutex::default() } else { postcard::from_bytes(remainder)? };
+        let database_count = dataset.database_count;
+        ensure!(
+            u32::try_from(database_count).is_ok()
+                && dataset.first_user_id.checked_add(database_count as u64).is_some()
+                && slots.as_ref().is_none_or(|slots| slots.len() == database_count),
+            "{path:?} has the invalid database_count={database_count}"
+        );
         Ok(match slots {
             Some(slots) => (Self { dataset, slots, unresolved_drafts }, true),
             None => (Self::new(dataset), false),
@@ -147,5 +154,27 @@ mod tests {
         assert!(!ModelTable::read_file(file.path()).unwrap().1);
         file.as_file().set_len(12).unwrap();
         assert!(ModelTable::read_file(file.path()).is_err());
+    }
+
+    #[test]
+    fn fuzz_model_files() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let shape = Shape::from_size(8);
+        let table = ModelTable::new(Dataset { prefix: "user_".into(), first_user_id: 10, database_count: 3, shape });
+        table.try_lease(1).unwrap().get_name_and_model().1.apply_transaction(Transaction::WriteEntry);
+        let seeds = [Some(&table.slots), None]
+            .map(|slots| postcard::to_stdvec(&(&table.dataset, slots, &table.unresolved_drafts)).unwrap());
+        hearthdb_fuzz::run_target(seeds, |payload| {
+            // A valid table of this size takes too long to allocate.
+            let is_large = |dataset: Dataset| (1 << 16..1 << 32).contains(&dataset.database_count);
+            if postcard::from_bytes(payload).is_ok_and(is_large) {
+                return false;
+            }
+            hearthdb_fuzz::replace_file(file.path(), &[&build_header(FORMAT_VERSION, payload), payload].concat());
+            let Ok((table, _)) = ModelTable::read_file(file.path()) else { return false };
+            let last_index = table.dataset.database_count.checked_sub(1);
+            assert!(last_index.is_none_or(|index| table.try_lease(index).is_some()));
+            true
+        });
     }
 }

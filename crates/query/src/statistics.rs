@@ -24,6 +24,8 @@ const MAX_SCANNED_ROW_COUNT: i64 = 1000;
 const COMPACTION_INTERVAL: u64 = 128;
 /// The first compaction after this time deletes the statistics, so that one call does not slow writes forever.
 const RETENTION_MS: u64 = 24 * 3600 * 1000;
+/// Exceeds any database's size, and keeps the sum over all ids from overflowing.
+const MAX_TOTAL: u64 = 1 << 45;
 
 /// The keys of the rows of changes.
 pub const STATISTICS_KEYS: Range<&[u8]> = &[METADATA_KEY[0], 0]..&[METADATA_KEY[0] + 1];
@@ -46,7 +48,14 @@ pub fn compute_size_change(row: &[u8]) -> i64 {
 
 impl Statistics {
     fn decode(row: &[u8]) -> Result<Self> {
-        postcard::from_bytes(row).map_err(|error| build_error!(InternalError, "cannot decode the statistics: {error}"))
+        let statistics: Self = postcard::from_bytes(row)
+            .map_err(|error| build_error!(InternalError, "cannot decode the statistics: {error}"))?;
+        let mut values =
+            statistics.0.values().flat_map(|totals| [totals.row_count, totals.key_bytes, totals.value_bytes]);
+        if let Some(value) = values.find(|value| value.unsigned_abs() > MAX_TOTAL) {
+            fail!(InternalError, "cannot decode the statistics: total={value} exceeds max_total={MAX_TOTAL}");
+        }
+        Ok(statistics)
     }
 
     fn sum_bytes(&self) -> i64 {

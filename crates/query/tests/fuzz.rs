@@ -4,6 +4,7 @@ mod support;
 
 use hearthdb_document::{MAX_COMMAND_DEPTH, StoredSchema, validate_bson};
 use hearthdb_fuzz::run_target;
+use hearthdb_query::{Maintenance, STATISTICS_KEYS};
 use support::grammar::Generator;
 use support::{Database, Server};
 
@@ -66,7 +67,9 @@ fn fuzz_stored_definitions() {
     let mut database = create_items();
     let commands = generate_seeds("{listCollections: 1}, {find: 'items', filter: {a: 1}}");
     let (key, definitions) = database.keyspace.rows.pop_first().unwrap();
-    run_target([definitions], |definitions| {
+    // Version 2, with an empty progress and one expiry hold.
+    let held_definitions = [&[2], &definitions[1..], &[0, 0, 0, 1, 2, 8]].concat();
+    run_target([definitions.to_vec(), held_definitions], |definitions| {
         database.keyspace.rows.insert(key.clone(), definitions.to_vec().into());
         commands.iter().all(|command| check_statement(&mut database, command))
     });
@@ -84,5 +87,22 @@ fn fuzz_stored_schemas() {
         let schema = StoredSchema::decode_bytes(stored);
         assert_eq!(StoredSchema::decode_bytes(&schema.encode_successor(&versions[1], 3)).collections, versions[1]);
         hearthdb_query::validate_schema(schema.collections).is_ok()
+    });
+}
+
+#[test]
+fn fuzz_stored_statistics() {
+    let mut database = create_items();
+    database.maintenance = Some(Maintenance::StartStatistics);
+    database.finish_maintenance();
+    let commands = generate_seeds("{dbStats: 1}, {collStats: 'items'}, {count: 'items'}, {drop: 'items'}");
+    let row = database.keyspace.rows.iter().find(|(key, _)| STATISTICS_KEYS.contains(&&key[..]));
+    let (key, statistics) = row.map(|(key, value)| (key.clone(), value.clone())).unwrap();
+    let overflowing = postcard::to_stdvec(&[(2_u16, [i64::MAX; 3])][..]).unwrap();
+    assert_eq!(hearthdb_query::compute_size_change(&overflowing), 0);
+    run_target([statistics], |statistics| {
+        hearthdb_query::compute_size_change(statistics);
+        database.keyspace.rows.insert(key.clone(), statistics.to_vec().into());
+        commands.iter().all(|command| check_statement(&mut database, command))
     });
 }

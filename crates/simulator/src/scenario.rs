@@ -114,7 +114,7 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     }
     compare_replicas(&simulation).await;
     if checks_erasure {
-        check_erasure(&simulation, erasure_deadline_seconds).await;
+        check_erasure(&driver, &names, erasure_deadline_seconds).await;
         simulation.count_event("ErasureChecked");
     }
 }

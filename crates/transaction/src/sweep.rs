@@ -30,7 +30,7 @@ const VISIT_GRANULARITY_MICROS: u64 = 5_000_000;
 const VISIT_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Stored, so that the next leader continues the pass.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Progress {
     pass_start_unix_ms: i64,
     /// The id of the next database. `None` between passes.
@@ -145,4 +145,19 @@ fn plan_step(
     let remaining = pass_interval.saturating_sub(compute_age(pass_start_unix_ms));
     let delay = if next_database.is_some() { STEP_INTERVAL } else { remaining.max(STEP_INTERVAL) };
     Ok(Step { databases: databases.collect(), progress: Some(Progress { pass_start_unix_ms, next_database }), delay })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_sweep_progress() {
+        let progress = Progress { pass_start_unix_ms: 1_800_000_000_000, next_database: Some(300) };
+        hearthdb_fuzz::run_target([encode_value(&progress)], |encoded| {
+            let Ok(progress) = decode_value::<Progress>(Some(encoded.to_vec().into())) else { return false };
+            assert_eq!(decode_value(Some(encode_value(&progress))), Ok(progress));
+            true
+        });
+    }
 }

@@ -125,4 +125,15 @@ mod tests {
         assert_eq!(encode_value(&report), encoded);
         assert_eq!(decode_value::<StoredReport>(Some(encoded)), Ok(report));
     }
+
+    #[test]
+    fn fuzz_schema_reports() {
+        let report =
+            StoredReport { name: "a".into(), database: 300, adopted_version: 2, failure: Some((3, "b".into())) };
+        hearthdb_fuzz::run_target([encode_value(&report)], |encoded| {
+            let Ok(report) = decode_value::<StoredReport>(Some(Bytes::copy_from_slice(encoded))) else { return false };
+            assert_eq!(decode_value(Some(encode_value(&report))), Ok(report));
+            true
+        });
+    }
 }

@@ -1,0 +1,51 @@
+//! Reconciles the indexes of a `mongodump` with those of the database's schema.
+//!
+//! A dump names no schema version, so either may be the newer one. The result therefore keeps every unique constraint
+//! of both, and the longer of two TTLs.
+
+use hearthdb_document::{Document, Result};
+
+use crate::metadata::IndexRecord;
+
+/// Gives each TTL index of the schema the TTL that `dumped` has for the same documents, if that is longer.
+pub(super) fn adopt_longer_ttls(indexes: &mut [IndexRecord], dumped: &[IndexRecord]) -> Result<()> {
+    for index in indexes.iter_mut().filter(|index| index.is_from_schema && index.get_ttl_seconds().is_some()) {
+        let counterparts = dumped.iter().filter(|other| other.has_same_expiry_scope(index));
+        let seconds = counterparts.filter_map(IndexRecord::get_ttl_seconds).min();
+        if seconds > index.get_ttl_seconds() {
+            index.set_ttl_seconds(seconds)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether one of `others` conflicts with a dump's `index`, and expires a document earlier.
+pub(super) fn has_earlier_expiry(index: &IndexRecord, others: &[IndexRecord]) -> bool {
+    let mut conflicts =
+        others.iter().filter(|other| other.get_name() == index.get_name() || other.has_same_signature(index));
+    conflicts.any(|other| {
+        other.get_ttl_seconds().is_some_and(|seconds| {
+            !other.has_same_expiry_scope(index) || index.get_ttl_seconds().is_none_or(|dumped| dumped > seconds)
+        })
+    })
+}
+
+/// Returns an index with an unused name that enforces the uniqueness of a dump's `index`, unless one of `others` does.
+pub(super) fn build_unique_substitute(
+    mut index: IndexRecord,
+    others: &[IndexRecord],
+    dumped: &[IndexRecord],
+) -> Result<Option<IndexRecord>> {
+    let is_unique = Document::new(&index.specification).get("unique").is_truthy();
+    if !is_unique || others.iter().any(|other| other.has_same_signature(&index)) {
+        return Ok(None);
+    }
+    let mut name = index.get_name().to_owned();
+    while others.iter().chain(dumped).any(|other| other.get_name() == name) {
+        name.push_str("_restored");
+    }
+    index.set_field("name", name.as_str().into())?;
+    // The schema's index decides when documents expire.
+    index.set_ttl_seconds(None)?;
+    Ok(Some(index))
+}
