@@ -6,10 +6,11 @@ use crate::cluster::{Cluster, create_small_config, get_shard};
 use crate::node::Disk;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::ReplicaState;
-use hearthdb_replication::MembershipChange;
+use hearthdb_replication::{MembershipChange, ReplicationConfig};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const SHARD_COUNT: u32 = 3;
 const STEP_COUNT: usize = 1200;
@@ -20,13 +21,24 @@ struct Run {
     old_disks: BTreeMap<NodeId, Disk>,
     /// The nodes that have lost data and are not known to have recovered. Always a minority.
     damaged_nodes: BTreeSet<NodeId>,
+    is_damage_allowed: bool,
 }
 
 impl Run {
     fn new(seed: u64) -> Self {
+        Self::with_config(seed, create_small_config())
+    }
+
+    fn with_config(seed: u64, config: ReplicationConfig) -> Self {
         let voter_count = if seed.is_multiple_of(3) { 5 } else { 3 };
-        let cluster = Cluster::new(seed, voter_count as u64 + seed / 3 % 3, create_small_config());
-        let mut run = Self { cluster, voter_count, old_disks: BTreeMap::new(), damaged_nodes: BTreeSet::new() };
+        let cluster = Cluster::new(seed, voter_count as u64 + seed / 3 % 3, config);
+        let mut run = Self {
+            cluster,
+            voter_count,
+            old_disks: BTreeMap::new(),
+            damaged_nodes: BTreeSet::new(),
+            is_damage_allowed: true,
+        };
         run.cluster.fault_probability = [0.0, 0.01, 0.1][run.cluster.random.random_range(0..3)];
         run.cluster.job_delay_us = 100..[2_000, 50_000][run.cluster.random.random_range(0..2)];
         run.create_groups();
@@ -68,6 +80,23 @@ impl Run {
             _ => nodes.iter().for_each(|&leader| _ = self.cluster.propose_entry(leader, shard, size_bytes)),
         }
         self.cluster.advance_time(duration_ms);
+    }
+
+    /// Holds a node's log as a snapshot transfer does, or checks that a power loss keeps the entries that it has applied.
+    fn run_aging_step(&mut self) {
+        let nodes: Vec<_> = self.cluster.list_nodes().collect();
+        let node = *nodes.choose(&mut self.cluster.random).unwrap();
+        let shard = get_shard(self.cluster.random.random_range(0..SHARD_COUNT));
+        let Some(status) = self.cluster.get_status(node, shard) else { return };
+        if self.is_damage_allowed || self.cluster.random.random_bool(0.98) {
+            let snapshot_index = status.applied_index / 32 * 32;
+            self.cluster.update_replication(node, |replication| replication.hold_log(shard, snapshot_index));
+        } else {
+            self.cluster.crash_node(node);
+            self.repair_node(node);
+            let last_index = self.cluster.get_status(node, shard).map_or(0, |status| status.last_index);
+            assert!(last_index >= status.applied_index, "last_index={last_index} after the restart of {status:?}");
+        }
     }
 
     fn has_second_instance(&self, node: NodeId) -> bool {
@@ -140,7 +169,7 @@ impl Run {
     }
 
     fn damage_node(&mut self, node: NodeId, shard: ShardId) {
-        if !self.reserve_damage(node) {
+        if !self.is_damage_allowed || !self.reserve_damage(node) {
             return;
         }
         match (self.cluster.random.random_range(0..5), self.old_disks.get(&node)) {
@@ -202,24 +231,35 @@ fn create_usable_copy(disk: &Disk) -> Disk {
     copy
 }
 
-fn run_seeds(has_second_instances: bool) {
+fn run_seeds(run_seed: fn(u64) -> Vec<(u64, u64)>) {
     let seeds = std::env::var("HEARTHDB_REPLICATION_SEEDS").unwrap_or("0..54".to_owned());
     let (start, end) = seeds.split_once("..").expect("HEARTHDB_REPLICATION_SEEDS has the form START..END");
     let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
-    let failed_seeds: Vec<_> = seeds
-        .filter(|&seed| std::panic::catch_unwind(|| Run::new(seed).finish_run(has_second_instances)).is_err())
-        .collect();
+    let failed_seeds: Vec<_> = seeds.filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err()).collect();
     assert_eq!(failed_seeds, [], "these seeds failed");
 }
 
 #[test]
 fn survive_random_faults() {
-    run_seeds(false);
+    run_seeds(|seed| Run::new(seed).finish_run(false));
 }
 
 #[test]
 fn survive_random_faults_with_second_instances() {
-    run_seeds(true);
+    run_seeds(|seed| Run::new(seed).finish_run(true));
+}
+
+#[test]
+fn survive_random_faults_while_aged_segments_are_rewritten_and_detached() {
+    run_seeds(|seed| {
+        let config = ReplicationConfig { max_log_age: Duration::from_millis(700), ..create_small_config() };
+        let mut run = Run { is_damage_allowed: seed.is_multiple_of(2), ..Run::with_config(seed, config) };
+        for _ in 0..STEP_COUNT {
+            run.run_step();
+            run.run_aging_step();
+        }
+        run.finish_run(false)
+    });
 }
 
 #[test]
