@@ -7,5 +7,7 @@
 - **Fix.** Only 250 ms without a report of progress count, beside 64 MiB of memory and two crashed leaders.
 - **Test.** `test_withhold_long_statement_only_after_two_leaders_die`.
 - **Cost.** A long statement that crashes a store by other means reaches a second leader, as a short one does.
-- **Not covered.** A harmless statement that holds 64 MiB is still withheld: a front cannot tell its leader's death from
-  an out-of-memory kill.
+- **Second fix.** A harmless statement that held 64 MiB was still withheld. Memory now counts only above the share of the
+  store's budget that large statements have, 256 MiB by default. The fault case `retries.large_read_after_leader_crash` shows it.
+  `test_withhold_large_statement_after_its_leader_dies` demanded the opposite for 70 MB, and now runs with a share of 64 MiB.
+- **Its cost.** On a machine with less memory than the budget, a statement that causes an out-of-memory kill reaches a second leader.

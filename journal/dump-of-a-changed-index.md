@@ -10,9 +10,17 @@
 - **Cost:** A skipped index is not reported.
 - **Later:** A model-run check found that the first version also skipped an index whose TTL the schema had shortened, so
   `mongorestore` exited with 0 while its documents expired. An index that expires more than the dump's is a conflict again
-  (`test_restore_of_a_dump_fails_if_the_schema_expires_more`). The schema's TTL still deletes the restored documents, and the
-  collection's own indexes are then not built.
-- **Open:** The restore still fails if the dump's index is unique, and the schema's index of that name is not or has
-  another key, filter or collation. A dump does not say who owned an index, so skipping it could silently lose a constraint.
-  Building the others and then failing would make `createIndexes` partial.
-  `test_dump_is_restored_after_the_schema_has_removed_uniqueness` is expected to fail.
+  (`test_restore_of_a_dump_fails_if_the_schema_expires_more`).
+- **Second fix:** That failure came before the own indexes were built, and after the TTL had deleted the documents. A dump names
+  no schema version, so the result now keeps what either side keeps:
+  - A unique index whose name the schema uses for other rules is built as `NAME_restored`.
+  - `create` with `idIndex`, which `mongorestore --drop` sends, suspends the collection's schema TTL until the dump's indexes
+    arrive. The schema's index then takes the dump's TTL if that is longer.
+  - Any remaining conflict of TTLs is reported after the collection's other indexes are built.
+- **Its tests:** `test_dump_keeps_its_documents_and_its_longer_ttl`, `test_dump_is_restored_after_the_schema_has_removed_uniqueness`,
+  `crates/query/tests/expiry_holds.rs`, and the real tools in `tests/external/check_tools.py`.
+- **Its cost:** A dump without secondary indexes sends nothing after its documents, so it looks like a slow restore, and expired
+  documents stay visible for the hold's limit of one hour. A TTL that was shortened on purpose is longer again in that database.
+- **Remains:** The schema's TTL deletes restored documents without `--drop` (as an existing TTL index does in MongoDB), with
+  `--noOptionsRestore`, after that hour, and if the dump has no TTL for the same field and filter. In the first two the inserts
+  are the commands of any application. `mongorestore` fails if the indexes conflict, and skips the remaining collections' indexes.

@@ -7,6 +7,5 @@
   later version changes applies.
 - **Tests:** `test_restore_definitions.py::test_later_version_shortens_the_ttl_after_a_failed_adoption`.
 - **Cost:** `listSchemaFailures` shows such a database only after a use that is at least 5 s after its restore.
-- **Remains:** If the shortening version also fails at first, it replaces the stored one, and the TTL stays longer until a
-  version changes it again. No document is lost. A fix needs another field in the stored schema state, and was not tried.
-  `test_version_that_fails_first_shortens_the_ttl_after_a_restore` shows it, and is expected to fail.
+- **Second fix:** If the shortening version also failed at first, it replaced the stored one. The state now keeps the first
+  failed version too, in format version 2. `test_version_that_fails_first_shortens_the_ttl_after_a_restore` shows it.

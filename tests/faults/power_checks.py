@@ -6,6 +6,7 @@ Environment: SEED, DURATION_S, STORE_COUNT.
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -30,6 +31,7 @@ from harness import (
     run_cases,
     wait_until,
 )
+from leads import find_leader
 from power_support import Machine, build_shim, kill_machines, start_machines
 
 DURATION_S = int(os.environ.get("DURATION_S", "90"))
@@ -221,6 +223,36 @@ def check_power_loss_after_snapshot_installation(cluster: Cluster) -> Verdict:
 def check_power_loss_after_snapshot_installation_control(cluster: Cluster) -> Verdict:
     """A region that loses power and one disk after another store has caught up serves once all are up."""
     return lose_power_during_catch_up(cluster, is_log_synced=True)
+
+
+@define_case("power", cluster_arguments=("--set", "storage.erasure_deadline_seconds=4"))
+def check_power_loss_during_log_rewrite(cluster: Cluster) -> Verdict:
+    """A store that loses power while it rewrites entries that cannot commit keeps its replicas."""
+    stores = start_machines(cluster, ["store"])
+    require_condition(wait_until_ready(stores), "the stores are ready")
+    notes, round_count = cluster.create_database().notes, 8
+    for index in range(round_count):
+        notes.insert_one({"_id": index, "is_acknowledged": True})
+        [leader] = [store for store in stores if store.name == find_leader(cluster)]
+        followers = [store for store in stores if store is not leader]
+        for follower in followers:
+            assert follower.process
+            follower.process.send_signal(signal.SIGSTOP)
+        capture_outcome(notes.database.command, "insert", "notes", documents=[{}], maxTimeMS=500)
+        # Segments expire after 2.8 s.
+        time.sleep(1.5)
+        leader.set_trigger(GENERATOR.choice(["before", "after"]), 20, "*")
+        time.sleep(2)
+        kill_machines([leader, *followers])
+        leader.clear_trigger()
+        for store in stores:
+            store.discard_unsynced_writes(GENERATOR)
+            store.start()
+        if not wait_until_ready(stores, 45):
+            return False, f"the stores are not ready after round {index}"
+    document_count = notes.count_documents({"is_acknowledged": True})
+    discarded_count = sum(len(store.find_log_lines("the log does not continue")) for store in stores)
+    return (document_count, discarded_count) == (round_count, 0), f"{document_count=}, {discarded_count=}"
 
 
 @define_case("power")

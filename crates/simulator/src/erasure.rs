@@ -3,10 +3,12 @@
 use crate::driver::Driver;
 use crate::executor::Simulation;
 use crate::history::ErasedMarker;
+use crate::layout::SHORT_OUTCOME_RETENTION_MS;
 use crate::network::{NodeIndex, SECOND};
-use crate::replicas::{list_replicas, read_live_values};
+use crate::replicas::{compare_replicas, list_replicas, read_live_values};
 use aho_corasick::AhoCorasick;
-use bson::doc;
+use bson::spec::BinarySubtype;
+use bson::{Binary, doc};
 use hearthdb_protocol::topology::NodeRole;
 use std::collections::BTreeSet;
 
@@ -18,9 +20,13 @@ pub async fn check_erasure(driver: &Driver, database_names: &[String], deadline_
     let simulation = &driver.simulation;
     let start_time = simulation.get_world().network.last_slow_job_time;
     simulation.sleep_for(start_time.saturating_sub(simulation.get_time())).await;
+    let loses_quorum = simulation.draw_bool(0.5);
+    if loses_quorum {
+        erase_new_marker(driver, &database_names[0]).await;
+    }
     let searcher =
         AhoCorasick::new(simulation.history.borrow().erased_markers.iter().map(|erased| erased.marker)).unwrap();
-    let live_values = simulation.draw_bool(0.5).then(|| read_live_values(&mut simulation.get_world())).flatten();
+    let live_values = loses_quorum.then(|| read_live_values(&mut simulation.get_world())).flatten();
     if let Some(live_values) = live_values {
         let live_markers = (live_values.iter())
             .flat_map(|(node, value)| searcher.find_iter(value).map(|found| (*node, found.pattern().as_usize())))
@@ -37,6 +43,29 @@ pub async fn check_erasure(driver: &Driver, database_names: &[String], deadline_
     }
     simulation.sleep_for(deadline_seconds * SECOND).await;
     assert_markers_erased(simulation, &searcher, &BTreeSet::new());
+}
+
+/// Leaves an erased marker in the log segments that are about to receive the entries that cannot commit.
+async fn erase_new_marker(driver: &Driver, database_name: &str) {
+    let (simulation, mut driver) = (&driver.simulation, driver.clone_settings());
+    // After a short retention of outcomes, a network duplicate may insert a deleted document again.
+    if simulation.get_world().layout.limits.outcome_retention_ms == SHORT_OUTCOME_RETENTION_MS {
+        return;
+    }
+    let marker = simulation.draw_bytes();
+    let data = Binary { subtype: BinarySubtype::Generic, bytes: marker.into() };
+    for command in [
+        doc! {"insert": "erased", "documents": [{"data": data}]},
+        doc! {"delete": "erased", "deletes": [{"q": {}, "limit": 0}]},
+        doc! {"compact": "erased"},
+    ] {
+        if driver.run_command(database_name, &command).await.is_err() {
+            return;
+        }
+    }
+    let cause = format!("the last compaction of {database_name}");
+    simulation.history.borrow_mut().erased_markers.push(ErasedMarker { marker, cause, home_region: None });
+    compare_replicas(simulation).await;
 }
 
 fn isolate_stores_during_writes(driver: &Driver, database_names: &[String]) {
