@@ -19,12 +19,14 @@ Targets recompute the outer checksum of their input. Storage also nests checksum
 
 - A manifest with a valid checksum and inconsistent sizes made the next checkpoint panic. The seeded run found it. It now
   counts as damage, as do the unchecked offsets and lengths that a reading of the same code found in descriptors and table summaries.
+- A model file whose database count differed from its number of models made the load generator panic. The seeded run found it.
+- Stored statistics with huge totals overflowed, and libFuzzer found that negative ones did too. All three are now errors.
 - Instrumented test binaries without a target failed to link, because nothing pulled in libFuzzer. The script therefore
   names the test binaries that it builds.
 
 ## Runs
 
-No run under libFuzzer failed. They used four cores of a busy machine.
+These runs under libFuzzer passed. They used four cores of a busy machine.
 
 | Target | Seconds | Inputs | Edges covered |
 | --- | --- | --- | --- |
@@ -64,6 +66,11 @@ No run under libFuzzer failed. They used four cores of a busy machine.
 | `loss_declarations` | 120 | 2,372,608 | 237 |
 | `outcome_records` | 120 | 2,516,312 | 368 |
 | `database_records` | 120 | 3,762,385 | 448 |
-
-No target covers the adopted schema, schema reports, sweep progress and statistics, which are plain postcard values, or
-the files of the load generator and the local cluster. `staged_parts` and `version_1_recovery_tokens` have no run here.
+| `staged_parts` | 40 | 95,275 | 4,400 |
+| `version_1_recovery_tokens` | 40 | 243,357 | 2,396 |
+| `adopted_schemas` | 40 | 8,220,822 | 198 |
+| `schema_reports` | 40 | 4,963,341 | 183 |
+| `sweep_progress` | 40 | 6,872,596 | 116 |
+| `model_files` | 40 | 1,081,715 | 757 |
+| `histogram_files` | 40 | 953,470 | 1,821 |
+| `layout_files` | 40 | 678,758 | 1,525 |

@@ -17,3 +17,7 @@
 - **Cost:** Two or three calls to the directory before a deletion, at most ten times a second per database. An idle
   database deletes nothing while the directory has no proof. A longer TTL shows in `listIndexes` before the rest of its
   version. A region that is cut off cannot learn a version, so its requests confirm the old one for up to 8 s.
+- **Second fix:** A model-run test of mixed faults found that a request which its front had held through an outage of 20 s
+  still confirmed its old version, because the directory was recovering too. The version now carries the front's time, and
+  confirms only documents that were due up to 1 s after it. `delete_nothing_by_the_version_of_a_request_from_before_the_due_time`
+  shows it. If a front's clock is over 1 s behind, only the directory confirms the latest documents, and requests wait up to 1 s.

@@ -13,13 +13,16 @@ use bson::{Document, doc};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use hearthdb_document::ErrorCode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 
 /// How often a database may be replaced during its read, before the backup fails.
 const MAX_REPLACEMENT_COUNT: usize = 10;
+/// Two connections and a temporary file, and one more for idle connections to other fronts.
+const DESCRIPTORS_PER_DATABASE: u64 = 4;
 
 #[derive(clap::Args)]
 #[command(mut_group("selection", |group| group.args(["region", "prefix", "all"])))]
@@ -49,7 +52,16 @@ impl BackupArgs {
     }
 }
 
-pub async fn write_backup(connection: &Connection, args: BackupArgs) -> anyhow::Result<()> {
+/// Raises the limit on file descriptors, and returns for how many databases it suffices. More would deadlock, because each
+/// holds one connection while it waits for another.
+fn reserve_descriptors() -> NonZeroUsize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let limit = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_or(current, |()| maximum);
+    NonZeroUsize::new((limit.unwrap_or(u64::MAX) / DESCRIPTORS_PER_DATABASE) as usize).unwrap_or(NonZeroUsize::MIN)
+}
+
+pub async fn write_backup(connection: &Connection, mut args: BackupArgs) -> anyhow::Result<()> {
+    args.concurrency = args.concurrency.min(reserve_descriptors());
     args.prefix.iter().try_for_each(|prefix| args.names.check_argument(prefix))?;
     let describe_error = || format!("cannot write {}", args.output.display());
     let mut archive = ArchiveWriter::create(&args.output).with_context(describe_error)?;
@@ -66,6 +78,7 @@ pub async fn write_backup(connection: &Connection, args: BackupArgs) -> anyhow::
         connection,
         schemas: &schemas,
         large_permits: Semaphore::new(MAX_LARGE_DATABASE_COUNT),
+        bandwidth_lock: RwLock::new(()),
         skips_dropped_databases: args.uses_listing(),
     };
     let dumps = databases.map_ok(|description| dumper.dump_unless_dropped(description));
@@ -111,6 +124,7 @@ struct Dumper<'a> {
     connection: &'a Connection,
     schemas: &'a SchemaReader<'a>,
     large_permits: Semaphore,
+    bandwidth_lock: RwLock<()>,
     skips_dropped_databases: bool,
 }
 
@@ -120,10 +134,13 @@ impl Dumper<'_> {
     async fn dump_unless_dropped(&self, description: Document) -> anyhow::Result<Option<Dump>> {
         let (name, mut replacement_count) = (description.get_str("name")?.to_owned(), 0);
         loop {
-            let error = match read_database(self.connection, &name, self.schemas, &self.large_permits).await {
-                Ok(dump) => return Ok(Some(dump)),
-                Err(error) => error,
-            };
+            let error =
+                match read_database(self.connection, &name, self.schemas, &self.large_permits, &self.bandwidth_lock)
+                    .await
+                {
+                    Ok(dump) => return Ok(Some(dump)),
+                    Err(error) => error,
+                };
             let was_dropped = has_cause(&error, &[ErrorCode::NamespaceNotFound]);
             match self.connection.find_database(&name).await {
                 Ok(None) if self.skips_dropped_databases => return Ok(None),

@@ -4,7 +4,8 @@ use super::CollectionDefinition;
 use super::archive::EntryReader;
 use super::definitions::RestoredCollection;
 use crate::remote::is_retryable_error;
-use bson::{RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
+use bson::spec::BinarySubtype;
+use bson::{Binary, RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
 use futures_util::{TryStreamExt, stream};
 use hearthdb_client::{Client, Error, Session, retry_request};
 use std::cell::RefCell;
@@ -34,7 +35,10 @@ async fn restore_collection(
     collection: &RestoredCollection<'_>,
     indexes: &[RawDocumentBuf],
 ) -> hearthdb_client::Result<()> {
-    let (options, indexes) = (collection.options.to_owned(), RawArrayBuf::from_iter(indexes.iter().cloned()));
+    // Binary values keep the definitions from adding to the command's depth.
+    let encode_definition = |bytes: &[u8]| Binary { subtype: BinarySubtype::Generic, bytes: bytes.to_vec() };
+    let options = encode_definition(collection.options.as_bytes());
+    let indexes = RawArrayBuf::from_iter(indexes.iter().map(|index| encode_definition(index.as_bytes())));
     let command = rawdoc! {"restoreCollection": collection.name, "options": options, "indexes": indexes};
     run_definition_command(client, database, command).await
 }

@@ -3,31 +3,35 @@
 use super::archive::{EntryKind, EntryWriter};
 use super::schemas::SchemaReader;
 use super::{CollectionDefinition, DatabaseHeader};
-use crate::remote::{Connection, has_error_code};
+use crate::remote::{Connection, has_cause, has_error_code};
 use anyhow::Context;
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use hearthdb_client::reply::{build_get_more, parse_cursor_batch};
 use hearthdb_client::{Error, Session, retry_request};
 use hearthdb_document::ErrorCode;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use std::time::{Duration, Instant};
+use tokio::sync::{RwLock, Semaphore, SemaphorePermit};
 
 /// A database is large if one of its collections has more documents than this, or all have more than `MAX_SMALL_BYTES`.
 const MAX_SMALL_DOCUMENT_COUNT: i32 = 200;
 const MAX_SMALL_BYTES: usize = 1 << 20;
 /// Each holds a reply of up to 16 MiB and a spooled entry of up to 8 MiB in memory.
 pub const MAX_LARGE_DATABASE_COUNT: usize = 32;
+/// A transaction that is lost after this long may have expired while its replies shared a slow link with others.
+const SLOW_ATTEMPT_DURATION: Duration = Duration::from_secs(5);
 
 pub struct Dump {
     pub entry: EntryWriter,
     pub document_count: i64,
 }
 
-/// A large database needs one of `large_permits`.
+/// A large database needs one of `large_permits`. After a slow attempt it holds `bandwidth_lock` exclusively.
 pub async fn read_database(
     connection: &Connection,
     name: &str,
     schemas: &SchemaReader<'_>,
     large_permits: &Semaphore,
+    bandwidth_lock: &RwLock<()>,
 ) -> anyhow::Result<Dump> {
     let session = connection.client.start_session();
     let mut reader = SnapshotReader { connection, session, schemas, large_permits, large_permit: None };
@@ -37,11 +41,26 @@ pub async fn read_database(
             error.is_transient() || error.is_overload() || has_error_code(error, &[ErrorCode::ExceededMemoryLimit])
         })
     };
+    let mut is_exclusive = false;
+    // A wait may exceed the idle timeout of a transaction, so none is open during it.
     let result = loop {
-        match retry_request(is_retryable, async || reader.run_transaction(name).await).await.transpose() {
-            Some(result) => break result,
-            // The wait may exceed the idle timeout of a transaction, so none is open during it.
-            None => reader.large_permit = Some(large_permits.acquire().await?),
+        let guards = match is_exclusive {
+            true => (None, Some(bandwidth_lock.write().await)),
+            false => (Some(bandwidth_lock.read().await), None),
+        };
+        let run_attempt = async || {
+            let start_time = Instant::now();
+            let result = reader.run_transaction(name).await;
+            let is_lost = result.as_ref().is_err_and(|error| has_cause(error, &[ErrorCode::NoSuchTransaction]));
+            let is_slow = is_lost && start_time.elapsed() >= SLOW_ATTEMPT_DURATION;
+            if is_slow && !std::mem::replace(&mut is_exclusive, true) { Ok(None) } else { result }
+        };
+        if let Some(result) = retry_request(is_retryable, run_attempt).await.transpose() {
+            break result;
+        }
+        drop(guards);
+        if reader.large_permit.is_none() {
+            reader.large_permit = Some(large_permits.acquire().await?);
         }
     };
     reader.session.release_connection();

@@ -80,6 +80,8 @@ pub struct SchemaHint {
     pub version: u64,
     /// The `collections` document of that version. Sent only in response to `DataResponse::SchemaRequired`.
     pub collections: Option<Bytes>,
+    /// The front's wall clock when it knew no newer version. A resend of the request does not advance it.
+    pub unix_time_ms: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,7 +86,14 @@ impl Statement<'_> {
     /// Returns statistics that cover at least `ids`.
     pub fn measure_rows(&self, ids: impl IntoIterator<Item = u16>) -> Result<Statistics> {
         if self.has_complete_statistics() {
-            return self.sum_stored_changes(|_| Ok(()));
+            let statistics = self.sum_stored_changes(|_| Ok(()))?;
+            for id in ids {
+                let RowTotals { row_count, key_bytes, value_bytes } = statistics.get_totals(id);
+                if row_count.min(key_bytes).min(value_bytes) < 0 {
+                    fail!(InternalError, "the stored statistics of id={id} are negative");
+                }
+            }
+            return Ok(statistics);
         }
         let mut statistics = Statistics::default();
         self.scan_totals(ids, &[], usize::MAX, &mut statistics)?;

@@ -191,3 +191,13 @@ fn answer_mutated_commands_without_panicking() {
         }
     }
 }
+
+#[test]
+fn count_an_equal_replacement_as_modified_unless_its_bytes_are_equal() {
+    let mut database = Database::default();
+    database.run_command("{insert: 'items', documents: [{_id: 1, count: 2}]}");
+    for (replacement, expected_count) in [("{_id: 1, count: 2}", 0), ("{count: 2}", 1), ("{count: 2, _id: 1}", 1)] {
+        let reply = database.run_command(&format!("{{update: 'items', updates: [{{q: {{}}, u: {replacement}}}]}}"));
+        assert_eq!(reply.get_i32("nModified").unwrap(), expected_count, "{replacement}");
+    }
+}

@@ -91,7 +91,10 @@ impl<'a> Update<'a> {
         scope.environment.prepare_copy(document.as_bytes().len())?;
         let result = match &self.0 {
             UpdateKind::Operators(modifications) => modifications.apply(document, filter, scope)?,
-            UpdateKind::Replacement(replacement) => build_replacement(*replacement, id, filter.is_none(), scope)?,
+            UpdateKind::Replacement(replacement) => {
+                let result = build_replacement(*replacement, id, filter.is_none(), scope)?;
+                UpdatedDocument { is_always_modified: replacement.as_bytes() != document.as_bytes(), ..result }
+            }
             UpdateKind::Pipeline(pipeline) => {
                 let replacement = pipeline.transform_document(Bytes::copy_from_slice(document.as_bytes()), scope)?;
                 let result = build_replacement(Document::new(&replacement), id, true, scope)?;

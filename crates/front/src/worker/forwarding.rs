@@ -303,6 +303,7 @@ impl FrontWorker {
             *hint = SchemaHint {
                 version: schema.version,
                 collections: needs_definition.then(|| schema.collections.clone()),
+                unix_time_ms: context.get_unix_time_ms(),
             };
         }
         self.send_when_admitted(context, operation, route);

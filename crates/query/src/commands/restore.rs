@@ -3,7 +3,7 @@
 //! A front accepts those whose names start with `restore` only on a staged database.
 
 use bytes::Bytes;
-use hearthdb_document::{Document, Result, Value, Writer};
+use hearthdb_document::{Document, MAX_COMMAND_DEPTH, Result, Value, Writer, validate_bson};
 
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
@@ -12,12 +12,19 @@ use crate::metadata::{CollectionRecord, IndexRecord, merge_options, normalize_in
 use crate::statement::Statement;
 use crate::timestamp::{read_latest_timestamp, write_latest_timestamp};
 
+/// A definition can be too deep to nest in the command, so it may come as the bytes of its document.
+fn parse_definition<'a>(value: Value<'a>, name: &str) -> Result<Document<'a>> {
+    let Value::Binary(_, bytes) = value else { return value.require_document(name) };
+    validate_bson(bytes, MAX_COMMAND_DEPTH).map(|()| Document::new(bytes))
+}
+
 /// Creates the collection and the indexes that do not exist yet. They come from listings of stored definitions, so the
 /// checks for new input do not apply.
 pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     check_option_names(command, &["options", "indexes"])?;
     let name = parse_collection_name(command)?;
-    let options = merge_options(Document::EMPTY, command.get("options").require_document("options")?)?;
+    statement.environment.charge_work(4 * command.get("options").get_payload_bytes())?;
+    let options = merge_options(Document::EMPTY, parse_definition(command.get("options"), "options")?)?;
     let mut record = match statement.get_metadata().find_collection(name) {
         None => CollectionRecord { options, ..CollectionRecord::new(name) },
         Some(existing) if existing.record.options == options => existing.record.clone(),
@@ -25,7 +32,7 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
     };
     for fields in command.get("indexes").require_array("indexes")?.iter_values() {
         statement.environment.charge_work(5000 + 500 * record.indexes.len() + 4 * fields.get_payload_bytes())?;
-        let fields = fields.require_document("indexes")?;
+        let fields = parse_definition(fields, "indexes")?;
         let specification = fields.get("specification").require_document("specification")?;
         // A listed index without a collation has the simple one, not the collection's.
         let Some(specification) = normalize_index_specification(specification, Document::EMPTY, true)? else {

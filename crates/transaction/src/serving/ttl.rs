@@ -4,7 +4,7 @@
 //!
 //! # Invariants
 //! - A database with a schema deletes only documents that were due when its version was confirmed to be the current one,
-//!   by the directory, or by a request that the directory does not contradict. Otherwise it deletes nothing.
+//!   by the directory, or by a recent request that the directory does not contradict. Otherwise it deletes nothing.
 //! - It deletes nothing while a newer version is known whose longer and removed TTLs are not stored yet.
 
 use super::ServingCopy;
@@ -18,6 +18,8 @@ use std::time::Duration;
 
 /// A backlog that takes longer to delete stays visible meanwhile, so that the database stays available.
 const MAX_EXPIRY_WAIT: Duration = Duration::from_secs(1);
+/// How long a front's `SchemaHint` confirms its version. It covers the way to the leader, and a small clock offset.
+const HINT_LIFETIME_MS: i64 = 1000;
 
 #[derive(Default)]
 pub(super) struct DocumentExpiry {
@@ -122,7 +124,7 @@ impl ServingCopy {
                 progress.timer.received_at,
             );
             if lookup_deadline.is_none() {
-                self.confirm_schema_ttls(wait.arrival_time_ms);
+                self.confirm_schema_ttls(wait.arrival_time_ms.min(hint.unix_time_ms.saturating_add(HINT_LIFETIME_MS)));
             }
         }
         if self.has_expiry_work(wait.arrival_time_ms) {

@@ -17,10 +17,11 @@ fn run_with_unique_title(
     shard: &mut TestShard,
     mut build_operation: impl FnMut(SchemaHint) -> DataOperation,
 ) -> Option<i32> {
-    let mut response = shard.run_operation(build_operation(SchemaHint { version: 1, collections: None }));
+    let mut response = shard.run_operation(build_operation(SchemaHint { version: 1, ..SchemaHint::default() }));
     if matches!(response, DataResponse::SchemaRequired) {
         let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title", "unique": true}]}};
-        let schema = SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()) };
+        let schema =
+            SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()), unix_time_ms: 0 };
         response = shard.run_operation(build_operation(schema));
     }
     get_error_code(&response)

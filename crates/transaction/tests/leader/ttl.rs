@@ -132,7 +132,11 @@ fn answer_a_waiting_request_after_the_wall_clock_steps_back() {
 fn announce_schema(shard: &mut TestShard, version: u64, ttl_seconds: i32, fields: &[&str]) {
     let indexes: Vec<_> = fields.iter().map(|field| doc! {"key": {*field: 1}}).collect();
     let collections = doc! {"habits": {"indexes": [{"key": {"until": 1}, "expireAfterSeconds": ttl_seconds}]}, "notes": {"indexes": indexes}};
-    let hint = SchemaHint { version, collections: Some(collections.to_vec().unwrap().into()) };
+    let hint = SchemaHint {
+        version,
+        collections: Some(collections.to_vec().unwrap().into()),
+        unix_time_ms: shard.context.get_unix_time_ms(),
+    };
     shard.send_operation(Session::new(200 + version).build_write(&build_increment(0), hint));
 }
 
@@ -148,6 +152,21 @@ fn delete_nothing_by_a_schema_that_the_directory_does_not_confirm() {
     announce_schema(shard, 1, 0, &[]);
     shard.run_until_idle();
     assert!(!shard.has_stored_bytes(b"secret"));
+}
+
+#[test]
+fn delete_nothing_by_the_version_of_a_request_from_before_the_due_time() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    announce_schema(shard, 1, 0, &[]);
+    shard.run_until_idle();
+    let insert = build_insert([build_expiring_habit(shard, 1, 10_000)]);
+    Session::new(1).run_write(shard, &insert);
+    let hint = SchemaHint { version: 1, collections: None, unix_time_ms: shard.context.get_unix_time_ms() };
+    shard.advance_time(Duration::from_secs(20));
+    let caller = shard.send_operation(Session::new(2).build_write(&build_increment(0), hint));
+    shard.advance_time(Duration::from_secs(3));
+    assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
+    assert!(shard.has_stored_bytes(b"secret"));
 }
 
 #[test]
