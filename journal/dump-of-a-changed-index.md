@@ -24,3 +24,4 @@
 - **Remains:** The schema's TTL deletes restored documents without `--drop` (as an existing TTL index does in MongoDB), with
   `--noOptionsRestore`, after that hour, and if the dump has no TTL for the same field and filter. In the first two the inserts
   are the commands of any application. `mongorestore` fails if the indexes conflict, and skips the remaining collections' indexes.
+  `test_dump_keeps_its_documents_in_an_existing_collection` is expected to fail.

@@ -7,6 +7,7 @@ from pymongo.errors import OperationFailure
 
 from control import expect_error
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
+from test_fault_cases import BrokenPromiseError
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
 from test_schemas import describe_after_use
 
@@ -144,6 +145,15 @@ def test_dump_keeps_its_documents_and_its_longer_ttl(database: Database, schema:
     assert database.entries.index_information()["code_1"]["unique"]
     apply_indexes(database.client, schema, build_ttl_index(HOUR_S + 1))
     assert database.entries.count_documents({}) == 0
+
+
+@pytest.mark.xfail(reason="without --drop, the schema's TTL applies at once", raises=BrokenPromiseError, strict=True)
+def test_dump_keeps_its_documents_in_an_existing_collection(database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), build_ttl_index(HOUR_S))
+    database.entries.insert_one({"code": 2, **build_entry(2 * HOUR_S)})
+    assert database.command(command, check=False).get("code") in (None, 85)
+    if not database.entries.find_one({"code": 2}):
+        raise BrokenPromiseError("the schema's TTL has deleted a document that the dump keeps")
 
 
 def test_drop_after_an_unfinished_restore_resumes_expiry(database: Database, schema: str) -> None:
