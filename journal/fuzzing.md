@@ -74,3 +74,4 @@ These runs under libFuzzer passed. They used four cores of a busy machine.
 | `model_files` | 40 | 1,081,715 | 757 |
 | `histogram_files` | 40 | 953,470 | 1,821 |
 | `layout_files` | 40 | 678,758 | 1,525 |
+| `stored_statistics` | 40 | 527,653 | 1,164 |
