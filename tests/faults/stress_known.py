@@ -3,17 +3,22 @@
 The load is `hearthdb bench`, and stress_proxy.py emulates the network interfaces. The rates suit 8 cores.
 """
 
+import functools
 import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from harness import Cluster, Verdict, define_case, require_condition, run_cases, wait_until
+from pymongo.database import Database
+
+from harness import REGIONS, Cluster, Verdict, capture_outcome, define_case, require_condition, run_cases, wait_until
 from stress_support import is_node_ready, limit_bandwidth, list_node_names, read_metric, run_bystanders
 
 
@@ -100,6 +105,79 @@ def check_known_4_write_pause_of_moves_control(cluster: Cluster) -> Verdict:
     return (outcome["write_pause"]["max_ms"] or float("inf")) <= 3000, str(outcome)
 
 
+FAULT_DURATION_S = 4
+FAULT_INTERVAL_S = 9
+
+
+def inject_fault(cluster: Cluster, name: str, fault: str, start_node: Callable[[str], object]) -> None:
+    """Apply `fault` to the node `name` for longer than the limit of a write pause, and repair it."""
+    pid = cluster.get_node(name)["pid"]
+    start_fault, end_fault = {
+        "kill": (lambda: cluster.kill_nodes(name), lambda: start_node(name)),
+        "pause": (lambda: os.kill(pid, signal.SIGSTOP), lambda: os.kill(pid, signal.SIGCONT)),
+        "isolate": (lambda: cluster.run_cli("cluster", "isolate", name), lambda: cluster.run_cli("cluster", "heal")),
+    }[fault]
+    start_fault()
+    time.sleep(FAULT_DURATION_S)
+    end_fault()
+
+
+def run_fault_matrix(cluster: Cluster, has_slow_store: bool) -> Verdict:
+    """Kill, pause and isolate each store of two regions in turn, while 4 MB databases move in both directions.
+
+    The wave offers more moves than the slow store's 20 MB/s can take. A fault starts when all stores are ready.
+    """
+    start_bench(cluster, "load --databases 120 --database-kb 4000 --connections 8")()
+    start_node: Callable[[str], object] = functools.partial(cluster.run_cli, "cluster", "restart")
+    if has_slow_store:
+        start_node = limit_bandwidth(cluster, {"us-east-store-2": 20e6})
+    names = [name for region in REGIONS[:2] for name in list_node_names(cluster, "store", region)]
+    faults = [(fault, name) for fault in ("kill", "pause", "isolate") for name in names]
+    duration_s = (len(faults) + 2) * FAULT_INTERVAL_S
+    with run_bystanders(cluster) as us_bystanders, run_bystanders(cluster, REGIONS[1]) as eu_bystanders:
+        start_time = time.monotonic()
+        wait_for_report = start_bench(
+            cluster,
+            f"run --rate 300 --seconds {duration_s} --moves-per-minute 1800 --move-to eu-west --moving-databases 80",
+        )
+        for index, (fault, name) in enumerate(faults, 1):
+            time.sleep(max(0, start_time + index * FAULT_INTERVAL_S - time.monotonic()))
+            is_ready = wait_until(lambda: all(is_node_ready(cluster, store) for store in names), 60)
+            require_condition(is_ready, f"all stores are ready before {fault=} of {name}")
+            print(f"{time.monotonic() - start_time:.0f} s: {fault} {name}", file=sys.stderr)
+            inject_fault(cluster, name, fault, start_node)
+        require_condition(time.monotonic() - start_time < duration_s, "the last fault ends during the wave")
+        report = wait_for_report()
+    moves, writes, steady = (report["series"][name] for name in ("moves", "writes_during_moves", "steady"))
+    require_condition(moves["commits_per_second"] >= 1, f"the wave runs, but {moves['commits_per_second']=}")
+    write_pause = report["durations"]["write_pause"]
+    slow_seconds = {
+        second: row["max_ms"] for second, row in enumerate(writes["timeline"]) if (row["max_ms"] or 0) > 2000
+    }
+    is_correct = (
+        (write_pause["max_ms"] or float("inf")) <= 3000
+        and not writes["failure_count"]
+        and all(outcome["max_gap_ms"] <= 3000 and not outcome["errors"] for outcome in (us_bystanders, eu_bystanders))
+    )
+    return is_correct, (
+        f"{write_pause=}, {slow_seconds=}, write_failures={writes['failures']}, {us_bystanders=}, {eu_bystanders=}, "
+        f"moves_per_second={moves['commits_per_second']}, move_failures={moves['failures']}, "
+        f"steady_failures={steady['failures']}"
+    )
+
+
+@define_case("stress_known", region_count=2)
+def check_each_store_fails_during_move_wave(cluster: Cluster) -> Verdict:
+    """No write fails or pauses for over 3 s in a wave of 4 MB moves, while each store is killed, paused and cut off."""
+    return run_fault_matrix(cluster, has_slow_store=False)
+
+
+@define_case("stress_known", region_count=2)
+def check_each_store_fails_during_move_wave_with_slow_store(cluster: Cluster) -> Verdict:
+    """The same, although one store has only 20 MB/s."""
+    return run_fault_matrix(cluster, has_slow_store=True)
+
+
 def fail_stores_in_turn(cluster: Cluster, waits_until_ready: bool) -> Verdict:
     """Under load one store is down for 25 s. 4 s after its restart, or once it is ready, another is paused for 15 s."""
     start_bench(cluster, "load --databases 1000 --database-kb 100")()
@@ -130,6 +208,33 @@ def check_known_35_second_fault_during_recovery(cluster: Cluster) -> Verdict:
 def check_known_35_second_fault_during_recovery_control(cluster: Cluster) -> Verdict:
     """The same, with the pause after the restarted store is ready."""
     return fail_stores_in_turn(cluster, waits_until_ready=True)
+
+
+@define_case("stress_known")
+def check_second_fault_after_short_outage(cluster: Cluster) -> Verdict:
+    """Known bug 35 at a fifth of the bandwidth, with an outage of 8 s and a load that needs one core."""
+
+    def replace_documents(database: Database) -> None:
+        while not stop_event.wait(0.05):
+            capture_outcome(database.entries.replace_one, {"_id": 1}, {"body": os.urandom(20_000)}, upsert=True)
+
+    start_node = limit_bandwidth(cluster, {"us-east-store-2": 4e6})
+    databases, stop_event = [cluster.create_database(f"user_{index}") for index in range(8)], threading.Event()
+    with run_bystanders(cluster) as bystanders, ThreadPoolExecutor(len(databases)) as executor:
+        try:
+            # The stores measure their links in this time.
+            time.sleep(8)
+            cluster.kill_nodes("us-east-store-2")
+            executor.map(replace_documents, databases)
+            time.sleep(8)
+            start_node("us-east-store-2")
+            is_ready = wait_until(lambda: is_node_ready(cluster, "us-east-store-2"), 4)
+            os.kill(cluster.get_node("us-east-store-0")["pid"], signal.SIGSTOP)
+        finally:
+            stop_event.set()
+        time.sleep(6)
+        os.kill(cluster.get_node("us-east-store-0")["pid"], signal.SIGCONT)
+    return bystanders["max_gap_ms"] < 5000, f"{is_ready=}, {bystanders=}"
 
 
 def rebuild_store(cluster: Cluster, changes_leaders: bool) -> Verdict:

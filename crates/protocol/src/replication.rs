@@ -159,6 +159,14 @@ pub enum MessageBody {
         position: LogPosition,
         leader_term: u64,
     },
+    /// Measures the bandwidth to the receiver, which answers at once in any state and term.
+    LinkProbe {
+        id: u64,
+        padding: Bytes,
+    },
+    LinkProbeReply {
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,7 +207,7 @@ pub struct DiskHealth {
 pub enum DiskLatency {
     #[default]
     Normal,
-    /// A log write has recently stalled, or the running one has taken a quarter of an election timeout.
+    /// Log writes have recently stalled or been slow, or the running one has taken a quarter of an election timeout.
     Slow,
     /// The running log write has taken more than an election timeout.
     Stalled,

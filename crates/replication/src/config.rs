@@ -32,6 +32,10 @@ pub struct ReplicationConfig {
     pub max_log_age: Duration,
     /// The longest interval by which a busy worker spaces its log writes so that more entries share one sync.
     pub max_sync_interval: Duration,
+    /// Whether data shards measure their links, and slow down while a voter behind a slow one is absent.
+    pub paces_outages: bool,
+    /// The workers of the node, which share its links.
+    pub worker_count: u8,
 }
 
 impl ReplicationConfig {
@@ -52,6 +56,8 @@ impl ReplicationConfig {
             max_retained_log_bytes: 1 << 30,
             max_log_age: Duration::from_secs(210),
             max_sync_interval: Duration::from_millis(2),
+            paces_outages: false,
+            worker_count: 1,
         }
     }
 

@@ -1,6 +1,7 @@
 //! The state that all groups of a worker share.
 
 use crate::log::{FrameNumber, SharedLog};
+use crate::outage_pacer::OutagePacer;
 use crate::outbox::Outbox;
 use crate::{ReplicationConfig, ReplicationEvent};
 use hearthdb_base::{Instant, NodeId, ShardId};
@@ -13,6 +14,8 @@ use std::time::Duration;
 
 /// A disk counts as slow for this many election timeouts after a stalled write.
 const SLOW_DISK_TIMEOUT_COUNT: u32 = 8;
+/// A leader hands over after this many consecutive log writes of over a quarter of an election timeout.
+const MAX_SLOW_WRITE_COUNT: u32 = 3;
 
 pub struct Host {
     pub node: NodeId,
@@ -43,6 +46,10 @@ pub struct Host {
     pub last_stall_time: Option<Instant>,
     /// Each group's share of `max_cached_bytes`.
     pub group_cache_bytes: u64,
+    pub outage_pacer: OutagePacer,
+    /// The consecutive slow log writes, up to that of `counted_frame`.
+    slow_write_count: u32,
+    counted_frame: FrameNumber,
 }
 
 impl Host {
@@ -67,6 +74,9 @@ impl Host {
             is_superseded: false,
             is_space_low: false,
             last_stall_time: None,
+            outage_pacer: OutagePacer::default(),
+            slow_write_count: 0,
+            counted_frame: 0,
         }
     }
 
@@ -84,6 +94,25 @@ impl Host {
     fn has_stalled_recently(&self) -> bool {
         self.last_stall_time
             .is_some_and(|time| self.now - time < self.config.election_timeout * SLOW_DISK_TIMEOUT_COUNT)
+    }
+
+    /// Counts the last log write, once.
+    pub fn count_slow_write(&mut self) {
+        let frame = self.log.get_durable_frame();
+        if std::mem::replace(&mut self.counted_frame, frame) == frame {
+            return;
+        }
+        let is_slow = self.log.get_last_write_duration() > self.config.election_timeout / 4;
+        self.slow_write_count = if is_slow { self.slow_write_count.saturating_add(1) } else { 0 };
+        if self.slow_write_count >= MAX_SLOW_WRITE_COUNT {
+            self.last_stall_time = Some(self.now);
+        }
+    }
+
+    /// Returns whether the log is stalled or persistently slow. Every commit waits for its leader's log.
+    pub fn is_log_too_slow_to_lead(&self) -> bool {
+        self.get_disk_health().latency == DiskLatency::Stalled
+            || (self.slow_write_count >= MAX_SLOW_WRITE_COUNT && self.has_stalled_recently())
     }
 
     pub fn get_disk_health(&self) -> DiskHealth {

@@ -62,6 +62,8 @@ impl StoreSettings {
             max_cached_bytes: (self.storage.memory_budget_bytes as u64 / 16 / u64::from(self.worker_count))
                 .min(64 << 20),
             max_log_age: self.storage.get_max_log_age(),
+            paces_outages: true,
+            worker_count: self.worker_count,
             ..defaults
         }
     }

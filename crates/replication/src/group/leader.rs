@@ -91,6 +91,9 @@ impl Group {
     }
 
     pub fn append_proposal(&mut self, host: &mut Host, data: Bytes) -> u64 {
+        if !data.is_empty() {
+            self.report_outages(host, data.len());
+        }
         self.schedule_send(host);
         self.append_entry(host, Entry { term: self.term, data, membership: None }, self.commit_index)
     }
@@ -227,6 +230,8 @@ impl Group {
     /// Runs once per heartbeat interval. A leader that cannot commit makes way for one that may.
     pub fn handle_heartbeat_timer(&mut self, host: &mut Host) {
         self.evict_entries(host);
+        self.report_outages(host, 0);
+        self.send_link_probes(host);
         let has_quorum = self.is_quorum_reachable(host, &self.entries.get_membership().voters);
         let Role::Leader(leadership) = &mut self.role else { return };
         if has_quorum {
@@ -235,10 +240,10 @@ impl Group {
             tracing::warn!(shard = %self.shard, term = self.term, "the leader cannot reach a quorum");
             return self.resign_leadership(host, None);
         }
-        if host.get_disk_health().latency == DiskLatency::Stalled
+        if host.is_log_too_slow_to_lead()
             && self.list_faster_voters(host).into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
         {
-            return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled");
+            return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled or slow");
         }
         if let Some(successor) = self.find_alternative_snapshot_source(host) {
             tracing::warn!(shard = %self.shard, "transferring leadership because snapshots that the quorum needs keep failing");
@@ -252,8 +257,11 @@ impl Group {
         let voters = &self.entries.get_membership().voters;
         let mut nodes: Vec<_> = (self.get_followers().iter())
             .filter(|progress| progress.get_reachable_state(host) == Some(ReplicaState::Recovered))
-            .filter(|progress| {
-                progress.disk.latency == DiskLatency::Normal || progress.match_index > self.durable_index
+            .filter(|progress| match host.get_disk_health().latency {
+                DiskLatency::Stalled => {
+                    progress.disk.latency == DiskLatency::Normal || progress.match_index > self.durable_index
+                }
+                _ => progress.disk.latency == DiskLatency::Normal && !progress.disk.has_long_syncs,
             })
             .map(|progress| progress.node)
             .filter(|node| voters.contains(node))

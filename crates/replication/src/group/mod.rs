@@ -13,6 +13,7 @@ mod follower;
 mod leader;
 mod lifecycle;
 mod membership;
+mod outage;
 mod progress;
 mod quorum_override;
 mod registration;
@@ -146,6 +147,8 @@ impl Group {
                 self.handle_membership_conflict(host, position, leader_term)
             }
             MessageBody::StaleTerm => self.observe_term(host, term),
+            MessageBody::LinkProbe { id, .. } => self.send_message(host, from, MessageBody::LinkProbeReply { id }),
+            MessageBody::LinkProbeReply { id } => host.outage_pacer.handle_probe_reply(from, id, host.now),
             MessageBody::FollowerReply(reply) if term == self.term => self.handle_follower_reply(host, from, reply),
             MessageBody::FollowerReply(_) => {}
             _ if term < self.term => self.send_message(host, from, MessageBody::StaleTerm),
@@ -167,6 +170,7 @@ impl Group {
     }
 
     pub fn handle_peer_disconnected(&mut self, host: &mut Host, node: NodeId) {
+        host.outage_pacer.handle_disconnection(node);
         match &mut self.role {
             Role::Leader(leadership) => {
                 if let Some(progress) = leadership.find_follower(node) {
@@ -183,6 +187,7 @@ impl Group {
 
     /// Called after a frame with records of this group has become durable.
     pub fn handle_sync(&mut self, host: &mut Host) {
+        host.count_slow_write();
         let durable_frame = host.log.get_durable_frame();
         while self.entries.get_frame(self.durable_index + 1).is_some_and(|frame| frame <= durable_frame) {
             self.durable_index += 1;

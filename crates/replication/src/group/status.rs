@@ -43,7 +43,7 @@ impl Group {
     }
 
     pub fn get_write_pressure(&self, host: &Host) -> WritePressure {
-        match self.get_unapplied_bytes().max(host.log.get_pending_bytes()) {
+        let pressure = match self.get_unapplied_bytes().max(host.log.get_pending_bytes()) {
             _ if host.log.is_disk_full() || self.lacks_quorum_space(host, DiskSpace::Reserve) => {
                 WritePressure::DiskFull
             }
@@ -51,7 +51,8 @@ impl Group {
             bytes if bytes >= host.config.max_in_flight_bytes / 2 => WritePressure::Elevated,
             _ if self.has_lagging_voter(host) => WritePressure::Elevated,
             _ => WritePressure::None,
-        }
+        };
+        pressure.max(self.get_outage_pressure(host))
     }
 
     fn iterate_other_voters(&self) -> impl Iterator<Item = &Progress> {

@@ -52,11 +52,12 @@ enum Input {
 impl Input {
     fn count_entry_bytes(&self) -> usize {
         let Self::Message(_, batch) = self else { return 0 };
-        let entries = batch.messages.iter().flat_map(|message| match &message.body {
-            MessageBody::Append(append) => &append.entries[..],
-            _ => &[],
+        let byte_counts = batch.messages.iter().map(|message| match &message.body {
+            MessageBody::Append(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
+            MessageBody::LinkProbe { padding, .. } => padding.len(),
+            _ => 0,
         });
-        entries.map(|entry| entry.data.len()).sum()
+        byte_counts.sum()
     }
 }
 
@@ -66,6 +67,8 @@ pub struct Node {
     pub is_paused: bool,
     /// Whether its snapshot transfers fail, as they do when its data is damaged.
     pub is_export_failing: bool,
+    /// Added to `job_delay_us` for its log writes.
+    pub sync_delay_us: u64,
     inputs: BTreeMap<(Instant, u64), Input>,
     flush_time: Instant,
 }
@@ -109,6 +112,7 @@ impl Cluster {
             process: None,
             is_paused: false,
             is_export_failing: false,
+            sync_delay_us: 0,
             inputs: BTreeMap::new(),
             flush_time: now,
         };
@@ -294,7 +298,9 @@ impl Cluster {
             Output::Job(id, job) => {
                 self.counts.sync_count += u64::from(job.class == JobClass::Log);
                 self.counts.read_count += u64::from(job.class == JobClass::Read);
-                self.schedule_input(from, self.job_delay_us.clone(), Input::Job(id, job));
+                let extra_us = if job.class == JobClass::Log { self.get_node(from).sync_delay_us } else { 0 };
+                let delay_us = self.job_delay_us.start + extra_us..self.job_delay_us.end + extra_us;
+                self.schedule_input(from, delay_us, Input::Job(id, job));
             }
         }
     }

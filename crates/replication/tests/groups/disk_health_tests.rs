@@ -27,6 +27,19 @@ fn hand_over_an_idle_group_when_the_log_stalls() {
 }
 
 #[test]
+fn hand_over_when_only_the_leader_has_slow_syncs() {
+    for (slow_nodes, is_transfer_expected) in [(&[A][..], true), (&[A, B], false), (&[A, B, C], false)] {
+        let mut cluster = Cluster::with_group(6);
+        slow_nodes.iter().for_each(|node| cluster.get_node(*node).sync_delay_us = 500_000);
+        for _ in 0..40 {
+            cluster.propose_entry(A, SHARD, 100);
+            cluster.advance_time(100);
+        }
+        assert_eq!(cluster.find_leader(SHARD).unwrap() != A, is_transfer_expected, "slow_nodes={slow_nodes:?}");
+    }
+}
+
+#[test]
 fn refuse_a_transfer_to_a_stalled_follower() {
     let mut cluster = Cluster::with_group(2);
     stall_log(&mut cluster, B);

@@ -73,6 +73,39 @@ fn keep_leadership_while_a_large_entry_blocks_the_channel() {
     assert_eq!(cluster.history.get_applied_index(get_shard(1)), index);
 }
 
+/// Proposes up to 6.4 MB/s during an outage of C. Returns for each step of 10 ms whether the entry was admitted.
+fn write_during_outage(transmission_ms_per_mib: u64, duration_s: usize) -> Vec<bool> {
+    let config = ReplicationConfig { paces_outages: true, ..ReplicationConfig::for_region("log".to_owned()) };
+    let (mut cluster, data_shard) = (Cluster::new(1, 3, config), get_shard(2));
+    cluster.transmission_time_per_mib = Duration::from_millis(transmission_ms_per_mib);
+    [SHARD, data_shard].into_iter().for_each(|shard| cluster.create_group(shard, &[A, B, C]));
+    cluster.advance_time(10_000);
+    cluster.kill_node(C);
+    let propose_if_admitted = |_| {
+        cluster.advance_time(10);
+        let replication = &cluster.get_process(A).unwrap().replication;
+        assert_eq!(replication.get_write_pressure(SHARD), WritePressure::None, "the directory shard is delayed");
+        replication.get_write_pressure(data_shard) != WritePressure::Overloaded
+            && cluster.propose_entry(A, data_shard, 64_000).is_some()
+    };
+    (0..duration_s * 100).map(propose_if_admitted).collect()
+}
+
+#[test]
+fn limit_the_log_that_a_voter_behind_a_slow_link_misses() {
+    let admissions = write_during_outage(50, 61);
+    // A has half of the link's 21 MB/s, for 0.5 s plus a twentieth of 25 s.
+    let missed_bytes = admissions[..2500].iter().filter(|is_admitted| **is_admitted).count() * 64_000;
+    assert!((17_000_000..19_000_000).contains(&missed_bytes), "missed_bytes={missed_bytes}");
+    assert!(admissions.windows(51).all(|steps| steps.contains(&true)), "a commit waits for over 500 ms");
+    assert!(!admissions[6020..].contains(&false), "commits wait after 60 s");
+}
+
+#[test]
+fn delay_nothing_for_an_absent_voter_behind_a_gigabit_link() {
+    assert!(!write_during_outage(9, 12).contains(&false));
+}
+
 #[test]
 fn replicate_largest_entry() {
     let mut cluster = create_groups(1);

@@ -1,0 +1,50 @@
+//! Connects a data shard to its worker's `OutagePacer`. Other shards write little, and are never delayed.
+
+use super::Group;
+use crate::host::Host;
+use crate::outage_pacer::PROBE_BYTES;
+use hearthdb_base::NodeId;
+use hearthdb_protocol::replication::{GroupMessage, MessageBody, ReplicaState};
+use hearthdb_protocol::service::WritePressure;
+use smallvec::SmallVec;
+
+impl Group {
+    fn is_paced(&self, host: &Host) -> bool {
+        host.config.paces_outages && self.shard.is_data()
+    }
+
+    /// Returns the unreachable and the recovering voters of a paced shard that this replica leads.
+    fn list_absent_voters(&self, host: &Host) -> SmallVec<[NodeId; 4]> {
+        (self.get_followers().iter())
+            .filter(|progress| matches!(progress.get_reachable_state(host), None | Some(ReplicaState::Recovering)))
+            .map(|progress| progress.node)
+            .filter(|node| self.is_paced(host) && self.entries.get_membership().voters.contains(node))
+            .collect()
+    }
+
+    /// Followers measure too, because they lead once the leader has failed.
+    pub(super) fn send_link_probes(&self, host: &mut Host) {
+        for &node in &self.entries.get_membership().voters {
+            if node != host.node
+                && self.is_paced(host)
+                && self.state == ReplicaState::Recovered
+                && let Some(id) = host.outage_pacer.start_probe(node, host.now, &mut host.random)
+            {
+                let body = MessageBody::LinkProbe { id, padding: vec![0; PROBE_BYTES].into() };
+                host.outbox.push_message(node, true, GroupMessage { shard: self.shard, term: self.term, body });
+            }
+        }
+    }
+
+    pub(super) fn report_outages(&self, host: &mut Host, entry_bytes: usize) {
+        for node in self.list_absent_voters(host) {
+            let sender_count = usize::from(host.config.worker_count) * (self.entries.get_membership().voters.len() - 1);
+            host.outage_pacer.report_outage(node, entry_bytes, sender_count, host.now);
+        }
+    }
+
+    pub(super) fn get_outage_pressure(&self, host: &Host) -> WritePressure {
+        let nodes = self.list_absent_voters(host).into_iter();
+        nodes.map(|node| host.outage_pacer.get_write_pressure(node, host.now)).max().unwrap_or(WritePressure::None)
+    }
+}

@@ -1,0 +1,153 @@
+//! Limits the log that a voter behind a slow link misses during an outage.
+//!
+//! A returning voter counts toward no majority until it has received that log, so a second failure in that time stops
+//! its groups. Leaders therefore delay commits until the link could transfer the missed entries in
+//! `BASE_RECOVERY_DURATION` plus the outage's duration divided by `OUTAGE_TO_RECOVERY_RATIO`.
+//!
+//! # Invariants
+//! - Nothing is delayed for a link that is unmeasured, or that was fast in any sample of its last measurement.
+//! - Commits are admitted at least every `MAX_COMMIT_DELAY`, even if that exceeds the limit.
+//! - Nothing is delayed after `MAX_PACED_OUTAGE_DURATION`.
+
+use hearthdb_base::{Instant, NodeId};
+use hearthdb_protocol::service::WritePressure;
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub const PROBE_BYTES: usize = 1 << 20;
+/// A link is slow if every probe takes longer, which means less than 66 MB/s.
+const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(16);
+const MIN_SLOW_SAMPLE_COUNT: u32 = 4;
+/// The interval doubles with each probe, up to `MAX_PROBE_INTERVAL`.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(125);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(16);
+const BASE_RECOVERY_DURATION: Duration = Duration::from_millis(500);
+const OUTAGE_TO_RECOVERY_RATIO: u32 = 20;
+const MAX_PACED_OUTAGE_DURATION: Duration = Duration::from_secs(60);
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
+/// Longer than the poll interval of waiting commits, so that all of them proceed.
+const ADMISSION_DURATION: Duration = Duration::from_millis(20);
+/// An outage has ended if no group has reported it for this long. Groups report it at each heartbeat.
+const OUTAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The probes since the peer's last disconnection.
+#[derive(Default)]
+struct Measurement {
+    probe_count: u32,
+    next_probe_time: Instant,
+    /// The id and the send time of the unanswered probe.
+    pending_probe: Option<(u64, Instant)>,
+    sample_count: u32,
+    min_duration: Option<Duration>,
+}
+
+struct Outage {
+    start_time: Instant,
+    report_time: Instant,
+    /// The time that this worker's share of the link needs for the missed entries.
+    recovery_duration: Duration,
+    /// Commits wait until then.
+    admission_time: Instant,
+}
+
+impl Outage {
+    fn is_reported(&self, now: Instant) -> bool {
+        now - self.report_time < OUTAGE_REPORT_TIMEOUT
+    }
+
+    fn get_max_recovery_duration(&self, now: Instant) -> Duration {
+        BASE_RECOVERY_DURATION + (now - self.start_time) / OUTAGE_TO_RECOVERY_RATIO
+    }
+}
+
+#[derive(Default)]
+struct Link {
+    measurement: Measurement,
+    /// The time for `PROBE_BYTES`, if the last complete measurement found the link slow.
+    slow_probe_duration: Option<Duration>,
+    outage: Option<Outage>,
+}
+
+#[derive(Default)]
+pub struct OutagePacer {
+    links: BTreeMap<NodeId, Link>,
+}
+
+impl OutagePacer {
+    /// Returns the id of a probe to send to `node`, if one is due.
+    pub fn start_probe(&mut self, node: NodeId, now: Instant, random: &mut impl Rng) -> Option<u64> {
+        let Link { measurement, outage, .. } = self.links.entry(node).or_default();
+        if now < measurement.next_probe_time
+            || measurement.min_duration.is_some_and(|duration| duration <= MAX_FAST_PROBE_DURATION)
+            || outage.as_ref().is_some_and(|outage| outage.is_reported(now))
+        {
+            return None;
+        }
+        measurement.probe_count += 1;
+        let interval = (MIN_PROBE_INTERVAL * (1 << measurement.probe_count.min(8))).min(MAX_PROBE_INTERVAL);
+        // The jitter separates the probes of the workers that share the link.
+        measurement.next_probe_time = now + interval.mul_f64(random.random_range(0.5..1.0));
+        Some(measurement.pending_probe.insert((random.random(), now)).0)
+    }
+
+    pub fn handle_probe_reply(&mut self, node: NodeId, id: u64, now: Instant) {
+        let Some(Link { measurement, slow_probe_duration, .. }) = self.links.get_mut(&node) else { return };
+        let Some((_, send_time)) = measurement.pending_probe.take_if(|probe| probe.0 == id) else { return };
+        let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(now - send_time);
+        measurement.min_duration = Some(duration);
+        measurement.sample_count += 1;
+        if duration <= MAX_FAST_PROBE_DURATION {
+            *slow_probe_duration = None;
+        } else if measurement.sample_count >= MIN_SLOW_SAMPLE_COUNT && slow_probe_duration.replace(duration).is_none() {
+            let bytes_per_second = (PROBE_BYTES as f64 / duration.as_secs_f64()) as u64;
+            tracing::info!(?node, bytes_per_second, "the link to a store is slow; its outages will slow down writes");
+        }
+    }
+
+    /// Starts a new measurement, because the next connection may use another link.
+    pub fn handle_disconnection(&mut self, node: NodeId) {
+        self.links.entry(node).and_modify(|link| {
+            // Each failed connection attempt is a disconnection, so the probe that has caused it is not repeated at once.
+            let send_time = link.measurement.pending_probe.map(|(_, send_time)| send_time);
+            let next_probe_time = send_time.map_or(Instant::default(), |time| time + 4 * MIN_PROBE_INTERVAL);
+            link.measurement = Measurement { next_probe_time, ..Measurement::default() };
+        });
+    }
+
+    /// Reports that `node` is unreachable or recovering, and misses another `entry_bytes`. `sender_count` workers
+    /// share its link.
+    pub fn report_outage(&mut self, node: NodeId, entry_bytes: usize, sender_count: usize, now: Instant) {
+        let link = self.links.entry(node).or_default();
+        link.outage.take_if(|outage| !outage.is_reported(now));
+        let outage = link.outage.get_or_insert(Outage {
+            start_time: now,
+            report_time: now,
+            recovery_duration: Duration::ZERO,
+            admission_time: now,
+        });
+        outage.report_time = now;
+        let Some(probe_duration) = link.slow_probe_duration else { return };
+        outage.recovery_duration += probe_duration.mul_f64((entry_bytes * sender_count) as f64 / PROBE_BYTES as f64);
+        let excess = outage.recovery_duration.saturating_sub(outage.get_max_recovery_duration(now));
+        if !excess.is_zero() && entry_bytes > 0 && now >= outage.admission_time + ADMISSION_DURATION {
+            outage.admission_time = now + (excess * OUTAGE_TO_RECOVERY_RATIO).min(MAX_COMMIT_DELAY);
+        }
+    }
+
+    /// Returns the pressure on a group in which `node` is unreachable or recovering. Background copies stop at half of
+    /// the limit, which leaves the rest to commits.
+    pub fn get_write_pressure(&self, node: NodeId, now: Instant) -> WritePressure {
+        match self.links.get(&node).and_then(|link| link.outage.as_ref()) {
+            None => WritePressure::None,
+            Some(outage) if !outage.is_reported(now) || now - outage.start_time >= MAX_PACED_OUTAGE_DURATION => {
+                WritePressure::None
+            }
+            Some(outage) if now < outage.admission_time => WritePressure::Overloaded,
+            Some(outage) if outage.recovery_duration > outage.get_max_recovery_duration(now) / 2 => {
+                WritePressure::Elevated
+            }
+            Some(_) => WritePressure::None,
+        }
+    }
+}
