@@ -18,7 +18,19 @@ from typing import Any
 
 from pymongo.database import Database
 
-from harness import REGIONS, Cluster, Verdict, capture_outcome, define_case, require_condition, run_cases, wait_until
+from durability_support import Node
+from harness import (
+    REGIONS,
+    Cluster,
+    Failure,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    define_case,
+    require_condition,
+    run_cases,
+    wait_until,
+)
 from stress_support import is_node_ready, limit_bandwidth, list_node_names, read_metric, run_bystanders
 
 
@@ -113,7 +125,7 @@ def inject_fault(cluster: Cluster, name: str, fault: str, start_node: Callable[[
     """Apply `fault` to the node `name` for longer than the limit of a write pause, and repair it."""
     pid = cluster.get_node(name)["pid"]
     start_fault, end_fault = {
-        "kill": (lambda: cluster.kill_nodes(name), lambda: start_node(name)),
+        "kill": (lambda: cluster.kill_process(pid), lambda: start_node(name)),
         "pause": (lambda: os.kill(pid, signal.SIGSTOP), lambda: os.kill(pid, signal.SIGCONT)),
         "isolate": (lambda: cluster.run_cli("cluster", "isolate", name), lambda: cluster.run_cli("cluster", "heal")),
     }[fault]
@@ -155,7 +167,7 @@ def run_fault_matrix(cluster: Cluster, has_slow_store: bool) -> Verdict:
         second: row["max_ms"] for second, row in enumerate(writes["timeline"]) if (row["max_ms"] or 0) > 2000
     }
     is_correct = (
-        (write_pause["max_ms"] or float("inf")) <= 3000
+        (writes["max_ms"] or float("inf")) <= 3000
         and not writes["failure_count"]
         and all(outcome["max_gap_ms"] <= 3000 and not outcome["errors"] for outcome in (us_bystanders, eu_bystanders))
     )
@@ -176,6 +188,25 @@ def check_each_store_fails_during_move_wave(cluster: Cluster) -> Verdict:
 def check_each_store_fails_during_move_wave_with_slow_store(cluster: Cluster) -> Verdict:
     """The same, although one store has only 20 MB/s."""
     return run_fault_matrix(cluster, has_slow_store=True)
+
+
+@define_case("stress_known", region_count=2)
+def check_moves_to_leader_with_slow_disk(cluster: Cluster) -> Verdict:
+    """Moves succeed although a store that leads some of their busy target shards starts to need 600 ms per sync."""
+
+    def move_database(name: str) -> str | Failure:
+        return capture_status(cluster.client.admin.command, "moveDatabase", name, toRegion=REGIONS[0])
+
+    store, names = Node(cluster, "us-east-store-0", has_fault_shim=True), [f"moved_{index}" for index in range(24)]
+    store.kill()
+    store.start()
+    with run_bystanders(cluster), ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(lambda name: cluster.create_database(name, REGIONS[1]).entries.insert_one({}), names))
+        has_leaders = wait_until(lambda: read_metric(cluster, "store_leaders").get("us-east-store-0", 0) >= 2, 30)
+        require_condition(has_leaders, "the store leads shards")
+        store.set_fault("sync", -600, ".log")
+        failures = [status for status in executor.map(move_database, names) if status != "ok"]
+    return not failures, f"{len(failures)} of {len(names)} moves failed: {failures[:1]}"
 
 
 def fail_stores_in_turn(cluster: Cluster, waits_until_ready: bool) -> Verdict:
@@ -224,7 +255,7 @@ def check_second_fault_after_short_outage(cluster: Cluster) -> Verdict:
         try:
             # The stores measure their links in this time.
             time.sleep(8)
-            cluster.kill_nodes("us-east-store-2")
+            cluster.kill_process(cluster.get_node("us-east-store-2")["pid"])
             executor.map(replace_documents, databases)
             time.sleep(8)
             start_node("us-east-store-2")

@@ -193,6 +193,8 @@ pub struct FollowerReply {
     pub state: ReplicaState,
     pub result: AppendResult,
     pub disk: DiskHealth,
+    /// Some group of the sender's worker has recently received entries that were committed without it.
+    pub is_catching_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,6 +38,8 @@ pub struct Host {
     pub is_catch_up_requested: bool,
     /// Until then heartbeats may queue behind large appends, so the bulk channel carries a copy of each.
     pub congested_until: Instant,
+    /// Until then replies report that some group receives entries that were committed without it.
+    pub catching_up_until: Instant,
     /// Why the process must exit, apart from a failure of the log.
     pub failure: Option<String>,
     pub is_superseded: bool,
@@ -70,6 +72,7 @@ impl Host {
             unsynced_shards: VecDeque::new(),
             is_catch_up_requested: false,
             congested_until: now,
+            catching_up_until: now,
             failure: None,
             is_superseded: false,
             is_space_low: false,

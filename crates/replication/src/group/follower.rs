@@ -51,6 +51,9 @@ impl Group {
                 self.append_entry(host, entry, append.commit_index);
             }
         }
+        if append.previous.index < index && index < append.commit_index {
+            host.catching_up_until = host.now + host.config.election_timeout;
+        }
         self.advance_follower_commit(host, append.commit_index.min(index));
         self.send_after_sync(host, leader, self.create_reply(host, AppendResult::Accepted { index }));
     }
@@ -135,6 +138,7 @@ impl Group {
             state: self.state,
             result,
             disk: host.get_disk_health(),
+            is_catching_up: host.now < host.catching_up_until,
         })
     }
 }

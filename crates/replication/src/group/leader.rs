@@ -106,15 +106,16 @@ impl Group {
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.find_follower(from) else { return };
         progress.record_contact(host.now, &reply, last_index);
-        if self.entries.count_bytes(progress.window_index, self.commit_index) > progress.get_max_lag_bytes(host) {
+        progress.is_catching_up = reply.is_catching_up && self.shard.is_data();
+        if progress.is_lagging(host, &self.entries, self.commit_index) {
             progress.lag_start_time.get_or_insert(host.now);
+        } else {
+            progress.lag_start_time = None;
         }
         match reply.result {
             AppendResult::Accepted { index } if index <= last_index => {
                 progress.record_acknowledgement(index);
-                if self.entries.count_bytes(progress.window_index, self.commit_index)
-                    <= progress.get_max_lag_bytes(host)
-                {
+                if !progress.is_lagging(host, &self.entries, self.commit_index) {
                     progress.lag_start_time = None;
                 }
             }

@@ -1,5 +1,6 @@
 //! What a leader knows about one follower.
 
+use super::EntryLog;
 use crate::host::Host;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::replication::{DiskHealth, DiskLatency, FollowerReply, Incarnation, Membership, ReplicaState};
@@ -30,7 +31,9 @@ pub(super) struct Progress {
     pub next_index: u64,
     pub is_recovery_announced: bool,
     pub contact_time: Option<Instant>,
-    /// Since when every reply has left the follower more than `get_max_lag_bytes` behind.
+    /// In a data shard, whether the follower's worker receives committed entries of any group from any leader.
+    pub is_catching_up: bool,
+    /// Since when `is_lagging` has held after every reply.
     pub lag_start_time: Option<Instant>,
     /// The heartbeats since `match_index` last advanced, while entries were in flight.
     pub stalled_heartbeat_count: u32,
@@ -52,6 +55,7 @@ impl Progress {
             next_index: last_index + 1,
             is_recovery_announced: false,
             contact_time: None,
+            is_catching_up: false,
             lag_start_time: None,
             stalled_heartbeat_count: 0,
             snapshot_count: 0,
@@ -73,8 +77,14 @@ impl Progress {
     }
 
     /// Returns the lag that the follower makes up within about two syncs.
-    pub fn get_max_lag_bytes(&self, host: &Host) -> u64 {
+    fn get_max_lag_bytes(&self, host: &Host) -> u64 {
         if self.disk.has_long_syncs { host.config.max_in_flight_bytes } else { 2 * host.config.max_append_bytes as u64 }
+    }
+
+    /// Only acknowledgements count, so that a new leader does not overlook the lag from earlier terms. A catch-up in
+    /// another group counts too, because it needs the same link.
+    pub fn is_lagging(&self, host: &Host, entries: &EntryLog, commit_index: u64) -> bool {
+        self.is_catching_up || entries.count_bytes(self.match_index, commit_index) > self.get_max_lag_bytes(host)
     }
 
     pub fn has_entries_in_flight(&self) -> bool {

@@ -68,15 +68,19 @@ impl Group {
     }
 
     /// After the failure of a faster voter, commits wait until the slowest one has caught up. So background copies must
-    /// wait for it, unless it cannot keep up even without them.
+    /// wait for it. In a data shard only a voter with long syncs is given up after `MAX_LAG_WAIT`, because copies that
+    /// have resumed keep it from ever catching up.
     fn has_lagging_voter(&self, host: &Host) -> bool {
         self.iterate_other_voters().any(|progress| {
-            matches!(progress.mode, Mode::Pipeline | Mode::CatchUp)
-                && progress.is_reachable(host)
+            let has_timed_out = (progress.disk.has_long_syncs || !self.shard.is_data())
+                && progress.lag_start_time.is_some_and(|time| host.now - time >= MAX_LAG_WAIT);
+            progress.mode != Mode::Snapshot
+                && progress.get_reachable_state(host) != Some(ReplicaState::Empty)
+                && self.may_be_reachable(host, progress)
                 && progress.disk.latency != DiskLatency::Stalled
-                && progress.lag_start_time.is_none_or(|time| host.now - time < MAX_LAG_WAIT)
+                && !has_timed_out
                 && progress.disk.space == DiskSpace::Available
-                && self.entries.count_bytes(progress.window_index, self.commit_index) > progress.get_max_lag_bytes(host)
+                && progress.is_lagging(host, &self.entries, self.commit_index)
         })
     }
 

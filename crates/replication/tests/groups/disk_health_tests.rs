@@ -93,3 +93,53 @@ fn resume_background_copies_beside_a_voter_that_never_catches_up() {
         cluster.advance_time(1);
     }
 }
+
+/// Returns data shards 2, led by A, and 3, led by B. C takes about 50 ms for each window of entries.
+fn create_data_shards_with_slow_voter() -> Cluster {
+    let mut cluster = Cluster::with_group(7);
+    for (index, voters) in [(2, [A, B, C]), (3, [B, A, C])] {
+        cluster.create_group(get_shard(index), &voters);
+        cluster.wait_for_convergence(get_shard(index));
+    }
+    cluster.get_node(C).sync_delay_us = 50_000;
+    cluster
+}
+
+/// Proposes to shard 2 so that C lags by 50 entries of 4 KiB, for `duration_ms`.
+fn maintain_lag(cluster: &mut Cluster, duration_ms: u64) {
+    for _ in 0..duration_ms / 100 {
+        let status = cluster.get_status(A, get_shard(2)).unwrap();
+        for _ in status.last_index..status.followers[1].match_index + 50 {
+            cluster.propose_entry(A, get_shard(2), 4 << 10);
+        }
+        cluster.advance_time(100);
+    }
+}
+
+fn get_data_pressure(cluster: &Cluster, leader: NodeId, shard_index: u32) -> WritePressure {
+    cluster.get_process(leader).unwrap().replication.get_write_pressure(get_shard(shard_index))
+}
+
+#[test]
+fn keep_moves_paused_while_a_voter_without_long_syncs_lags() {
+    let mut cluster = create_data_shards_with_slow_voter();
+    maintain_lag(&mut cluster, 6000);
+    assert_eq!(get_data_pressure(&cluster, A, 2), WritePressure::Elevated);
+}
+
+#[test]
+fn pause_moves_while_a_voter_catches_up_in_another_shard() {
+    let mut cluster = create_data_shards_with_slow_voter();
+    maintain_lag(&mut cluster, 1000);
+    assert_eq!(get_data_pressure(&cluster, B, 3), WritePressure::Elevated);
+    cluster.wait_until(|cluster| get_data_pressure(cluster, B, 3) == WritePressure::None);
+}
+
+#[test]
+fn keep_moves_paused_after_a_leader_change() {
+    let mut cluster = create_data_shards_with_slow_voter();
+    maintain_lag(&mut cluster, 200);
+    cluster.update_replication(A, |replication| replication.transfer_leadership(get_shard(2), B).unwrap());
+    cluster.wait_until(|cluster| cluster.find_leader(get_shard(2)) == Some(B));
+    assert_eq!(get_data_pressure(&cluster, B, 2), WritePressure::Elevated);
+}

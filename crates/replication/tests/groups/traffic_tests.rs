@@ -83,6 +83,7 @@ fn write_during_outage(transmission_ms_per_mib: u64, duration_s: usize) -> Vec<b
     cluster.kill_node(C);
     let propose_if_admitted = |_| {
         cluster.advance_time(10);
+        cluster.update_replication(A, |_| ());
         let replication = &cluster.get_process(A).unwrap().replication;
         assert_eq!(replication.get_write_pressure(SHARD), WritePressure::None, "the directory shard is delayed");
         replication.get_write_pressure(data_shard) != WritePressure::Overloaded
