@@ -195,6 +195,8 @@ pub struct FollowerReply {
     pub disk: DiskHealth,
     /// Some group of the sender's worker has recently received entries that were committed without it.
     pub is_catching_up: bool,
+    /// The sender's worker has measured a slow link to the leader, and a fast one to another store.
+    pub has_faster_link: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 //! - Commits are admitted at least every `MAX_COMMIT_DELAY`, even if that exceeds the limit.
 //! - Nothing is delayed after `MAX_PACED_OUTAGE_DURATION`.
 
+use crate::Replication;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::service::WritePressure;
 use rand::Rng;
@@ -66,6 +67,10 @@ struct Link {
     measurement: Measurement,
     /// The time for `PROBE_BYTES`, if the last complete measurement found the link slow.
     slow_probe_duration: Option<Duration>,
+    /// Whether that measurement found it fast.
+    is_fast: bool,
+    /// The peer's last report of `is_faster_than`.
+    is_peer_faster: bool,
     outage: Option<Outage>,
 }
 
@@ -92,17 +97,37 @@ impl OutagePacer {
     }
 
     pub fn handle_probe_reply(&mut self, node: NodeId, id: u64, now: Instant) {
-        let Some(Link { measurement, slow_probe_duration, .. }) = self.links.get_mut(&node) else { return };
+        let Some(Link { measurement, slow_probe_duration, is_fast, .. }) = self.links.get_mut(&node) else { return };
         let Some((_, send_time)) = measurement.pending_probe.take_if(|probe| probe.0 == id) else { return };
         let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(now - send_time);
         measurement.min_duration = Some(duration);
         measurement.sample_count += 1;
         if duration <= MAX_FAST_PROBE_DURATION {
-            *slow_probe_duration = None;
+            (*slow_probe_duration, *is_fast) = (None, true);
         } else if measurement.sample_count >= MIN_SLOW_SAMPLE_COUNT && slow_probe_duration.replace(duration).is_none() {
+            *is_fast = false;
             let bytes_per_second = (PROBE_BYTES as f64 / duration.as_secs_f64()) as u64;
             tracing::info!(?node, bytes_per_second, "the link to a store is slow; its outages will slow down writes");
         }
+    }
+
+    /// Returns whether the link to `node` is slow at its end. Both ends measure, so that one busy worker proves nothing.
+    pub fn is_faster_than(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.slow_probe_duration.is_some()) && self.has_fast_link()
+    }
+
+    fn has_fast_link(&self) -> bool {
+        self.links.values().any(|link| link.is_fast)
+    }
+
+    pub fn record_peer_report(&mut self, node: NodeId, is_peer_faster: bool) {
+        self.links.entry(node).and_modify(|link| link.is_peer_faster = is_peer_faster);
+    }
+
+    /// Returns whether the link to `node` is slow at this end: `node` has a fast link, and this worker has none.
+    pub fn is_slower_than(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.slow_probe_duration.is_some() && link.is_peer_faster)
+            && !self.has_fast_link()
     }
 
     /// Starts a new measurement, because the next connection may use another link.
@@ -149,5 +174,13 @@ impl OutagePacer {
             }
             Some(_) => WritePressure::None,
         }
+    }
+}
+
+impl Replication {
+    /// Returns whether this worker should lead no data shard, because the outage of any peer would slow that down.
+    pub fn has_slow_interface(&self) -> bool {
+        let pacer = &self.host.outage_pacer;
+        pacer.links.keys().any(|node| pacer.is_slower_than(*node))
     }
 }

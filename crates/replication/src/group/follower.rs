@@ -139,6 +139,7 @@ impl Group {
             result,
             disk: host.get_disk_health(),
             is_catching_up: host.now < host.catching_up_until,
+            has_faster_link: self.get_leader(host).is_some_and(|leader| host.outage_pacer.is_faster_than(leader)),
         })
     }
 }

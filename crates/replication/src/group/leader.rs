@@ -106,6 +106,7 @@ impl Group {
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.find_follower(from) else { return };
         progress.record_contact(host.now, &reply, last_index);
+        host.outage_pacer.record_peer_report(from, reply.has_faster_link);
         progress.is_catching_up = reply.is_catching_up && self.shard.is_data();
         if progress.is_lagging(host, &self.entries, self.commit_index) {
             progress.lag_start_time.get_or_insert(host.now);
@@ -245,6 +246,9 @@ impl Group {
             && self.list_faster_voters(host).into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
         {
             return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled or slow");
+        }
+        if self.transfer_to_faster_link(host) {
+            return tracing::warn!(shard = %self.shard, "transferred leadership because this store's links are slow");
         }
         if let Some(successor) = self.find_alternative_snapshot_source(host) {
             tracing::warn!(shard = %self.shard, "transferring leadership because snapshots that the quorum needs keep failing");

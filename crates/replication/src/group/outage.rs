@@ -4,7 +4,7 @@ use super::Group;
 use crate::host::Host;
 use crate::outage_pacer::PROBE_BYTES;
 use hearthdb_base::NodeId;
-use hearthdb_protocol::replication::{GroupMessage, MessageBody, ReplicaState};
+use hearthdb_protocol::replication::{DiskHealth, GroupMessage, MessageBody, ReplicaState};
 use hearthdb_protocol::service::WritePressure;
 use smallvec::SmallVec;
 
@@ -34,6 +34,18 @@ impl Group {
                 host.outbox.push_message(node, true, GroupMessage { shard: self.shard, term: self.term, body });
             }
         }
+    }
+
+    /// Returns whether a voter with a faster network interface has taken over. It can replace an absent voter's log
+    /// quickly, so it need not delay commits.
+    pub(super) fn transfer_to_faster_link(&mut self, host: &mut Host) -> bool {
+        let mut nodes = self.entries.get_membership().voters.clone();
+        nodes.retain(|node| self.is_paced(host) && host.outage_pacer.is_slower_than(*node));
+        // A voter with a slow or full disk would hand the shard back.
+        nodes.retain(|node| self.get_follower(*node).is_some_and(|progress| progress.disk == DiskHealth::default()));
+        let offset = self.shard.index as usize % nodes.len().max(1);
+        nodes.rotate_left(offset);
+        nodes.into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
     }
 
     pub(super) fn report_outages(&self, host: &mut Host, entry_bytes: usize) {

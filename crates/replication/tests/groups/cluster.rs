@@ -95,6 +95,8 @@ pub struct Cluster {
     pub message_delay_us: Range<u64>,
     /// How long each MiB of entries occupies its channel.
     pub transmission_time_per_mib: Duration,
+    /// Limits `transmission_time_per_mib` to the links of one node.
+    pub slow_node: Option<NodeId>,
     pub job_delay_us: Range<u64>,
     /// The probability of a message's loss, and independently of a copy of it arriving up to 2 s late.
     pub fault_probability: f64,
@@ -127,6 +129,7 @@ impl Cluster {
             blocked_links: BTreeSet::new(),
             message_delay_us: 100..1000,
             transmission_time_per_mib: Duration::ZERO,
+            slow_node: None,
             job_delay_us: 200..2000,
             fault_probability: 0.0,
             arrival_times: BTreeMap::new(),
@@ -322,9 +325,10 @@ impl Cluster {
             return;
         }
         let delay = Duration::from_micros(self.random.random_range(self.message_delay_us.clone()));
+        let is_slow = self.slow_node.is_none_or(|node| node == from || node == to);
+        let size_mib = if is_slow { input.count_entry_bytes() >> 20 } else { 0 };
         let arrival_time = self.arrival_times.entry((from, to, is_bulk)).or_default();
-        *arrival_time = (self.now + delay).max(*arrival_time)
-            + self.transmission_time_per_mib * (input.count_entry_bytes() >> 20) as u32;
+        *arrival_time = (self.now + delay).max(*arrival_time) + self.transmission_time_per_mib * size_mib as u32;
         let delay_us = (*arrival_time - self.now).as_micros() as u64;
         self.schedule_input(to, delay_us..delay_us + 1, input);
     }

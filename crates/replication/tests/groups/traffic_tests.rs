@@ -108,6 +108,20 @@ fn delay_nothing_for_an_absent_voter_behind_a_gigabit_link() {
 }
 
 #[test]
+fn hand_over_when_only_the_links_of_the_leader_are_slow() {
+    for slow_node in [Some(A), Some(C), None] {
+        let config = ReplicationConfig { paces_outages: true, ..ReplicationConfig::for_region("log".to_owned()) };
+        let mut cluster = Cluster::new(1, 3, config);
+        (cluster.transmission_time_per_mib, cluster.slow_node) = (Duration::from_millis(50), slow_node);
+        cluster.create_group(get_shard(2), &[A, B, C]);
+        cluster.advance_time(10_000);
+        let expected_term = if slow_node == Some(A) { 2 } else { 1 };
+        assert_eq!(cluster.history.get_leader_term(get_shard(2)), expected_term, "slow_node={slow_node:?}");
+        assert_eq!(cluster.get_process(A).unwrap().replication.has_slow_interface(), slow_node == Some(A));
+    }
+}
+
+#[test]
 fn replicate_largest_entry() {
     let mut cluster = create_groups(1);
     let index = cluster.propose_entry(A, SHARD, 65 << 20).unwrap();

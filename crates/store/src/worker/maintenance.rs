@@ -103,6 +103,7 @@ impl StoreWorker {
             Condition::CheckpointsStalled
         } else if self.applier.has_backlog()
             || is_catching_up(&self.host)
+            || self.host.replication.has_slow_interface()
             || self.host.replication.get_disk_health().latency != DiskLatency::Normal
         {
             Condition::Lagging
