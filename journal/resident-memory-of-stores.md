@@ -18,3 +18,6 @@ Single runs of 600 s with six expensive tenants, on 4 cores:
 | Only the copying and trimming | 2,786 |
 | Also without transparent huge pages, which was not adopted | 2,630 |
 | Also with immediate purging | 2,432 |
+
+A later run of 600 s with default settings peaked at 2,529 MiB, without an election or a bystander error. With the servers on 4 cores
+and the data in memory, the bystanders' p99 was 30 ms.

@@ -1,14 +1,22 @@
 # A restarted store recovered slowly under load
-A model-run test under load found it. A store needed 11 s after an outage of 25 s, and a second failure meanwhile stopped its shards.
+A model-run test under load found it. Behind a link of 20 MB/s a store needed 12 s after an outage, and a second failure meanwhile
+stopped its shards.
 
-**Cause.** A busy leader read its log at no more than three times the write rate.
+**Cause.** A returning voter counts only once it has the log that it missed, and nothing bounded that log. A busy leader also read its
+log at no more than three times the write rate. Removing that limit helped only at 125 MB/s: 2.5 s instead of 11.1 s.
 
-**Fix.** That limit is gone. At 125 MB/s the recovery took 2.5 s instead of 11.1 s, in one run each.
+**Fix.** Stores time a probe of 1 MiB on each new connection. While a voter behind a link of under 66 MB/s is absent, leaders delay commits
+so that the link can carry the missed log in 0.5 s plus a twentieth of the outage. The store of `known_35_second_fault_during_recovery`
+was then ready after 2.8 to 3.2 s, and no shard stalled for over 0.9 s, in four runs.
 
-**What remains.** At 20 MB/s it still takes 12 s, because the link is the limit. If a second of three stores fails in that time, only
-one replica holds the log, and a commit needs it on two. So the case `known_35_second_fault_during_recovery` still fails. Passing it
-would take a limit on the clients' writes during every outage, chosen without knowing the link. Five replicas tolerate both failures.
+**Failed attempt.** At first the slow store also delayed the shards that it led whenever a fast one was absent, and the moves of `known_3`
+failed with 133. A store whose own interface is the slow end now leads no data shard.
 
-**Cost.** Commits share the link and the disk with a faster catch-up.
+**Cost.** For the first 60 s of such an outage, writes get a twentieth of the link and wait up to 500 ms each, and moves into the region
+can fail with 133. Faster links pay only for the probe.
 
-**Test.** The control of that case, with the link's rate raised. No test in CI measures the rate.
+**Not covered.** Writes after those 60 s, writers that exceed the limit with one commit per 500 ms, a link that slows down after its
+measurement, and faster links, whose recovery time still follows the load.
+
+**Tests.** `stress_known.second_fault_after_short_outage`, `limit_the_log_that_a_voter_behind_a_slow_link_misses` and
+`hand_over_when_only_the_links_of_the_leader_are_slow`.

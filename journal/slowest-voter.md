@@ -1,14 +1,18 @@
-# A kill during a move wave stalled a shard
+# A failure during a move wave stalled a shard
 A model-run test under load found it. With one store limited to 20 MB/s, the death of another stalled a shard for 24 s.
 
 **Cause.** Moves were paced by the faster majority, so the slow follower's lag had no bound. It then caught up from the shared log.
 
-**Fix.** Moves wait while the slowest reachable voter lags by over 1 MiB. Every replica keeps the entries that another lacks in memory,
-so a new leader has them too. In two runs, the longest stall was 0.9 s and the longest write pause 2.0 s.
+**Fix.** Moves wait while a reachable voter lags by over 1 MiB, or catches up in any shard of the worker. Every replica keeps the entries
+that another lacks in memory, so a new leader has them too. A voter with syncs of over 75 ms may lag by 8 MiB, and delays nothing
+after 4 s, because moves [failed](moves-beside-a-slow-disk.md) otherwise.
 
-A model-run test of the fix showed that syncs of 500 ms on one store then made moves fail. A voter with long syncs may now lag by 8 MiB,
-and one that has not caught up within 4 s delays nothing. A store also declines leadership while its log writes are slow.
+**Failed attempts.** The first fix gave up on every voter after 4 s, and the resumed moves then kept it from catching up. Without that
+rule, each new leader still counted the lag only from its own election. With either version, in
+the model-run matrix below, writes paused for as long as a fault lasted.
 
-**Cost.** Moves run at the slowest replica's rate. Up to 64 MiB per worker, at most a sixteenth of the memory budget unless it has many groups.
+**Cost.** Moves run at the slowest replica's rate, and fail with 133 if it stays behind for 20 s. Up to 64 MiB per worker, at most a
+sixteenth of the memory budget unless it has many groups.
 
-**Test.** `pause_background_copies_while_the_slowest_voter_lags`.
+**Tests.** `stress_known.each_store_fails_during_move_wave` and its `_with_slow_store` kill, pause and cut off each of six stores.
+`disk_health_tests.rs` has a test for each rule.
