@@ -43,7 +43,7 @@ impl Group {
     }
 
     pub fn get_write_pressure(&self, host: &Host) -> WritePressure {
-        match self.get_unapplied_bytes().max(host.log.get_pending_bytes()) {
+        let pressure = match self.get_unapplied_bytes().max(host.log.get_pending_bytes()) {
             _ if host.log.is_disk_full() || self.lacks_quorum_space(host, DiskSpace::Reserve) => {
                 WritePressure::DiskFull
             }
@@ -51,7 +51,8 @@ impl Group {
             bytes if bytes >= host.config.max_in_flight_bytes / 2 => WritePressure::Elevated,
             _ if self.has_lagging_voter(host) => WritePressure::Elevated,
             _ => WritePressure::None,
-        }
+        };
+        pressure.max(self.get_outage_pressure(host))
     }
 
     fn iterate_other_voters(&self) -> impl Iterator<Item = &Progress> {
@@ -67,15 +68,19 @@ impl Group {
     }
 
     /// After the failure of a faster voter, commits wait until the slowest one has caught up. So background copies must
-    /// wait for it, unless it cannot keep up even without them.
+    /// wait for it. In a data shard only a voter with long syncs is given up after `MAX_LAG_WAIT`, because copies that
+    /// have resumed keep it from ever catching up.
     fn has_lagging_voter(&self, host: &Host) -> bool {
         self.iterate_other_voters().any(|progress| {
-            matches!(progress.mode, Mode::Pipeline | Mode::CatchUp)
-                && progress.is_reachable(host)
+            let has_timed_out = (progress.disk.has_long_syncs || !self.shard.is_data())
+                && progress.lag_start_time.is_some_and(|time| host.now - time >= MAX_LAG_WAIT);
+            progress.mode != Mode::Snapshot
+                && progress.get_reachable_state(host) != Some(ReplicaState::Empty)
+                && self.may_be_reachable(host, progress)
                 && progress.disk.latency != DiskLatency::Stalled
-                && progress.lag_start_time.is_none_or(|time| host.now - time < MAX_LAG_WAIT)
+                && !has_timed_out
                 && progress.disk.space == DiskSpace::Available
-                && self.entries.count_bytes(progress.window_index, self.commit_index) > progress.get_max_lag_bytes(host)
+                && progress.is_lagging(host, &self.entries, self.commit_index)
         })
     }
 

@@ -27,6 +27,19 @@ fn hand_over_an_idle_group_when_the_log_stalls() {
 }
 
 #[test]
+fn hand_over_when_only_the_leader_has_slow_syncs() {
+    for (slow_nodes, is_transfer_expected) in [(&[A][..], true), (&[A, B], false), (&[A, B, C], false)] {
+        let mut cluster = Cluster::with_group(6);
+        slow_nodes.iter().for_each(|node| cluster.get_node(*node).sync_delay_us = 500_000);
+        for _ in 0..40 {
+            cluster.propose_entry(A, SHARD, 100);
+            cluster.advance_time(100);
+        }
+        assert_eq!(cluster.find_leader(SHARD).unwrap() != A, is_transfer_expected, "slow_nodes={slow_nodes:?}");
+    }
+}
+
+#[test]
 fn refuse_a_transfer_to_a_stalled_follower() {
     let mut cluster = Cluster::with_group(2);
     stall_log(&mut cluster, B);
@@ -79,4 +92,54 @@ fn resume_background_copies_beside_a_voter_that_never_catches_up() {
         cluster.get_node(C).is_paused = false;
         cluster.advance_time(1);
     }
+}
+
+/// Returns data shards 2, led by A, and 3, led by B. C takes about 50 ms for each window of entries.
+fn create_data_shards_with_slow_voter() -> Cluster {
+    let mut cluster = Cluster::with_group(7);
+    for (index, voters) in [(2, [A, B, C]), (3, [B, A, C])] {
+        cluster.create_group(get_shard(index), &voters);
+        cluster.wait_for_convergence(get_shard(index));
+    }
+    cluster.get_node(C).sync_delay_us = 50_000;
+    cluster
+}
+
+/// Proposes to shard 2 so that C lags by 50 entries of 4 KiB, for `duration_ms`.
+fn maintain_lag(cluster: &mut Cluster, duration_ms: u64) {
+    for _ in 0..duration_ms / 100 {
+        let status = cluster.get_status(A, get_shard(2)).unwrap();
+        for _ in status.last_index..status.followers[1].match_index + 50 {
+            cluster.propose_entry(A, get_shard(2), 4 << 10);
+        }
+        cluster.advance_time(100);
+    }
+}
+
+fn get_data_pressure(cluster: &Cluster, leader: NodeId, shard_index: u32) -> WritePressure {
+    cluster.get_process(leader).unwrap().replication.get_write_pressure(get_shard(shard_index))
+}
+
+#[test]
+fn keep_moves_paused_while_a_voter_without_long_syncs_lags() {
+    let mut cluster = create_data_shards_with_slow_voter();
+    maintain_lag(&mut cluster, 6000);
+    assert_eq!(get_data_pressure(&cluster, A, 2), WritePressure::Elevated);
+}
+
+#[test]
+fn pause_moves_while_a_voter_catches_up_in_another_shard() {
+    let mut cluster = create_data_shards_with_slow_voter();
+    maintain_lag(&mut cluster, 1000);
+    assert_eq!(get_data_pressure(&cluster, B, 3), WritePressure::Elevated);
+    cluster.wait_until(|cluster| get_data_pressure(cluster, B, 3) == WritePressure::None);
+}
+
+#[test]
+fn keep_moves_paused_after_a_leader_change() {
+    let mut cluster = create_data_shards_with_slow_voter();
+    maintain_lag(&mut cluster, 200);
+    cluster.update_replication(A, |replication| replication.transfer_leadership(get_shard(2), B).unwrap());
+    cluster.wait_until(|cluster| cluster.find_leader(get_shard(2)) == Some(B));
+    assert_eq!(get_data_pressure(&cluster, B, 2), WritePressure::Elevated);
 }
