@@ -30,8 +30,11 @@ pub enum StoreMessage {
         /// `None` if the replica is damaged. Otherwise its disk is full, and a rebuild helps only below this shard size.
         max_size_bytes: Option<u64>,
     },
+    /// A majority of the voters, without the receiver, holds the log of the leader of `term` up to `index`.
     RebuildGrant {
         shard: ShardId,
+        term: u64,
+        index: u64,
     },
     /// The sender should not be handed leadership in the next seconds.
     LeadershipRefusal {

@@ -261,7 +261,7 @@ impl Replication {
         }
     }
 
-    /// Forgets a damaged replica's entries. It stays a member, and the leader rebuilds it from a snapshot.
+    /// Forgets a replica's entries, except where they ended. It stays a member, and the leader rebuilds it from a snapshot.
     pub fn discard_replica(&mut self, shard: ShardId) {
         self.update_group(shard, Group::discard_data);
     }
@@ -276,6 +276,11 @@ impl Replication {
     /// Withdraws the permission of `override_quorum`, also from an election in progress.
     pub fn cancel_quorum_override(&mut self, shard: ShardId) {
         self.groups.entry(shard).and_modify(Group::cancel_quorum_override);
+    }
+
+    /// While `is_blocked`, a replica that is its shard's only voter becomes the leader only through `override_quorum`.
+    pub fn set_self_election_blocked(&mut self, shard: ShardId, is_blocked: bool) {
+        self.update_group(shard, |group, host| group.set_self_election_blocked(host, is_blocked));
     }
 
     /// Returns the last entry of the replica, if it has data.

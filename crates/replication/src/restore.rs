@@ -43,6 +43,13 @@ impl StoredGroup {
         should_restore
     }
 
+    /// Returns where the log ended, for a replica that cannot start with its data.
+    pub fn find_discarded_position(&self) -> Option<LogPosition> {
+        let (_, state) = self.state.as_ref()?;
+        let position = if state.has_data { self.entries.get_last_position() } else { state.base.position };
+        (position.term > 0 && position.index >= state.last_index).then_some(position)
+    }
+
     /// Returns the membership with which the replica would start.
     fn get_restored_membership(&self) -> &Membership {
         if self.is_complete() { self.entries.get_membership() } else { &self.checkpoint.membership }
@@ -77,7 +84,12 @@ impl StoredGroup {
                 let position = LogPosition { term: 0, index: index.saturating_sub(1) };
                 self.entries.truncate_suffix(position.index);
                 if self.entries.get_last_index() != position.index {
-                    self.entries = EntryLog::new(SnapshotMetadata { position, ..Default::default() });
+                    self.entries = EntryLog::new(match &self.state {
+                        Some((_, state)) if state.has_data && state.base.position.index == position.index => {
+                            state.base.clone()
+                        }
+                        _ => SnapshotMetadata { position, ..Default::default() },
+                    });
                 }
                 self.entries.push_entry(entry, frame);
                 self.entries.evict_entries(self.checkpoint.position.index, u64::MAX, 0);
@@ -132,7 +144,9 @@ impl GroupEvidence {
     fn add_record(&mut self, record: Record) {
         match record {
             Record::State(state) => {
-                self.commit_index = self.commit_index.max(state.base.position.index);
+                if state.has_data {
+                    self.commit_index = self.commit_index.max(state.base.position.index);
+                }
                 self.add_membership(&state.base.membership);
                 self.term = self.term.max(state.base.position.term);
             }
@@ -154,6 +168,15 @@ fn check_sole_voters(
     replayed: &ReplayedLog,
     directory: &LogDirectory,
 ) -> io::Result<Option<ShardId>> {
+    let mut emptied_shards = Vec::new();
+    for (&shard, stored) in stored_groups.iter_mut() {
+        let Membership { voters, position, .. } = stored.get_restored_membership();
+        if **voters == [node] && directory.has_gained_peers(shard, *position)? {
+            let stored_term = stored.state.as_ref().map_or(0, |(_, state)| state.term);
+            stored.replace_with_tombstone(shard, stored_term.max(GroupEvidence::new(stored).term));
+            emptied_shards.push(shard);
+        }
+    }
     let is_corrupt = replayed.corruption.is_some();
     let mut groups: FxHashMap<_, _> = (stored_groups.iter())
         .filter(|(_, stored)| is_corrupt || (replayed.is_truncated() && stored.lacks_oldest_records()))
@@ -166,7 +189,7 @@ fn check_sole_voters(
             }
         })?;
     }
-    for (shard, evidence) in groups {
+    for (shard, evidence) in groups.into_iter().filter(|(shard, _)| !emptied_shards.contains(shard)) {
         if evidence.is_membership_unknown || *evidence.newest_membership.voters == [node] {
             return Ok(Some(shard));
         }
@@ -178,6 +201,8 @@ fn check_sole_voters(
             if voters.len() < 3 && position.index > evidence.commit_index {
                 return Ok(Some(shard));
             }
+            // The frames that show the peers are removed before the tombstone is durable.
+            directory.mark_gained_peers(shard, stored.get_restored_membership().position)?;
             stored.replace_with_tombstone(shard, evidence.term);
         }
     }

@@ -6,9 +6,19 @@
 //!
 //! A replica on a full disk asks too. It cannot write the entries that precede a drop, nor a snapshot beside its data,
 //! so nothing else frees its space. The leader agrees only if its own copy is small enough for that to help.
+//!
+//! # Invariants
+//! - An intact replica is discarded only if every entry in its log is on a majority of the voters without it, however
+//!   long a grant is delayed. It keeps the position of its last entry, so it does not count as a lost disk in elections.
+
+mod grants;
+
+pub(crate) use grants::Grant;
 
 use crate::host::Host;
 use crate::snapshot_receiver::SnapshotReceiver;
+use bytes::Bytes;
+use grants::IssuedGrants;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::DiskSpace;
 use hearthdb_protocol::store::StoreMessage;
@@ -31,6 +41,7 @@ pub(crate) struct RebuildArbiter {
     full_disk_time: Option<Instant>,
     request_times: BTreeMap<(ShardId, NodeId), Instant>,
     grant_times: BTreeMap<ShardId, Instant>,
+    issued_grants: BTreeMap<ShardId, IssuedGrants>,
     /// What each requester held at a recent time. Under load the others never reach its current index.
     required_indexes: BTreeMap<(ShardId, NodeId), (u64, Instant)>,
 }
@@ -64,6 +75,7 @@ impl RebuildArbiter {
         self.request_times.retain(|_, time| now - *time < RECORD_LIFETIME);
         self.grant_times.retain(|_, time| now - *time < RECORD_LIFETIME);
         self.required_indexes.retain(|_, (_, time)| now - *time < RECORD_LIFETIME);
+        self.issued_grants.retain(|shard, _| host.is_leader(*shard));
         let shortages = Vec::from_iter(receiver.iterate_shortages(host));
         let is_blocked = host.replication.get_disk_health().space == DiskSpace::Exhausted
             || host.engine.has_exhausted_disk()
@@ -102,15 +114,16 @@ impl RebuildArbiter {
     }
 
     /// Returns whether to discard the replica. On a full disk that is one at a time, because one may free enough.
-    pub fn accept_grant(&mut self, host: &Host, shard: ShardId, now: Instant) -> bool {
-        let is_follower = host.replicas.contains_key(&shard) && !host.is_leader(shard);
-        host.is_damaged(shard) || (is_follower && self.needs_space(now) && self.full_disk_time.take().is_some())
+    pub fn accept_grant(&mut self, host: &Host, shard: ShardId, grant: Grant, now: Instant) -> bool {
+        let is_redundant = host.replicas.contains_key(&shard)
+            && host.replication.get_status(shard).is_some_and(|status| grant.covers_replica(&status));
+        host.is_damaged(shard) || (is_redundant && self.needs_space(now) && self.full_disk_time.take().is_some())
     }
 
     pub fn handle_request(
         &mut self,
         context: &mut dyn Context,
-        host: &Host,
+        host: &mut Host,
         shard: ShardId,
         node: NodeId,
         max_size_bytes: Option<u64>,
@@ -127,21 +140,17 @@ impl RebuildArbiter {
             return;
         }
         let Some(status) = host.replication.get_status(shard) else { return };
-        let voters = &status.membership.voters;
         // The commits that the replica has acknowledged must stay on a majority without it.
         let requester = status.followers.iter().find(|follower| follower.node == node);
         let held_index = requester.map_or(0, |follower| follower.match_index.min(status.commit_index));
         let (required_index, _) = *self.required_indexes.entry((shard, node)).or_insert((held_index, now));
-        let healthy_followers = status.followers.iter().filter(|follower| {
-            follower.node != node
-                && voters.contains(&follower.node)
-                && follower.is_caught_up
-                && follower.match_index >= required_index
-        });
-        let healthy_count = 1 + healthy_followers.count();
-        if healthy_count > voters.len() / 2 {
+        let issued_grants = self.issued_grants.entry(shard).or_default();
+        if let Some(Grant { term, index }) = issued_grants.issue_grant(&status, node, required_index) {
             self.grant_times.insert(shard, now);
-            host.send_to_peer(context, node, StoreMessage::RebuildGrant { shard });
+            host.send_to_peer(context, node, StoreMessage::RebuildGrant { shard, term, index });
+        } else if issued_grants.needs_revoking_entry(&status, node) {
+            // This fails only before the leader serves, and the request is repeated.
+            _ = host.replication.propose(shard, status.term, Bytes::new());
         }
     }
 }

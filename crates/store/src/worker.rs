@@ -14,7 +14,7 @@ use crate::loss_declaration::LossDeclaration;
 use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
-use crate::rebuild::RebuildArbiter;
+use crate::rebuild::{Grant, RebuildArbiter};
 use crate::settings::StoreSettings;
 use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
@@ -190,7 +190,9 @@ impl StoreWorker {
             StoreMessage::RebuildRequest { shard, max_size_bytes } => {
                 self.rebuild_arbiter.handle_request(context, host, shard, from.node, max_size_bytes)
             }
-            StoreMessage::RebuildGrant { shard } if self.rebuild_arbiter.accept_grant(host, shard, now) => {
+            StoreMessage::RebuildGrant { shard, term, index }
+                if self.rebuild_arbiter.accept_grant(host, shard, Grant { term, index }, now) =>
+            {
                 self.discard_replica(context, shard)
             }
             StoreMessage::RebuildGrant { .. } => {}

@@ -2,7 +2,8 @@
 //!
 //! A candidate wins with a majority of recovered voters, or with all voters. A voter without data never campaigns and
 //! is never part of a majority. It only abstains, so that the unanimous vote of the others can complete, and only if
-//! the voters without entries are too few to have committed anything among themselves.
+//! the voters without entries are too few to have committed anything among themselves. One that knows where its discarded
+//! log ended is not among those if the candidate's log ends no earlier, because its data would not have changed its vote.
 
 use super::quorum_override::OverridePermission;
 use super::{Group, Role};
@@ -141,11 +142,12 @@ impl Group {
         if let Role::Candidate(campaign) = &self.role
             && self.last_frame <= host.log.get_durable_frame()
         {
-            self.handle_vote_reply(host, host.node, self.term, self.create_vote_reply(campaign.id, true));
+            let reply = self.create_vote_reply(campaign.id, self.entries.get_last_position(), true);
+            self.handle_vote_reply(host, host.node, self.term, reply);
         }
     }
 
-    fn create_vote_reply(&self, campaign_id: u64, is_granted: bool) -> VoteReply {
+    fn create_vote_reply(&self, campaign_id: u64, candidate_position: LogPosition, is_granted: bool) -> VoteReply {
         let incarnation = self.incarnation;
         if is_planted(PlantedBug::RecoveringReplicaVotes) {
             return VoteReply {
@@ -156,13 +158,9 @@ impl Group {
                 has_entries: true,
             };
         }
-        VoteReply {
-            campaign_id,
-            is_granted,
-            incarnation,
-            state: self.state,
-            has_entries: self.entries.get_last_index() > 0,
-        }
+        let has_entries = self.entries.get_last_index() > 0
+            || self.discarded_position.is_some_and(|position| position <= candidate_position);
+        VoteReply { campaign_id, is_granted, incarnation, state: self.state, has_entries }
     }
 
     pub(super) fn has_active_leader(&self, host: &Host) -> bool {
@@ -185,7 +183,7 @@ impl Group {
             return self.send_message(
                 host,
                 from,
-                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, false)),
+                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, false)),
             );
         }
         if request.is_pre_vote {
@@ -194,7 +192,7 @@ impl Group {
             return self.send_message(
                 host,
                 from,
-                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, is_granted)),
+                MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
             );
         }
         self.observe_term(host, term);
@@ -209,7 +207,7 @@ impl Group {
         self.send_after_sync(
             host,
             from,
-            MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, is_granted)),
+            MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
         );
     }
 
@@ -230,6 +228,11 @@ impl Group {
         }
         self.campaign_time = self.campaign_time.max(host.now + host.config.campaign_stagger * 2);
         true
+    }
+
+    pub fn set_self_election_blocked(&mut self, host: &mut Host, is_blocked: bool) {
+        self.is_self_election_blocked = is_blocked;
+        self.expedite_campaign(host);
     }
 
     /// Campaigns soon, because another voter has no leader and cannot win itself.
@@ -286,7 +289,12 @@ impl Group {
 
     /// Once the group has committed, a voter without entries may be a wiped disk on which it was created again.
     pub(super) fn classify_voter(&self, reply: &VoteReply) -> ReplicaState {
-        if !reply.has_entries && self.commit_index > 0 { ReplicaState::Empty } else { reply.state }
+        match (reply.state, reply.has_entries) {
+            (_, false) if self.commit_index > 0 => ReplicaState::Empty,
+            // The voter has discarded a log that ended no later than the candidate's.
+            (ReplicaState::Empty, true) => ReplicaState::Recovering,
+            (state, _) => state,
+        }
     }
 
     fn count_votes(&self, host: &Host) -> Option<Victory> {
@@ -296,14 +304,17 @@ impl Group {
         let grants = voters.iter().filter_map(find_grant);
         let recovered_count = grants.clone().filter(|reply| reply.state == ReplicaState::Recovered).count();
         let empty_count = grants.clone().filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
-        if is_quorum(voters.len(), grants.count(), recovered_count) && empty_count <= voters.len() / 2 {
+        let is_blocked = self.is_self_election_blocked && voters.len() == 1;
+        if is_quorum(voters.len(), grants.count(), recovered_count) && empty_count <= voters.len() / 2 && !is_blocked {
             // A learner campaigns only for an override, which is not needed if the voters have a quorum.
             return voters.contains(&host.node).then_some(Victory::Quorum);
         }
         let OverridePermission { lost_nodes, expiry_time } = self.override_permission.as_ref()?;
         let is_settled = |node: &NodeId| {
             if lost_nodes.contains(node) {
-                campaign.find_recent_reply(*node).is_none_or(|reply| !reply.has_entries)
+                campaign
+                    .find_recent_reply(*node)
+                    .is_none_or(|reply| !reply.has_entries || reply.state == ReplicaState::Empty)
             } else {
                 find_grant(node).is_some()
             }

@@ -22,6 +22,7 @@ impl Group {
     pub fn restore_from_log(host: &mut Host, mut stored: StoredGroup) -> Option<Self> {
         let was_discarded = stored.restore_discarded_entries();
         let (is_complete, applied_index) = (stored.is_complete(), stored.checkpoint.position.index);
+        let discarded_position = stored.find_discarded_position();
         let (state_frame, state) = stored.state?;
         let mut group = Self::new(host, state.shard);
         (group.term, group.has_voted, group.removal) = (state.term, state.has_voted, state.removal);
@@ -37,6 +38,7 @@ impl Group {
             }
         } else {
             group.entries = EntryLog::new(SnapshotMetadata { membership: state.base.membership, ..Default::default() });
+            group.discarded_position = discarded_position;
             group.has_discarded_entries = stored.entries.get_last_index() > stored.entries.get_base_index();
             if state.has_data {
                 tracing::warn!(
@@ -76,8 +78,10 @@ impl Group {
         self.is_commit_announced = false;
     }
 
-    /// Keeps the term and the vote, and the membership so that the replica can ask whether it was removed.
+    /// Keeps the term, the vote and the last position, and the membership so that the replica can ask whether it was removed.
     pub fn discard_data(&mut self, host: &mut Host) {
+        let last_position = Some(self.entries.get_last_position()).filter(|position| position.index > 0);
+        self.discarded_position = last_position.or(self.discarded_position).filter(|_| self.removal.is_none());
         self.become_follower(host, None);
         let membership = self.entries.get_membership().clone();
         self.entries = EntryLog::new(SnapshotMetadata { membership, ..Default::default() });
@@ -120,7 +124,7 @@ impl Group {
         }
         self.entries = EntryLog::new(metadata);
         self.reset_indexes(position.index);
-        self.removal = None;
+        (self.removal, self.discarded_position) = (None, None);
         if !self.has_data() {
             self.start_recovery(host);
         }

@@ -55,6 +55,10 @@ pub struct Group {
     incarnation: Incarnation,
     /// Set in a tombstone.
     removal: Option<LogPosition>,
+    /// Where the log of a member without data ended, if that is known.
+    discarded_position: Option<LogPosition>,
+    /// The log may be an old copy, so the replica is no quorum by itself.
+    is_self_election_blocked: bool,
     role: Role,
     pub entries: EntryLog,
     durable_index: u64,
@@ -90,6 +94,8 @@ impl Group {
             state: ReplicaState::Empty,
             incarnation: Incarnation(host.random.random()),
             removal: None,
+            discarded_position: None,
+            is_self_election_blocked: false,
             role: Role::Follower { leader: None, contact_time: None },
             entries: EntryLog::default(),
             durable_index: 0,
@@ -271,13 +277,15 @@ impl Group {
     pub fn write_state(&mut self, host: &mut Host) {
         // A restart does not find the entries of detached segments.
         let base_index = self.entries.find_last_index(host.log.get_first_attached_frame() - 1);
+        let mut base = self.entries.get_metadata(base_index);
+        base.position = self.discarded_position.unwrap_or(base.position);
         let state = StateRecord {
             shard: self.shard,
             term: self.term,
             has_voted: self.has_voted,
             has_data: self.has_data(),
             removal: self.removal,
-            base: self.entries.get_metadata(base_index),
+            base,
             last_index: self.entries.get_last_index(),
         };
         self.state_frame = self.write_record(host, Record::State(Box::new(state)));

@@ -11,6 +11,7 @@
 mod format;
 #[cfg(test)]
 mod fuzz_tests;
+mod markers;
 mod pool;
 mod replay;
 mod segment;
@@ -334,7 +335,7 @@ impl SharedLog {
             let result = (checked_files.iter_mut())
                 .try_for_each(|(file, used_bytes)| directory.restore_removed_segment(file, *used_bytes));
             let file = checked_files.last().map_or(&file, |(file, _)| file);
-            let result = result.and_then(|()| file.write_frame(offset, frame, &records));
+            let result = result.and_then(|()| directory.append_frame(file, offset, frame, &records));
             WriteOutput { result: result.map_err(|error| (error, records)), checked_files }
         };
         self.write_state = WriteState::Running(context.spawn_job(Job::new(JobClass::Log, write_frame)));

@@ -2,7 +2,8 @@
 //!
 //! A frame is written only after the previous one is durable, so only the last can be torn. An unreadable frame that
 //! is followed by the header of a later one is therefore corruption. In both cases the log ends before that frame; the
-//! result is an earlier state of the disk, which the restart quorum rule tolerates.
+//! result is an earlier state of the disk, which the restart quorum rule tolerates. A log that ends before the segment
+//! that is marked as the newest is corrupt too.
 
 use super::Segment;
 use super::format::{FORMAT_VERSION, FrameHeader, Record};
@@ -85,6 +86,11 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
             log.corruption = Some(format!("path={} offset={offset}", directory.format_path(name)));
         }
     }
+    let found_end = log.segments.back().map(|segment| [segment.file.name.number, segment.file.capacity_bytes]);
+    if let Some([number, bytes]) = directory.find_newest_segment()?.filter(|end| Some(*end) > found_end) {
+        log.corruption
+            .get_or_insert(format!("its newest segment is missing or incomplete: segment={number:x} bytes={bytes}"));
+    }
     Ok(log)
 }
 
@@ -115,7 +121,7 @@ impl ReplayedLog {
     /// Makes the replayed frames durable, and removes those after the end so that no later replay reaches them.
     pub(super) fn remove_tail(&mut self, directory: &LogDirectory) -> io::Result<()> {
         self.unused_names.iter().rev().try_for_each(|&name| directory.remove_segment(name))?;
-        let Some(segment) = self.segments.back_mut() else { return Ok(()) };
+        let Some(segment) = self.segments.back_mut() else { return directory.mark_newest_segment(None) };
         let file = segment.file.file.clone();
         if self.corruption.is_some() {
             segment.file.capacity_bytes = segment.get_used_bytes();
@@ -124,6 +130,7 @@ impl ReplayedLog {
         // The last frame may be readable although its sync failed, and only a new write makes a sync cover it.
         let range = segment.get_frame_offset(segment.get_end_frame() - 1)..segment.get_used_bytes();
         file.write_all_at(&segment.file.read_bytes(range.clone())?, range.start)?;
-        file.sync_data()
+        file.sync_data()?;
+        directory.mark_newest_segment(Some(&segment.file))
     }
 }

@@ -10,6 +10,7 @@ use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 /// Small enough that a log write does not queue long behind one such write.
 const ZERO_FILL_BYTES: u64 = 256 << 10;
@@ -81,8 +82,10 @@ impl SegmentFile {
 
 #[derive(Clone)]
 pub struct LogDirectory {
-    file_system: Arc<dyn FileSystem>,
-    path: String,
+    pub(super) file_system: Arc<dyn FileSystem>,
+    pub(super) path: String,
+    /// The last attempt to mark the newest segment has failed.
+    pub(super) is_marker_outdated: Arc<AtomicBool>,
 }
 
 impl LogDirectory {
@@ -93,7 +96,7 @@ impl LogDirectory {
         for directory in [path].into_iter().chain(ancestors).chain([""]) {
             file_system.sync_directory(directory)?;
         }
-        Ok(Self { file_system, path: path.to_owned() })
+        Ok(Self { file_system, path: path.to_owned(), is_marker_outdated: Arc::default() })
     }
 
     pub fn format_path(&self, name: SegmentName) -> String {

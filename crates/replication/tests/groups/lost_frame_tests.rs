@@ -3,7 +3,7 @@
 use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config};
 use crate::disk_tests::create_single_node;
 use hearthdb_base::MemoryFileSystem;
-use hearthdb_base::file_system::FileSystem;
+use hearthdb_base::file_system::{FileSystem, OpenOptions};
 use hearthdb_replication::MembershipChange::{AddLearner, PromoteLearner};
 use std::io::ErrorKind;
 
@@ -65,19 +65,61 @@ fn refuse_any_corrupt_frame_after_an_override_without_checkpoint() {
     assert_each_corrupt_frame_is_refused(&mut cluster);
 }
 
+/// Returns a group of three whose first voter, A, is down and has a checkpoint from before the others joined.
+fn create_former_sole_voter() -> Cluster {
+    let mut cluster = Cluster::new(4, 3, create_small_config());
+    cluster.create_group(SHARD, &[A]);
+    cluster.wait_for_convergence(SHARD);
+    cluster.commit_entries(SHARD, 90);
+    cluster.advance_time(1000);
+    for change in [AddLearner(B), PromoteLearner(B), AddLearner(C), PromoteLearner(C)] {
+        cluster.change_membership(change);
+    }
+    cluster.commit_entries(SHARD, 3);
+    cluster.kill_node(A);
+    cluster
+}
+
+#[test]
+fn resume_an_interrupted_repair_of_a_former_sole_voter() {
+    for operation_count in 0..30 {
+        let mut cluster = create_former_sole_voter();
+        let files = cluster.get_node(A).disk.files.clone();
+        let (path, offset) = list_frames(&files).into_iter().nth_back(14).unwrap();
+        files.flip_bit(&path, offset + 36, 0);
+        cluster.isolate_node(A);
+        files.fail_after_operations(operation_count);
+        _ = cluster.try_start_node(A);
+        cluster.restart_node(A);
+        cluster.advance_time(2000);
+        let leader = cluster.get_process(A).unwrap().replication.get_leader(SHARD);
+        assert_ne!(leader, Some(A), "operation_count={operation_count}");
+        cluster.blocked_links.clear();
+        cluster.wait_for_convergence(SHARD);
+    }
+}
+
+#[test]
+fn refuse_a_log_whose_newest_segment_is_missing_or_shortened() {
+    for (entry_count, is_removed) in (0..20).flat_map(|entry_count| [(entry_count, true), (entry_count, false)]) {
+        let mut cluster = create_truncated_node(entry_count);
+        cluster.advance_time(100);
+        cluster.crash_node(A);
+        let files = cluster.get_node(A).disk.files.clone();
+        let (path, offset) = list_frames(&files).pop().unwrap();
+        match is_removed {
+            true => files.remove_file(&path).unwrap(),
+            false => files.open_file(&path, OpenOptions::default()).unwrap().set_length(offset).unwrap(),
+        }
+        let error = cluster.try_start_node(A).unwrap_err();
+        assert!(error.to_string().contains("newest segment is missing or incomplete"), "{error}");
+    }
+}
+
 #[test]
 fn repair_any_corrupt_frame_of_a_former_sole_voter_from_its_peers() {
     for frame_index in 0.. {
-        let mut cluster = Cluster::new(4, 3, create_small_config());
-        cluster.create_group(SHARD, &[A]);
-        cluster.wait_for_convergence(SHARD);
-        cluster.commit_entries(SHARD, 90);
-        cluster.advance_time(1000);
-        for change in [AddLearner(B), PromoteLearner(B), AddLearner(C), PromoteLearner(C)] {
-            cluster.change_membership(change);
-        }
-        cluster.commit_entries(SHARD, 3);
-        cluster.kill_node(A);
+        let mut cluster = create_former_sole_voter();
         let files = cluster.get_node(A).disk.files.clone();
         let Some((path, offset)) = list_frames(&files).into_iter().nth(frame_index) else { break };
         files.flip_bit(&path, offset + 36, 0);

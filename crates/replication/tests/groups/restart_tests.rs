@@ -72,6 +72,54 @@ fn recover_from_restart_of_all_nodes_with_one_empty_disk() {
     }
 }
 
+/// Stores with full disks discard intact replicas, and may restart before their log has recorded that.
+#[test]
+fn recover_from_an_empty_disk_beside_discarded_replicas() {
+    for (voter_count, is_restarted, is_discard_durable) in
+        [(3, false, true), (3, true, true), (3, true, false), (5, false, true), (5, true, true), (5, true, false)]
+    {
+        let mut cluster = Cluster::new(7, voter_count, create_small_config());
+        let voters = Vec::from_iter(cluster.list_nodes());
+        cluster.create_group(SHARD, &voters);
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 100);
+        cluster.advance_time(1000);
+        cluster.kill_node(A);
+        voters.iter().for_each(|node| cluster.isolate_node(*node));
+        for &node in &voters[voters.len() / 2 + 1..] {
+            if is_discard_durable {
+                cluster.discard_replica(node, SHARD);
+                cluster.advance_time(100);
+            } else {
+                cluster.get_node(node).disk.checkpoints.clear();
+            }
+            if is_restarted {
+                cluster.restart_node(node);
+            }
+            assert_eq!(cluster.get_status(node, SHARD).unwrap().wait_reason, Some(WaitReason::Snapshot));
+        }
+        cluster.replace_disk(A, Disk::new(0));
+        cluster.blocked_links.clear();
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 1);
+    }
+}
+
+#[test]
+fn elect_no_replica_that_lacks_commits_of_a_discarded_replica() {
+    let mut cluster = Cluster::with_group(8);
+    cluster.isolate_node(C);
+    cluster.commit_entries(SHARD, 5);
+    cluster.kill_node(A);
+    cluster.discard_replica(B, SHARD);
+    cluster.replace_disk(A, Disk::new(0));
+    cluster.blocked_links.clear();
+    cluster.assert_stopped();
+    cluster.restart_node(B);
+    cluster.assert_stopped();
+    assert_wait_reason(&cluster, C, &[], &[], &[A, B]);
+}
+
 #[test]
 fn require_every_initial_voter_for_first_election() {
     let mut cluster = Cluster::new(3, 3, create_small_config());
