@@ -4,7 +4,7 @@ import time
 
 import pymongo
 import pytest
-from pymongo.errors import PyMongoError
+from pymongo.errors import OperationFailure, PyMongoError
 
 from journal_writers import check_entries, write_entry
 from region_helpers import REGION, add_store, create_databases, list_stores, run_region, wait_for_members
@@ -38,7 +38,6 @@ def test_chosen_replica_count_stays() -> None:
         assert admin.command("describeRegion", REGION)["replicaCount"] == 3
 
 
-@pytest.mark.xfail(reason="three of seven stores can be a shard's majority", raises=BrokenPromiseError, strict=True)
 def test_region_of_seven_stores_survives_the_loss_of_three() -> None:
     with run_region(store_count=7) as cluster:
         database = cluster.create_database()
@@ -54,3 +53,24 @@ def test_region_of_seven_stores_survives_the_loss_of_three() -> None:
         except PyMongoError as error:
             raise BrokenPromiseError(f"shard {shard_id} is unavailable without {lost_stores}: {error}") from error
         check_entries(database, acknowledged)
+
+
+def test_region_of_five_stores_gets_seven_replicas_and_returns_to_five() -> None:
+    with run_region(store_count=5) as cluster:
+        database = cluster.create_database()
+        acknowledged, admin = [write_entry(database)], database.client.admin
+        for _ in range(2):
+            add_store(cluster)
+        stores = list_stores(cluster)
+        wait_for_members(cluster, stores)
+        cluster.kill_nodes(*stores[:3])
+        check_entries(database, [*acknowledged, write_entry(database)])
+
+        for store in stores[:3]:
+            cluster.restart_node(store)
+        wait_for_members(cluster, stores)
+        for store in stores[:2]:
+            admin.command("decommissionStore", store, region=REGION)
+        assert wait_for_members(cluster, stores[2:])["replicaCount"] == 5
+        with pytest.raises(OperationFailure, match="4 stores cannot hold 5 replicas"):
+            admin.command("decommissionStore", stores[2], region=REGION)

@@ -134,3 +134,34 @@ def test_second_founding_does_not_wait_for_the_timeout_of_lost_stores() -> None:
             run_hearthdb("cluster", "restart", founder, "--dir", cluster.directory, "--lost-nodes", ",".join(members))
         wait_until_ready(cluster, founders[0])
         assert count_foundings(cluster, founders[0]) == 2
+
+
+def test_empty_founder_ignores_lost_nodes_with_which_it_has_run_before() -> None:
+    with run_region(store_count=1) as cluster:
+        [founder], peers = list_stores(cluster), [add_store(cluster) for _ in range(2)]
+        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+        restart_command = ("cluster", "restart", founder, "--dir", cluster.directory, "--lost-nodes", ",".join(peers))
+        wait_for_members(cluster, [founder, *peers])
+        run_hearthdb(*restart_command)
+        wait_until_ready(cluster, founder)
+        time.sleep(STORE_LIST_DELAY_S)
+        cluster.close_clients()
+        cluster.kill_nodes(founder, *peers, *catalog_nodes)
+        shutil.rmtree(cluster.get_node(founder).data_dir)
+        restart_nodes(cluster, *catalog_nodes)
+
+        def is_waiting_for_peers() -> bool:
+            assert count_foundings(cluster, founder) == 1
+            reason = get_unreadiness(cluster, founder) or ""
+            return peers[0] in reason and not any(node in reason for node in catalog_nodes)
+
+        run_hearthdb(*restart_command)
+        wait_until(is_waiting_for_peers, "the founder ignores the flag")
+        assert "--lost-nodes is ignored" in (get_unreadiness(cluster, founder) or "")
+
+        cluster.kill_nodes(founder)
+        cluster.restart_node(founder)
+        wait_until(is_waiting_for_peers, "the founder has run without the flag")
+        cluster.kill_nodes(founder)
+        run_hearthdb(*restart_command)
+        wait_until(lambda: count_foundings(cluster, founder) == 2, "the founder accepts the new declaration")

@@ -71,3 +71,19 @@ def test_outdated_replicas_are_replaced_on_a_disk_without_room_for_two_copies(tm
         cluster.kill_nodes(other_store)
         documents.insert_one({})
         assert documents.count_documents({}) == 801
+
+
+def test_full_store_removes_its_recycled_log_segments(tmp_path: Path) -> None:
+    log_settings = [f"raft_log.checkpoint_log_bytes={32 << 20}", "storage.erasure_deadline_seconds=8"]
+    with mount_small_disk(tmp_path) as disk, run_region(*SETTINGS, *log_settings) as cluster:
+        store = list_stores(cluster)[0]
+        move_to_disk(cluster, [store], disk)
+        documents, log_directory = cluster.create_database().documents, disk / store / "worker-0" / "log"
+        for id in range(160):
+            documents.replace_one({"_id": 0}, generate_document(id) | {"_id": 0}, upsert=True)
+        used_segments = sorted(log_directory.glob("*.log"))[:-2]
+        wait_until(lambda: not any(map(Path.exists, used_segments)), "the log has released its segments")
+        assert len(list(log_directory.glob("*.log"))) > 4
+        with contextlib.suppress(OSError):
+            (disk / "ballast").write_bytes(bytes(128 << 20))
+        wait_until(lambda: len(list(log_directory.glob("*.log"))) <= 4, "the store has removed its spare segments")

@@ -17,7 +17,7 @@ pub struct AddArgs {
 #[derive(clap::Args)]
 pub struct ConfigureArgs {
     name: String,
-    /// The replicas per shard: 3 or 5
+    /// The replicas per shard: an odd number, at least 3
     #[arg(long, required_unless_present = "min_shards", conflicts_with = "min_shards")]
     replicas: Option<u8>,
     /// Add data shards until the region has this many

@@ -5,7 +5,7 @@
 
 use crate::balancer::{Balancer, Eligibility, ShardClass};
 use crate::liveness::{LeaderReport, Liveness};
-use crate::settings::{MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MIN_REPLICA_COUNT, PlacementSettings};
+use crate::settings::{MAX_SHARD_COUNT, PlacementSettings, RETAINED_REPLICA_COUNT, compute_default_replica_count};
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::placement::{DiskProblem, ReplicaState, ShardReport};
@@ -47,7 +47,8 @@ impl Planner<'_> {
         let replica_count = self.settings.get_initial_replica_count(configured_stores.len());
         let config = RegionConfig {
             replica_count,
-            is_replica_count_fixed: self.settings.replica_count.is_some() || replica_count == MAX_REPLICA_COUNT,
+            is_replica_count_fixed: self.settings.replica_count.is_some(),
+            min_replica_count: replica_count.min(RETAINED_REPLICA_COUNT),
             worker_count: live_stores.map(|store| store.worker_count).min()?,
             min_shard_count: 1,
         };
@@ -61,12 +62,11 @@ impl Planner<'_> {
     pub fn plan_replica_count(&self, config: RegionConfig) -> Option<Record> {
         let stores = self.state.stores.iter().filter(|(_, store)| !store.is_decommissioned);
         let live_count = stores.clone().filter(|(node, _)| self.liveness.get_live_store(**node).is_some()).count();
-        let replica_count = match stores.count() {
-            _ if config.is_replica_count_fixed => return None,
-            store_count if store_count < MAX_REPLICA_COUNT as usize => MIN_REPLICA_COUNT,
-            _ => self.settings.get_initial_replica_count(live_count).max(config.replica_count),
-        };
-        (replica_count != config.replica_count).then_some(Record::Config(RegionConfig { replica_count, ..config }))
+        let max_count = compute_default_replica_count(stores.count()).max(config.min_replica_count);
+        let replica_count =
+            self.settings.get_initial_replica_count(live_count).max(config.replica_count).min(max_count);
+        (!config.is_replica_count_fixed && replica_count != config.replica_count)
+            .then_some(Record::Config(RegionConfig { replica_count, ..config }))
     }
 
     /// `round_index` selects the shards that this round examines.

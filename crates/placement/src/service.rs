@@ -10,7 +10,7 @@ mod tests;
 
 use crate::liveness::{HEARTBEAT_INTERVAL, Liveness};
 use crate::planner::Planner;
-use crate::settings::{MIN_REPLICA_COUNT, PlacementSettings, check_replica_count, check_shard_count};
+use crate::settings::{PlacementSettings, check_replica_count, check_shard_count};
 use crate::state::{KEYSPACE, Record, RegionConfig, RegionState, read_records};
 use crate::status::describe_region;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
@@ -238,7 +238,8 @@ impl PlacementService {
         let node = NodeId::from_name(name);
         let store = self.state.stores.get(&node).ok_or_else(|| format!("the region has no store named {name:?}"))?;
         if is_decommissioned {
-            let replica_count = if config.is_replica_count_fixed { config.replica_count } else { MIN_REPLICA_COUNT };
+            let replica_count =
+                if config.is_replica_count_fixed { config.replica_count } else { config.min_replica_count };
             self.check_store_count(replica_count, Some(node))?;
         }
         Ok(Record::Store(StoreRecord { node: store.node.clone(), is_decommissioned }))

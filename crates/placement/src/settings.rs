@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 pub(crate) const MIN_REPLICA_COUNT: u32 = 3;
-pub(crate) const MAX_REPLICA_COUNT: u32 = 5;
+/// A region that is founded with at least this many replicas never gets fewer by itself.
+pub(crate) const RETAINED_REPLICA_COUNT: u32 = 5;
 pub(crate) const MAX_SHARD_COUNT: u32 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PlacementSettings {
-    /// The replicas per shard of a new region. The default is 3, or 5 while the region has five or more stores.
+    /// The replicas per shard of a new region. By default they follow the number of stores.
     pub replica_count: Option<u32>,
     /// Fewer shards batch better; more let stores that join later take over a larger part of the existing data.
     pub shards_per_store_thread: u32,
@@ -47,18 +48,19 @@ impl PlacementSettings {
     }
 
     pub(crate) fn get_initial_replica_count(&self, store_count: usize) -> u32 {
-        self.replica_count.unwrap_or(if store_count >= MAX_REPLICA_COUNT as usize {
-            MAX_REPLICA_COUNT
-        } else {
-            MIN_REPLICA_COUNT
-        })
+        self.replica_count.unwrap_or(compute_default_replica_count(store_count))
     }
+}
+
+/// Returns the fewest replicas of which no minority of the stores holds a majority.
+pub(crate) fn compute_default_replica_count(store_count: usize) -> u32 {
+    (store_count.saturating_sub(1) as u32 | 1).max(MIN_REPLICA_COUNT)
 }
 
 pub(crate) fn check_replica_count(replica_count: u32) -> Result<(), String> {
     match replica_count {
-        MIN_REPLICA_COUNT | MAX_REPLICA_COUNT => Ok(()),
-        _ => Err(format!("replica_count must be 3 or 5, not {replica_count}")),
+        MIN_REPLICA_COUNT.. if replica_count % 2 == 1 => Ok(()),
+        _ => Err(format!("replica_count must be 3 or 5 or a higher odd number, not {replica_count}")),
     }
 }
 

@@ -13,8 +13,9 @@ pub(crate) const KEYSPACE: KeyspaceId = KeyspaceId(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RegionConfig {
     pub replica_count: u32,
-    /// The operator chose `replica_count`, or the region was founded with the highest. Otherwise it follows the stores.
+    /// The operator chose `replica_count`. Otherwise it follows the stores, down to `min_replica_count`.
     pub is_replica_count_fixed: bool,
+    pub min_replica_count: u32,
     /// The store threads over which data shards are spread. Fixed when the region is founded.
     pub worker_count: u8,
     pub min_shard_count: u32,

@@ -1,6 +1,5 @@
 //! The stored forms of placement's records, in postcard encoding. A store's cached cluster view uses them too.
 
-use crate::settings::MAX_REPLICA_COUNT;
 use crate::state::{Record, RegionConfig, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::region_map::{DiskId, ShardRecord, StoreRecord};
@@ -13,7 +12,7 @@ const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum StoredRecord {
-    /// The replica count is fixed exactly if it is the highest.
+    /// The replica count follows the stores, and this is its minimum.
     Config {
         replica_count: u32,
         worker_count: u8,
@@ -28,6 +27,7 @@ enum StoredRecord {
     ExtendedConfig {
         replica_count: u32,
         is_replica_count_fixed: bool,
+        min_replica_count: u32,
         worker_count: u8,
         min_shard_count: u32,
     },
@@ -143,11 +143,23 @@ impl From<StoredShard> for ShardRecord {
 /// Returns a format version followed by the record.
 pub(crate) fn encode_record(record: Record) -> Vec<u8> {
     let stored = match record {
-        Record::Config(RegionConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count }) => {
-            if is_replica_count_fixed == (replica_count == MAX_REPLICA_COUNT) {
+        Record::Config(RegionConfig {
+            replica_count,
+            is_replica_count_fixed,
+            min_replica_count,
+            worker_count,
+            min_shard_count,
+        }) => {
+            if !is_replica_count_fixed && min_replica_count == replica_count {
                 StoredRecord::Config { replica_count, worker_count, min_shard_count }
             } else {
-                StoredRecord::ExtendedConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count }
+                StoredRecord::ExtendedConfig {
+                    replica_count,
+                    is_replica_count_fixed,
+                    min_replica_count,
+                    worker_count,
+                    min_shard_count,
+                }
             }
         }
         Record::Store(store) => StoredRecord::Store(store.into()),
@@ -165,12 +177,28 @@ pub(crate) fn decode_record(value: &[u8]) -> Result<Record, String> {
     };
     Ok(match postcard::from_bytes(body).map_err(|error| error.to_string())? {
         StoredRecord::Config { replica_count, worker_count, min_shard_count } => {
-            let is_replica_count_fixed = replica_count == MAX_REPLICA_COUNT;
-            Record::Config(RegionConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count })
+            let (is_replica_count_fixed, min_replica_count) = (false, replica_count);
+            Record::Config(RegionConfig {
+                replica_count,
+                is_replica_count_fixed,
+                min_replica_count,
+                worker_count,
+                min_shard_count,
+            })
         }
-        StoredRecord::ExtendedConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count } => {
-            Record::Config(RegionConfig { replica_count, is_replica_count_fixed, worker_count, min_shard_count })
-        }
+        StoredRecord::ExtendedConfig {
+            replica_count,
+            is_replica_count_fixed,
+            min_replica_count,
+            worker_count,
+            min_shard_count,
+        } => Record::Config(RegionConfig {
+            replica_count,
+            is_replica_count_fixed,
+            min_replica_count,
+            worker_count,
+            min_shard_count,
+        }),
         StoredRecord::Store(store) => Record::Store(store.into()),
         StoredRecord::Shard { id, generation, shard } => {
             Record::Shard(id.into(), ShardEntry { generation, record: shard.into() })
@@ -193,19 +221,20 @@ mod tests {
             founding_disks: vec![DiskId(9)],
         };
         let shard = ShardId { region: RegionId(1), index: 3, worker: 200 };
-        let build_config = |replica_count, is_replica_count_fixed| {
+        let build_config = |replica_count, is_replica_count_fixed, min_replica_count| {
             Record::Config(RegionConfig {
                 replica_count,
                 is_replica_count_fixed,
+                min_replica_count,
                 worker_count: 200,
                 min_shard_count: 300,
             })
         };
         [
-            (build_config(3, false), &[1, 0, 3, 200, 0xac, 2]),
-            (build_config(5, true), &[1, 0, 5, 200, 0xac, 2]),
-            (build_config(3, true), &[2, 3, 3, 1, 200, 0xac, 2]),
-            (build_config(5, false), &[2, 3, 5, 0, 200, 0xac, 2]),
+            (build_config(3, false, 3), &[1, 0, 3, 200, 0xac, 2]),
+            (build_config(5, false, 5), &[1, 0, 5, 200, 0xac, 2]),
+            (build_config(3, true, 3), &[2, 3, 3, 1, 3, 200, 0xac, 2]),
+            (build_config(7, false, 5), &[2, 3, 7, 0, 5, 200, 0xac, 2]),
             (Record::Store(StoreRecord { node, is_decommissioned: true }), b"\x01\x01\x01n\x01\x01r\x01z\x03h:1\x01"),
             (
                 Record::Shard(shard, ShardEntry { generation: 4, record }),

@@ -1,5 +1,6 @@
 //! Messages between store workers that belong neither to Raft nor to a shard's service.
 
+use crate::region_map::DiskId;
 use crate::replication::{LogPosition, SnapshotMetadata};
 use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
@@ -62,10 +63,31 @@ pub enum StoreMessage {
     FoundingQuery {
         id: u64,
         shard: ShardId,
+        /// The sender's `--lost-nodes`.
+        lost_nodes: Vec<String>,
     },
     FoundingReply(FoundingReply),
     /// A store that holds replicas tells a catalog node of itself.
-    StoreAnnouncement(Box<NodeDescriptor>),
+    StoreAnnouncement {
+        store: Box<NodeDescriptor>,
+        lost_nodes: Vec<String>,
+    },
+    /// Tells a catalog node of one applied entry per shard on `disk`. For a sole voter, it is the last one.
+    PositionReport {
+        disk: DiskId,
+        positions: Vec<(ShardId, LogPosition)>,
+    },
+    /// Asks a catalog node for the positions that were reported for `disk`.
+    PositionQuery {
+        id: u64,
+        disk: DiskId,
+    },
+    PositionReply {
+        id: u64,
+        /// By `ShardId::index`.
+        positions: Vec<(u32, LogPosition)>,
+        is_catalog_leader: bool,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,6 +100,8 @@ pub struct FoundingReply {
     /// The catalog node has heard from the running region. Otherwise `stores` may be what the operator first entered.
     pub has_seen_region: bool,
     pub is_catalog_leader: bool,
+    /// The founder has already held data while it ran with its current `--lost-nodes`.
+    pub is_declaration_repeated: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,6 +19,8 @@ use std::time::Duration;
 /// After a majority of the catalog nodes or their leader has answered, the others get this long. Those that have
 /// answered may have lost their disks.
 const CATALOG_MINORITY_TIMEOUT: Duration = Duration::from_secs(3);
+const REPETITION_NOTICE: &str = " (--lost-nodes is ignored because this node has already run with the same names; to \
+                                 declare the nodes lost now, first start once without the flag)";
 
 pub(crate) struct Founding {
     shard: ShardId,
@@ -32,6 +34,8 @@ pub(crate) struct Founding {
     catalog_nodes: Vec<NodeDescriptor>,
     answered_nodes: BTreeSet<NodeId>,
     catalog_majority_time: Option<Instant>,
+    /// The node ran with the same `--lost-nodes` before it lost its disk, and those nodes may have returned since.
+    is_declaration_repeated: bool,
 }
 
 impl Founding {
@@ -58,6 +62,7 @@ impl Founding {
             catalog_nodes,
             answered_nodes: BTreeSet::new(),
             catalog_majority_time: None,
+            is_declaration_repeated: false,
         })
     }
 
@@ -67,7 +72,8 @@ impl Founding {
 
     /// Returns whether founding has ended, with or without a new replica.
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host) -> bool {
-        let query = Message::Store(StoreMessage::FoundingQuery { id: self.query_id, shard: self.shard });
+        let lost_nodes = host.settings.lost_nodes.clone();
+        let query = Message::Store(StoreMessage::FoundingQuery { id: self.query_id, shard: self.shard, lost_nodes });
         let silent_members = self.iterate_silent_nodes().filter(|node| !self.catalog_nodes.contains(node));
         for node in silent_members.chain(&self.catalog_nodes) {
             context.send_message(Address { node: node.get_id(), worker: self.shard.worker }, &query);
@@ -93,9 +99,11 @@ impl Founding {
             // After a quorum override, the catalog runs without a majority of its configured nodes.
             self.catalog_majority_time.get_or_insert(context.get_time());
         }
+        self.is_declaration_repeated |= reply.is_declaration_repeated;
+        let lost_nodes = if self.is_declaration_repeated { &[][..] } else { &host.settings.lost_nodes };
         for store in reply.stores {
             match self.members.get(&store.get_id()) {
-                _ if store.region != host.settings.node.region || host.settings.lost_nodes.contains(&store.name) => {}
+                _ if store.region != host.settings.node.region || lost_nodes.contains(&store.name) => {}
                 Some(member) if member.peer_address == store.peer_address || !reply.has_seen_region => {}
                 Some(_) => _ = self.relocated_stores.insert(format!("{} at {}", store.name, store.peer_address)),
                 None => {
@@ -133,8 +141,9 @@ impl Founding {
         let names = self.iterate_silent_nodes().map(|node| &node.name).chain(&self.relocated_stores);
         format!(
             "the first start needs all configured nodes, and all stores that the catalog nodes know in the region \
-             unless --lost-nodes names them: missing=[{}]",
-            Vec::from_iter(names.map(String::as_str)).join(", ")
+             unless --lost-nodes names them: missing=[{}]{}",
+            Vec::from_iter(names.map(String::as_str)).join(", "),
+            if self.is_declaration_repeated { REPETITION_NOTICE } else { "" }
         )
     }
 }

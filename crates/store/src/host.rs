@@ -49,6 +49,7 @@ pub(crate) enum JobOwner {
     SnapshotExport { transfer_id: u64 },
     ViewCache,
     LossDeclaration,
+    StoreRegistry,
 }
 
 pub(crate) struct Replica {
@@ -273,6 +274,13 @@ impl Host {
     /// Sends `message` to the worker of `node` that hosts the same shards as this one.
     pub fn send_to_peer(&self, context: &mut dyn Context, node: NodeId, message: StoreMessage) {
         context.send_message(Address { node, ..self.address }, &Message::Store(message));
+    }
+
+    pub fn send_to_catalog_nodes(&self, context: &mut dyn Context, message: StoreMessage) {
+        let message = Message::Store(message);
+        for node in &self.router.get_topology().catalog_nodes {
+            context.send_message(Address { node: node.get_id(), worker: ShardId::CATALOG.worker }, &message);
+        }
     }
 
     pub fn send_not_leader(&self, context: &mut dyn Context, shard: ShardId, caller: Caller) {

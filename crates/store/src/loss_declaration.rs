@@ -4,19 +4,17 @@
 //! data directory records the names, and the shards that may still need the override. Only a start with other names,
 //! or with none, ends a declaration.
 
-use crate::data_directory::WorkerDirectory;
+use crate::data_directory::{BackgroundFile, WorkerDirectory};
 use crate::host::{Host, JobOwner};
-use hearthdb_base::{Instant, Job, JobClass, JobOutput, NodeId, ShardId};
+use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::ReplicaState;
 use hearthdb_protocol::worker::Context;
 use hearthdb_replication::GroupStatus;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::io;
 
 const FILE_NAME: &str = "lost-nodes";
-const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const REPETITION_NOTICE: &str = "--lost-nodes is ignored for shards to which an earlier start may have applied it; to \
                                  declare the nodes lost now, first start once without the flag";
 
@@ -29,21 +27,16 @@ struct StoredDeclaration {
 }
 
 pub(crate) struct LossDeclaration {
-    directory: WorkerDirectory,
+    pub file: BackgroundFile,
     current: StoredDeclaration,
     is_repeated: bool,
-    needs_write: bool,
-    /// `None` while a write is in progress.
-    next_write_time: Option<Instant>,
 }
 
 impl LossDeclaration {
     /// Blocks.
     pub fn load(host: &Host, directory: WorkerDirectory) -> io::Result<Self> {
-        let stored: Option<StoredDeclaration> = match directory.read_value(FILE_NAME) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => None,
-            result => Some(result?),
-        };
+        let mut file = BackgroundFile::new(directory, FILE_NAME);
+        let stored: Option<StoredDeclaration> = file.read_value()?;
         let node_names = BTreeSet::from_iter(host.settings.lost_nodes.iter().cloned());
         let find_position = |shard: ShardId| match &stored {
             _ if node_names.is_empty() => None,
@@ -59,8 +52,10 @@ impl LossDeclaration {
             tracing::warn!("{REPETITION_NOTICE}");
         }
         let current = StoredDeclaration { node_names, pending_indexes };
-        let needs_write = stored.as_ref() != Some(&current) && directory.write_value(FILE_NAME, &current).is_err();
-        Ok(Self { directory, current, is_repeated, needs_write, next_write_time: Some(Instant::default()) })
+        if stored.as_ref() != Some(&current) {
+            file.write_value(&current);
+        }
+        Ok(Self { file, current, is_repeated })
     }
 
     pub fn iterate_pending_shards(&self, host: &Host) -> impl Iterator<Item = ShardId> {
@@ -71,28 +66,15 @@ impl LossDeclaration {
         if self.is_repeated { format!("{reason} ({REPETITION_NOTICE})") } else { reason }
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host) {
         let pending_indexes = (self.iterate_pending_shards(host))
             .map(|shard| (shard, self.current.pending_indexes[&shard.index]))
             .filter(|(shard, position)| may_need_override(host, *shard, *position))
             .map(|(shard, position)| (shard.index, position))
             .collect();
-        self.needs_write |= self.current.pending_indexes != pending_indexes;
+        self.file.needs_write |= self.current.pending_indexes != pending_indexes;
         self.current.pending_indexes = pending_indexes;
-        if self.needs_write && self.next_write_time.take_if(|time| *time <= now).is_some() {
-            self.needs_write = false;
-            let (directory, declaration) = (self.directory.clone(), self.current.clone());
-            let job = Job::new(JobClass::Background, move || directory.write_value(FILE_NAME, &declaration));
-            host.spawn_job(context, job, JobOwner::LossDeclaration);
-        }
-    }
-
-    pub fn handle_job(&mut self, output: JobOutput, now: Instant) {
-        self.next_write_time = Some(now);
-        if let Err(error) = *output.downcast::<io::Result<()>>().expect("the job writes the declaration") {
-            tracing::warn!(%error, "cannot write {FILE_NAME}");
-            (self.needs_write, self.next_write_time) = (true, Some(now + WRITE_RETRY_INTERVAL));
-        }
+        self.file.start_due_write(context, host, JobOwner::LossDeclaration, &self.current);
     }
 }
 

@@ -109,6 +109,8 @@ impl Survey {
             return;
         };
         let voters = &status.membership.voters;
+        let names_itself =
+            **voters == [host.address.node] && host.settings.lost_nodes.contains(&host.settings.node.name);
         if !voters.iter().any(|voter| self.declared_nodes.contains(voter)) {
             return;
         }
@@ -137,7 +139,8 @@ impl Survey {
             let is_lost = |node: &NodeId| {
                 self.declared_nodes.contains(node) || matches!(self.positions.get(node), Some((None, _)))
             };
-            let lost_voters: Vec<_> = voters.iter().copied().filter(is_lost).collect();
+            // A sole voter that names itself gives up only the entries that its disk has lost.
+            let lost_voters: Vec<_> = voters.iter().copied().filter(|node| is_lost(node) && !names_itself).collect();
             host.replication.override_quorum(shard, &lost_voters);
         } else if now >= self.next_log_time {
             self.next_log_time = now + WAIT_LOG_INTERVAL;

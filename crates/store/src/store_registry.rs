@@ -3,14 +3,21 @@
 //! The topology is the durable source. Stores also announce themselves, because the catalog nodes may have lost their
 //! disks together with the founders. A catalog node cannot detect an old disk, so it listens after every start before
 //! it answers.
+//!
+//! The node also keeps two facts that a store loses with its disk: the `--lost-nodes` with which it has run, and how far
+//! the logs of sole voters have come. They bypass the catalog's service, which needs the regions first.
 
-use crate::host::Host;
-use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
-use hearthdb_protocol::message::Message;
+use crate::data_directory::{BackgroundFile, WorkerDirectory};
+use crate::host::{Host, JobOwner};
+use hearthdb_base::{Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::region_map::DiskId;
+use hearthdb_protocol::replication::LogPosition;
 use hearthdb_protocol::store::{FoundingReply, StoreMessage};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
-use std::collections::BTreeMap;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::time::Duration;
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(300);
@@ -18,7 +25,19 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
 /// Exceeds the longest delay between two connection attempts, plus `ANNOUNCEMENT_INTERVAL`.
 const LISTENING_DURATION: Duration = Duration::from_secs(2);
 
+const FILE_NAME: &str = "store-reports";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct StoredReports {
+    /// By node id, the `--lost-nodes` with which a store has held data, unless it has since started with others.
+    declarations: BTreeMap<u64, BTreeSet<String>>,
+    /// By disk id and `ShardId::index`, the term and index of an entry that the disk has held.
+    positions: BTreeMap<(u64, u32), (u64, u64)>,
+}
+
 pub(crate) struct StoreRegistry {
+    pub file: BackgroundFile,
+    reports: StoredReports,
     announced_stores: BTreeMap<NodeId, (NodeDescriptor, Instant)>,
     first_answer_time: Instant,
     next_announcement_time: Instant,
@@ -27,16 +46,21 @@ pub(crate) struct StoreRegistry {
 }
 
 impl StoreRegistry {
-    pub fn new(now: Instant) -> Self {
-        Self {
+    /// Blocks.
+    pub fn load(directory: WorkerDirectory, now: Instant) -> io::Result<Self> {
+        let file = BackgroundFile::new(directory, FILE_NAME);
+        Ok(Self {
+            reports: file.read_value()?.unwrap_or_default(),
+            file,
             announced_stores: BTreeMap::new(),
             first_answer_time: now + LISTENING_DURATION,
             next_announcement_time: now,
             shared_topology_version: 0,
-        }
+        })
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+        self.file.start_due_write(context, host, JobOwner::StoreRegistry, &self.reports);
         self.announced_stores.retain(|_, (_, time)| now - *time < ANNOUNCEMENT_LIFETIME);
         let topology = host.router.get_topology();
         let has_data = host.get_map().version > 0 && !host.replicas.is_empty();
@@ -47,18 +71,43 @@ impl StoreRegistry {
             }
             NodeRole::Store if has_data && host.address.worker == 0 && now >= self.next_announcement_time => {
                 self.next_announcement_time = now + ANNOUNCEMENT_INTERVAL;
-                StoreMessage::StoreAnnouncement(Box::new(host.settings.node.clone()))
+                let (store, lost_nodes) = (Box::new(host.settings.node.clone()), host.settings.lost_nodes.clone());
+                StoreMessage::StoreAnnouncement { store, lost_nodes }
             }
             _ => return,
         };
-        let message = Message::Store(message);
-        for node in &topology.catalog_nodes {
-            context.send_message(Address { node: node.get_id(), worker: ShardId::CATALOG.worker }, &message);
+        host.send_to_catalog_nodes(context, message);
+    }
+
+    pub fn record_announcement(&mut self, store: NodeDescriptor, lost_nodes: Vec<String>, now: Instant) {
+        let names = BTreeSet::from_iter(lost_nodes);
+        if !self.retain_declaration(store.get_id(), &names) && !names.is_empty() {
+            self.reports.declarations.insert(store.get_id().0, names);
+            self.file.needs_write = true;
+        }
+        self.announced_stores.insert(store.get_id(), (store, now));
+    }
+
+    /// Ends the declaration of `node` unless it has `names`. Returns whether one remains.
+    pub fn retain_declaration(&mut self, node: NodeId, names: &BTreeSet<String>) -> bool {
+        let is_repeated = self.reports.declarations.get(&node.0) == Some(names);
+        self.file.needs_write |= !is_repeated && self.reports.declarations.remove(&node.0).is_some();
+        is_repeated
+    }
+
+    /// A report may lower a position, because a quorum override can continue from an old disk.
+    pub fn record_positions(&mut self, disk: DiskId, positions: Vec<(ShardId, LogPosition)>) {
+        for (shard, LogPosition { term, index }) in positions {
+            let previous = self.reports.positions.insert((disk.0, shard.index), (term, index));
+            self.file.needs_write |= previous != Some((term, index));
         }
     }
 
-    pub fn record_announcement(&mut self, store: NodeDescriptor, now: Instant) {
-        self.announced_stores.insert(store.get_id(), (store, now));
+    pub fn build_position_reply(&self, host: &Host, id: u64, disk: DiskId) -> StoreMessage {
+        let positions = (self.reports.positions.range((disk.0, 0)..=(disk.0, u32::MAX)))
+            .map(|(&(_, shard_index), &(term, index))| (shard_index, LogPosition { term, index }))
+            .collect();
+        StoreMessage::PositionReply { id, positions, is_catalog_leader: host.is_leader(ShardId::CATALOG) }
     }
 
     /// Returns `None` unless this is a catalog node that has listened for long enough.
@@ -75,6 +124,28 @@ impl StoreRegistry {
         let has_seen_region = !stores.is_empty();
         stores.extend(descriptor.iter().flat_map(|descriptor| descriptor.stores.clone()));
         let is_catalog_leader = host.is_leader(ShardId::CATALOG);
-        Some(FoundingReply { id, is_founded: false, stores, has_seen_region, is_catalog_leader })
+        Some(FoundingReply { id, stores, has_seen_region, is_catalog_leader, ..FoundingReply::default() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GOLDEN_BYTES: &[u8] = b"\x01\x04\x01\x01a\x01\xac\x02\x05\x06\x07";
+
+    #[test]
+    fn match_the_golden_bytes_of_the_reports() {
+        let reports = StoredReports {
+            declarations: [(4, ["a".to_owned()].into())].into(),
+            positions: [((300, 5), (6, 7))].into(),
+        };
+        assert_eq!(postcard::to_stdvec(&reports).unwrap(), GOLDEN_BYTES);
+        assert_eq!(postcard::from_bytes(GOLDEN_BYTES), Ok(reports));
+    }
+
+    #[test]
+    fn fuzz_store_reports() {
+        hearthdb_fuzz::run_target([GOLDEN_BYTES], |value| postcard::from_bytes::<StoredReports>(value).is_ok());
     }
 }

@@ -5,6 +5,7 @@ mod maintenance;
 use crate::applier::{Applier, Role};
 use crate::catalog_reachability::CatalogReachability;
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
+use crate::disk_check::DiskCheck;
 use crate::founding::{Founding, build_member_reply};
 use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
@@ -27,7 +28,7 @@ use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
 use hearthdb_protocol::probe::{Probe, ProbeReply};
 use hearthdb_protocol::region_map::DiskId;
 use hearthdb_protocol::service::Caller;
-use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::store::{FoundingReply, StoreMessage};
 use hearthdb_protocol::worker::{Context, Event, Worker, WorkerStatus};
 use hearthdb_replication::{ReplicationEvent, WaitReason};
 use hearthdb_routing::Completion;
@@ -43,6 +44,7 @@ pub struct StoreWorker {
     session_registry: SessionRegistry,
     applier: Applier,
     founding: Option<Founding>,
+    disk_check: DiskCheck,
     placement_client: PlacementClient,
     handover: Handover,
     catalog_reachability: CatalogReachability,
@@ -74,13 +76,14 @@ impl StoreWorker {
         let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
         let mut host = Host::open(context, settings, file_system, &directory)?;
         let declaration = LossDeclaration::load(&host, directory.clone())?;
-        let view_cache = ViewCache::load(context, &mut host, directory)?;
+        let view_cache = ViewCache::load(context, &mut host, directory.clone())?;
         let now = context.get_time();
         Ok(Self {
             leaders: Leaders::new(&host.settings),
             session_registry: SessionRegistry::default(),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
+            disk_check: DiskCheck::start(context, &mut host, disk),
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
             catalog_reachability: CatalogReachability::default(),
@@ -90,7 +93,7 @@ impl StoreWorker {
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             view_cache,
-            store_registry: StoreRegistry::new(now),
+            store_registry: StoreRegistry::load(directory, now)?,
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
             shutdown: None,
@@ -208,16 +211,26 @@ impl StoreWorker {
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)
             }
-            StoreMessage::FoundingQuery { id, shard } => {
+            StoreMessage::FoundingQuery { id, shard, lost_nodes } => {
+                let is_declaration_repeated =
+                    self.store_registry.retain_declaration(from.node, &lost_nodes.into_iter().collect());
                 let reply = match shard.region == host.region {
                     true => Some(build_member_reply(host, id)),
                     false => self.store_registry.build_reply(host, id, shard.region, now),
                 };
                 if let Some(reply) = reply {
+                    let reply = FoundingReply { is_declaration_repeated, ..reply };
                     context.send_message(from, &Message::Store(StoreMessage::FoundingReply(reply)));
                 }
             }
-            StoreMessage::StoreAnnouncement(store) => self.store_registry.record_announcement(*store, now),
+            StoreMessage::StoreAnnouncement { store, lost_nodes } => {
+                self.store_registry.record_announcement(*store, lost_nodes, now)
+            }
+            StoreMessage::PositionReport { disk, positions } => self.store_registry.record_positions(disk, positions),
+            StoreMessage::PositionQuery { id, disk } => {
+                context.send_message(from, &Message::Store(self.store_registry.build_position_reply(host, id, disk)));
+            }
+            StoreMessage::PositionReply { .. } => self.disk_check.handle_reply(host, from.node, message),
             StoreMessage::FoundingReply(reply) => {
                 self.founding.take_if(|founding| {
                     founding.query_id == reply.id && founding.handle_reply(context, host, from.node, reply)
@@ -249,7 +262,8 @@ impl StoreWorker {
             Some(JobOwner::SnapshotExport { transfer_id }) => {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
-            Some(JobOwner::LossDeclaration) => self.declaration.handle_job(output, context.get_time()),
+            Some(JobOwner::LossDeclaration) => self.declaration.file.handle_job(output, context.get_time()),
+            Some(JobOwner::StoreRegistry) => self.store_registry.file.handle_job(output, context.get_time()),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }
     }

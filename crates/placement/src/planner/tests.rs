@@ -37,7 +37,13 @@ impl Model {
     fn new(store_count: usize, replica_count: u32, min_shard_count: u32) -> Self {
         let mut model = Self {
             settings: PlacementSettings::default(),
-            config: RegionConfig { replica_count, is_replica_count_fixed: true, worker_count: 2, min_shard_count },
+            config: RegionConfig {
+                replica_count,
+                is_replica_count_fixed: true,
+                min_replica_count: 3,
+                worker_count: 2,
+                min_shard_count,
+            },
             state: RegionState::default(),
             liveness: Liveness::new(Instant::default(), 5000),
             silent_stores: Vec::new(),

@@ -78,7 +78,13 @@ impl LeaderContext for RecordingContext {
 #[test]
 fn a_duplicate_of_a_refused_change_does_not_run_later() {
     let mut service = PlacementService::new(RegionId(1), PlacementSettings::default(), Instant::default());
-    let config = RegionConfig { replica_count: 3, is_replica_count_fixed: true, worker_count: 1, min_shard_count: 1 };
+    let config = RegionConfig {
+        replica_count: 3,
+        is_replica_count_fixed: true,
+        min_replica_count: 3,
+        worker_count: 1,
+        min_shard_count: 1,
+    };
     service.state.insert_record(Record::Config(config));
     service.liveness.advance_time(Instant::default() + 2 * HEARTBEAT_INTERVAL);
     let mut context = RecordingContext::default();

@@ -72,7 +72,8 @@ impl StoreWorker {
         self.leaders.retry_held_requests(context, host);
         self.rebuild_arbiter.handle_tick(context, host, &self.snapshot_receiver, self.applier.has_backlog());
         self.snapshot_receiver.handle_tick(context, host, now);
-        self.declaration.handle_tick(context, host, now);
+        self.declaration.handle_tick(context, host);
+        self.disk_check.handle_tick(context, host, now);
         self.quorum_override.handle_tick(
             context,
             host,
@@ -147,6 +148,8 @@ impl StoreWorker {
             Some("the node is shutting down".to_owned())
         } else if let Some(founding) = &self.founding {
             Some(founding.explain_wait())
+        } else if let Some(reason) = self.disk_check.explain_wait(host) {
+            Some(reason)
         } else if host.settings.node.role == NodeRole::Catalog {
             explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)
         } else if let Some(shards) = self.placement_client.get_assigned_shards() {
