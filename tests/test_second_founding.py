@@ -165,3 +165,48 @@ def test_empty_founder_ignores_lost_nodes_with_which_it_has_run_before() -> None
         cluster.kill_nodes(founder)
         run_hearthdb(*restart_command)
         wait_until(lambda: count_foundings(cluster, founder) == 2, "the founder accepts the new declaration")
+
+
+@pytest.mark.parametrize("is_founder_replaced", [False, True])
+def test_both_copies_of_a_region_that_was_created_twice_keep_their_data(
+    is_founder_replaced: bool, tmp_path: Path
+) -> None:
+    """The data directories of the founder and the catalog are missing for one start, like volumes that did not mount."""
+    with run_region(store_count=1) as cluster:
+        [founder], [front] = list_stores(cluster), [node.name for node in cluster.list_nodes("front")]
+        configured_nodes = [founder, *(node.name for node in cluster.list_nodes("catalog"))]
+        first_database = cluster.create_database()
+        first_entries = [write_entry(first_database)]
+        if is_founder_replaced:
+            _, members = replace_founders(cluster, first_database)
+            Path(cluster.get_node(founder).data_dir).mkdir()
+        else:
+            members = [add_store(cluster) for _ in range(2)]
+            wait_for_members(cluster, [founder, *members])
+            time.sleep(STORE_LIST_DELAY_S)
+            cluster.kill_nodes(founder, *members)
+        cluster.kill_nodes(front, *configured_nodes[1:])
+        for name in configured_nodes:
+            shutil.move(cluster.get_node(name).data_dir, tmp_path / name)
+        restart_nodes(cluster, front, *configured_nodes)
+        wait_until_ready(cluster, front)
+        second_database = cluster.create_database()
+        second_entries = [write_entry(second_database)]
+
+        cluster.kill_nodes(front)
+        restart_nodes(cluster, *members)
+        time.sleep(STORE_LIST_DELAY_S)
+        assert "deleting the replica's data" not in read_log(cluster, founder).rpartition(FOUNDING_MESSAGE)[2]
+        wait_until(lambda: "has been created twice" in read_log(cluster, founder), "the founder reports the conflict")
+        cluster.kill_nodes(*members)
+        cluster.restart_node(front)
+        wait_until_ready(cluster, front)
+        check_entries(second_database, second_entries)
+
+        cluster.kill_nodes(front, *configured_nodes)
+        for name in configured_nodes:
+            shutil.rmtree(cluster.get_node(name).data_dir)
+            shutil.move(tmp_path / name, cluster.get_node(name).data_dir)
+        restart_nodes(cluster, front, *configured_nodes, *members)
+        wait_until_ready(cluster, front)
+        check_entries(first_database, first_entries)

@@ -31,7 +31,7 @@ pub(crate) struct Planner<'a> {
 
 impl Planner<'_> {
     /// Returns the region's first records, once each of `configured_stores` has registered or is dead.
-    pub fn plan_founding(&self, configured_stores: &[NodeId]) -> Option<Vec<Record>> {
+    pub fn plan_founding(&self, configured_stores: &[NodeId], founding_id: u64) -> Option<Vec<Record>> {
         let is_accounted_for = |node: &NodeId| self.state.stores.contains_key(node) || self.liveness.is_dead(*node);
         let shard = ShardId::for_placement(self.region);
         let known = self.liveness.get_leader_report(shard)?;
@@ -51,6 +51,7 @@ impl Planner<'_> {
             min_replica_count: replica_count.min(RETAINED_REPLICA_COUNT),
             worker_count: live_stores.map(|store| store.worker_count).min()?,
             min_shard_count: 1,
+            founding_id,
         };
         let mut target = voters.clone();
         target.sort_by_key(|node| *node != known.leader);

@@ -98,7 +98,7 @@ impl PlacementService {
         map.version += 1;
         let version = map.version;
         match record {
-            Record::Config(_) => {}
+            Record::Config(config) => map.founding_id = Some(config.founding_id),
             Record::Store(record) => drop(map.stores.insert(record.node.get_id(), Versioned { version, record })),
             Record::Shard(shard, entry) => drop(map.shards.insert(shard, Versioned { version, record: entry.record })),
         }
@@ -112,7 +112,9 @@ impl PlacementService {
         if self.state.config.is_none() {
             let stores = context.get_topology().get_region(self.region).map_or(&[][..], |region| &region.stores);
             let configured_stores: Vec<_> = stores.iter().map(NodeDescriptor::get_id).collect();
-            for record in self.get_planner().plan_founding(&configured_stores).unwrap_or_default() {
+            for record in
+                self.get_planner().plan_founding(&configured_stores, context.generate_random()).unwrap_or_default()
+            {
                 self.propose_record(context, record);
             }
         }

@@ -19,6 +19,7 @@ pub(crate) struct RegionConfig {
     /// The store threads over which data shards are spread. Fixed when the region is founded.
     pub worker_count: u8,
     pub min_shard_count: u32,
+    pub founding_id: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum StoredRecord {
-    /// The replica count follows the stores, and this is its minimum.
+    /// The replica count follows the stores, and this is its minimum. The founding id is 0.
     Config {
         replica_count: u32,
         worker_count: u8,
@@ -30,6 +30,7 @@ enum StoredRecord {
         min_replica_count: u32,
         worker_count: u8,
         min_shard_count: u32,
+        founding_id: u64,
     },
 }
 
@@ -149,8 +150,9 @@ pub(crate) fn encode_record(record: Record) -> Vec<u8> {
             min_replica_count,
             worker_count,
             min_shard_count,
+            founding_id,
         }) => {
-            if !is_replica_count_fixed && min_replica_count == replica_count {
+            if !is_replica_count_fixed && min_replica_count == replica_count && founding_id == 0 {
                 StoredRecord::Config { replica_count, worker_count, min_shard_count }
             } else {
                 StoredRecord::ExtendedConfig {
@@ -159,6 +161,7 @@ pub(crate) fn encode_record(record: Record) -> Vec<u8> {
                     min_replica_count,
                     worker_count,
                     min_shard_count,
+                    founding_id,
                 }
             }
         }
@@ -177,13 +180,14 @@ pub(crate) fn decode_record(value: &[u8]) -> Result<Record, String> {
     };
     Ok(match postcard::from_bytes(body).map_err(|error| error.to_string())? {
         StoredRecord::Config { replica_count, worker_count, min_shard_count } => {
-            let (is_replica_count_fixed, min_replica_count) = (false, replica_count);
+            let (is_replica_count_fixed, min_replica_count, founding_id) = (false, replica_count, 0);
             Record::Config(RegionConfig {
                 replica_count,
                 is_replica_count_fixed,
                 min_replica_count,
                 worker_count,
                 min_shard_count,
+                founding_id,
             })
         }
         StoredRecord::ExtendedConfig {
@@ -192,12 +196,14 @@ pub(crate) fn decode_record(value: &[u8]) -> Result<Record, String> {
             min_replica_count,
             worker_count,
             min_shard_count,
+            founding_id,
         } => Record::Config(RegionConfig {
             replica_count,
             is_replica_count_fixed,
             min_replica_count,
             worker_count,
             min_shard_count,
+            founding_id,
         }),
         StoredRecord::Store(store) => Record::Store(store.into()),
         StoredRecord::Shard { id, generation, shard } => {
@@ -221,20 +227,21 @@ mod tests {
             founding_disks: vec![DiskId(9)],
         };
         let shard = ShardId { region: RegionId(1), index: 3, worker: 200 };
-        let build_config = |replica_count, is_replica_count_fixed, min_replica_count| {
+        let build_config = |replica_count, is_replica_count_fixed, min_replica_count, founding_id| {
             Record::Config(RegionConfig {
                 replica_count,
                 is_replica_count_fixed,
                 min_replica_count,
                 worker_count: 200,
                 min_shard_count: 300,
+                founding_id,
             })
         };
         [
-            (build_config(3, false, 3), &[1, 0, 3, 200, 0xac, 2]),
-            (build_config(5, false, 5), &[1, 0, 5, 200, 0xac, 2]),
-            (build_config(3, true, 3), &[2, 3, 3, 1, 3, 200, 0xac, 2]),
-            (build_config(7, false, 5), &[2, 3, 7, 0, 5, 200, 0xac, 2]),
+            (build_config(3, false, 3, 0), &[1, 0, 3, 200, 0xac, 2]),
+            (build_config(5, false, 5, 0), &[1, 0, 5, 200, 0xac, 2]),
+            (build_config(3, true, 3, 0), &[2, 3, 3, 1, 3, 200, 0xac, 2, 0]),
+            (build_config(7, false, 5, 9), &[2, 3, 7, 0, 5, 200, 0xac, 2, 9]),
             (Record::Store(StoreRecord { node, is_decommissioned: true }), b"\x01\x01\x01n\x01\x01r\x01z\x03h:1\x01"),
             (
                 Record::Shard(shard, ShardEntry { generation: 4, record }),

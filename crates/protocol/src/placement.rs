@@ -56,6 +56,8 @@ pub struct WorkerReport {
     pub node: NodeDescriptor,
     pub disk: DiskId,
     pub worker_count: u8,
+    /// The sender's `RegionMap::founding_id`.
+    pub founding_id: Option<u64>,
     pub map_version: u64,
     pub topology_version: u64,
     pub disk_problem: Option<DiskProblem>,

@@ -64,6 +64,9 @@ pub const MAP_VERSION_TERM_SHIFT: u32 = 32;
 /// Placement never removes a record, but a quorum override can lose one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionMap {
+    /// Drawn at random when the region is created, so it differs between two copies of a region that was created twice.
+    /// It is 0 in a region of an earlier release, and `None` while it is unknown.
+    pub founding_id: Option<u64>,
     pub version: u64,
     pub stores: BTreeMap<NodeId, Versioned<StoreRecord>>,
     pub shards: BTreeMap<ShardId, Versioned<ShardRecord>>,
@@ -86,7 +89,7 @@ impl RegionMap {
     }
 
     pub fn compute_delta(&self, base_version: u64) -> RegionMapDelta {
-        let mut changes = Self { version: self.version, ..Self::default() };
+        let mut changes = Self { founding_id: self.founding_id, version: self.version, ..Self::default() };
         if self.version > base_version {
             changes.stores = select_newer(&self.stores, base_version);
             changes.shards = select_newer(&self.shards, base_version);
@@ -102,7 +105,7 @@ impl RegionMap {
     /// Ignores a `delta` for which `is_advanced_by` is false.
     pub fn apply_delta(&mut self, delta: RegionMapDelta) {
         if self.is_advanced_by(&delta) {
-            self.version = delta.changes.version;
+            (self.founding_id, self.version) = (delta.changes.founding_id, delta.changes.version);
             self.stores.extend(delta.changes.stores);
             self.shards.extend(delta.changes.shards);
             // Each leader publishes every record again, so one from an earlier term was lost.
@@ -128,7 +131,7 @@ mod tests {
         let build_entry = |&index: &u32| {
             (ShardId { region: RegionId(1), index, worker: 0 }, Versioned { version, record: ShardRecord::default() })
         };
-        RegionMap { version, stores: BTreeMap::new(), shards: shard_indexes.iter().map(build_entry).collect() }
+        RegionMap { version, shards: shard_indexes.iter().map(build_entry).collect(), ..RegionMap::default() }
     }
 
     #[test]

@@ -116,6 +116,8 @@ pub enum ReplicaState {
 /// Everything that one worker sends to one peer on one channel in one flush.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicationMessage {
+    /// The sender's `RegionMap::founding_id`.
+    pub founding_id: Option<u64>,
     /// Whether this is catch-up traffic, which belongs on the bulk channel.
     pub is_bulk: bool,
     pub messages: Vec<GroupMessage>,

@@ -133,6 +133,11 @@ impl Replication {
         self.host.is_superseded
     }
 
+    /// Sets the `ReplicationMessage::founding_id` of later messages. The caller checks that of received ones.
+    pub fn set_founding_id(&mut self, founding_id: Option<u64>) {
+        self.host.outbox.founding_id = founding_id;
+    }
+
     pub fn get_disk_health(&self) -> DiskHealth {
         self.host.get_disk_health()
     }

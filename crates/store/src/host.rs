@@ -50,6 +50,7 @@ pub(crate) enum JobOwner {
     ViewCache,
     LossDeclaration,
     StoreRegistry,
+    FoundingGuard,
 }
 
 pub(crate) struct Replica {
@@ -63,6 +64,8 @@ pub(crate) struct Host {
     pub address: Address,
     /// 0 on a catalog node.
     pub region: RegionId,
+    /// The `RegionMap::founding_id` to which the replicas belong.
+    pub founding_id: Option<u64>,
     pub engine: Box<dyn Engine>,
     pub replication: Replication,
     pub router: Router<CallOwner>,
@@ -118,6 +121,7 @@ impl Host {
             settings,
             address: context.get_address(),
             region,
+            founding_id: None,
             engine,
             replication,
             router,

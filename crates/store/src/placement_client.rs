@@ -89,6 +89,7 @@ impl PlacementClient {
                 node: host.settings.node.clone(),
                 disk: self.disk,
                 worker_count: host.settings.worker_count,
+                founding_id: host.founding_id,
                 map_version: host.get_map().version,
                 topology_version: host.router.get_topology().version,
                 disk_problem,

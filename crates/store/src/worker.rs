@@ -7,6 +7,7 @@ use crate::catalog_reachability::CatalogReachability;
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
 use crate::disk_check::DiskCheck;
 use crate::founding::{Founding, build_member_reply};
+use crate::founding_guard::FoundingGuard;
 use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use crate::leader::send_response;
@@ -44,6 +45,7 @@ pub struct StoreWorker {
     session_registry: SessionRegistry,
     applier: Applier,
     founding: Option<Founding>,
+    founding_guard: FoundingGuard,
     disk_check: DiskCheck,
     placement_client: PlacementClient,
     handover: Handover,
@@ -83,6 +85,7 @@ impl StoreWorker {
             session_registry: SessionRegistry::default(),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
+            founding_guard: FoundingGuard::load(&mut host, directory.clone())?,
             disk_check: DiskCheck::start(context, &mut host, disk),
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
@@ -108,6 +111,9 @@ impl StoreWorker {
         let host = &mut self.host;
         if names_foreign_replica(&message, host.region) {
             // The sender numbers the regions differently. Whichever node is wrong exits once it learns the topology.
+            return;
+        }
+        if !self.founding_guard.admit_message(context, host, from.node, &message) {
             return;
         }
         match message {
@@ -264,6 +270,7 @@ impl StoreWorker {
             }
             Some(JobOwner::LossDeclaration) => self.declaration.file.handle_job(output, context.get_time()),
             Some(JobOwner::StoreRegistry) => self.store_registry.file.handle_job(output, context.get_time()),
+            Some(JobOwner::FoundingGuard) => self.founding_guard.file.handle_job(output, context.get_time()),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }
     }

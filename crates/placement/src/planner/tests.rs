@@ -41,6 +41,7 @@ impl Model {
                 replica_count,
                 is_replica_count_fixed: true,
                 min_replica_count: 3,
+                founding_id: 1,
                 worker_count: 2,
                 min_shard_count,
             },
@@ -107,6 +108,7 @@ impl Model {
         for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.silent_stores.contains(node)) {
             for worker in 0..self.config.worker_count {
                 let report = WorkerReport {
+                    founding_id: None,
                     node: store.node.clone(),
                     disk: DiskId(1),
                     worker_count: self.config.worker_count,

@@ -82,6 +82,7 @@ fn a_duplicate_of_a_refused_change_does_not_run_later() {
         replica_count: 3,
         is_replica_count_fixed: true,
         min_replica_count: 3,
+        founding_id: 1,
         worker_count: 1,
         min_shard_count: 1,
     };

@@ -133,7 +133,11 @@ fn elect_after_overwritten_promotion(voter_term: u64) {
     for node in [A, B, C].into_iter().filter(|_| voter_term > 0) {
         let messages = vec![GroupMessage { shard: SHARD, term: voter_term, body: MessageBody::StaleTerm }];
         let process = cluster.get_node(node).process.as_mut().unwrap();
-        process.replication.handle_message(&mut process.context, D, ReplicationMessage { is_bulk: false, messages });
+        process.replication.handle_message(
+            &mut process.context,
+            D,
+            ReplicationMessage { founding_id: None, is_bulk: false, messages },
+        );
     }
     cluster.blocked_links.clear();
     cluster.wait_for_convergence(SHARD);

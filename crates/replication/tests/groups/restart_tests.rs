@@ -321,7 +321,7 @@ fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     process.replication.handle_message(
         &mut process.context,
         C,
-        ReplicationMessage { is_bulk: false, messages: vec![message] },
+        ReplicationMessage { founding_id: None, is_bulk: false, messages: vec![message] },
     );
     [A, B].into_iter().for_each(|node| cluster.get_node(node).is_paused = false);
     cluster.update_replication(A, |_| ());

@@ -79,7 +79,11 @@ fn build_append(shard_index: u16, entry_lengths: &[usize]) -> GroupMessage {
 }
 
 fn build_batch(messages: &[&GroupMessage]) -> Message {
-    Message::Replication(ReplicationMessage { is_bulk: false, messages: messages.iter().copied().cloned().collect() })
+    Message::Replication(ReplicationMessage {
+        founding_id: None,
+        is_bulk: false,
+        messages: messages.iter().copied().cloned().collect(),
+    })
 }
 
 #[track_caller]

@@ -47,7 +47,15 @@ impl StoredView {
         let stores = stores.map(|(id, version, store)| (NodeId(id), Versioned { version, record: store.into() }));
         let shards = self.shards.into_iter();
         let shards = shards.map(|(id, version, shard)| (id.into(), Versioned { version, record: shard.into() }));
-        (topology, RegionMap { version: self.map_version, stores: stores.collect(), shards: shards.collect() })
+        (
+            topology,
+            RegionMap {
+                founding_id: None,
+                version: self.map_version,
+                stores: stores.collect(),
+                shards: shards.collect(),
+            },
+        )
     }
 }
 
@@ -71,6 +79,7 @@ mod tests {
         let store = StoreRecord { node: build_node(NodeRole::Store), is_decommissioned: false };
         let shard = ShardRecord { target: [NodeId(4)][..].into(), ..ShardRecord::default() };
         let map = RegionMap {
+            founding_id: None,
             version: 7,
             stores: [(NodeId(4), Versioned { version: 5, record: store })].into(),
             shards: [(ShardId::for_placement(RegionId(1)), Versioned { version: 6, record: shard })].into(),

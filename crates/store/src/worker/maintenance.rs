@@ -57,6 +57,7 @@ impl StoreWorker {
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
         self.founding.take_if(|founding| founding.handle_tick(context, host));
+        self.founding_guard.handle_tick(context, host, now);
         self.store_registry.handle_tick(context, host, now);
         if host.settings.node.role == NodeRole::Store {
             let shortage = self.snapshot_receiver.iterate_shortages(host).next();
@@ -148,7 +149,9 @@ impl StoreWorker {
             Some("the node is shutting down".to_owned())
         } else if let Some(founding) = &self.founding {
             Some(founding.explain_wait())
-        } else if let Some(reason) = self.disk_check.explain_wait(host) {
+        } else if let Some(reason) =
+            self.founding_guard.explain_conflict(host).or_else(|| self.disk_check.explain_wait(host))
+        {
             Some(reason)
         } else if host.settings.node.role == NodeRole::Catalog {
             explain_unready_replica(host, ShardId::CATALOG).filter(|_| host.address.worker == ShardId::CATALOG.worker)

@@ -1,0 +1,79 @@
+//! Keeps two copies of a region apart, if it has been created twice.
+//!
+//! Founders cannot tell a first start from one at which every node that knows the region is down or empty. Both copies then
+//! have the same shard ids, and their logs and maps would overwrite each other's acknowledged commits.
+//!
+//! # Invariants
+//! - A worker belongs to the founding of the first complete map that it receives, until its directory is emptied.
+//! - It takes no Raft message, map or heartbeat from a worker of another founding.
+
+use crate::data_directory::{BackgroundFile, WorkerDirectory};
+use crate::host::{Host, JobOwner};
+use hearthdb_base::{Instant, NodeId};
+use hearthdb_protocol::message::{Message, Request, Response};
+use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
+use hearthdb_protocol::worker::Context;
+use std::io;
+use std::time::Duration;
+
+const FILE_NAME: &str = "founding-id";
+/// The worker is not ready for this long after a message of another founding.
+const CONFLICT_LIFETIME: Duration = Duration::from_secs(10);
+
+pub(crate) struct FoundingGuard {
+    pub file: BackgroundFile,
+    last_conflict: Option<(NodeId, Instant)>,
+}
+
+impl FoundingGuard {
+    /// Blocks.
+    pub fn load(host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
+        let file = BackgroundFile::new(directory, FILE_NAME);
+        host.founding_id = file.read_value()?;
+        host.replication.set_founding_id(host.founding_id);
+        Ok(Self { file, last_conflict: None })
+    }
+
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+        self.last_conflict.take_if(|(_, time)| now - *time >= CONFLICT_LIFETIME);
+        let Some(founding_id) = host.founding_id.or(host.get_map().founding_id) else { return };
+        self.file.needs_write |= host.founding_id.replace(founding_id).is_none();
+        host.replication.set_founding_id(host.founding_id);
+        self.file.start_due_write(context, host, JobOwner::FoundingGuard, &founding_id);
+    }
+
+    /// Returns whether the worker may handle `message`.
+    pub fn admit_message(&mut self, context: &dyn Context, host: &Host, sender: NodeId, message: &Message) -> bool {
+        let sender_id = match message {
+            Message::Replication(batch) => batch.founding_id,
+            Message::MapReply { region, delta } if *region == host.region => delta.changes.founding_id,
+            Message::Response { response: Response::Placement(PlacementResponse::Map(delta)), .. } => {
+                delta.changes.founding_id
+            }
+            // A store of another region must get placement's refusal.
+            Message::Request { request: Request::Placement(PlacementRequest::Heartbeat(report)), .. }
+                if report.node.region == host.settings.node.region =>
+            {
+                report.founding_id
+            }
+            _ => None,
+        };
+        let is_foreign = sender_id.zip(host.founding_id).is_some_and(|(sender_id, own_id)| sender_id != own_id);
+        if is_foreign && self.last_conflict.replace((sender, context.get_time())).is_none() {
+            tracing::error!("{}", describe_conflict(host, sender));
+        }
+        !is_foreign
+    }
+
+    pub fn explain_conflict(&self, host: &Host) -> Option<String> {
+        self.last_conflict.map(|(node, _)| describe_conflict(host, node))
+    }
+}
+
+fn describe_conflict(host: &Host, node: NodeId) -> String {
+    format!(
+        "the region has been created twice, and {} belongs to the other copy; both keep their data. Stop the stores of \
+         one copy, and empty their data directories once its databases are not needed",
+        host.get_node_name(node)
+    )
+}
