@@ -171,7 +171,7 @@ def test_empty_founder_ignores_lost_nodes_with_which_it_has_run_before() -> None
 def test_both_copies_of_a_region_that_was_created_twice_keep_their_data(
     is_founder_replaced: bool, tmp_path: Path
 ) -> None:
-    """The data directories of the founder and the catalog are missing for one start, like volumes that did not mount."""
+    """The data directories of the founder and the catalog are missing for one start, like unmounted volumes."""
     with run_region(store_count=1) as cluster:
         [founder], [front] = list_stores(cluster), [node.name for node in cluster.list_nodes("front")]
         configured_nodes = [founder, *(node.name for node in cluster.list_nodes("catalog"))]
@@ -197,7 +197,8 @@ def test_both_copies_of_a_region_that_was_created_twice_keep_their_data(
         restart_nodes(cluster, *members)
         time.sleep(STORE_LIST_DELAY_S)
         assert "deleting the replica's data" not in read_log(cluster, founder).rpartition(FOUNDING_MESSAGE)[2]
-        wait_until(lambda: "has been created twice" in read_log(cluster, founder), "the founder reports the conflict")
+        if not is_founder_replaced:
+            wait_until(lambda: "has been created twice" in read_log(cluster, founder), "the founder reports it")
         cluster.kill_nodes(*members)
         cluster.restart_node(front)
         wait_until_ready(cluster, front)

@@ -49,6 +49,8 @@ pub struct PlacementService {
     round_index: usize,
     last_decision_round_index: usize,
     min_new_shard_index: u32,
+    /// What the workers know, in case a quorum override has lost the region's first records.
+    reported_founding_id: Option<u64>,
     reservation_count: u64,
     /// The reservation of the last change in this term.
     executed_reservation: Reservation,
@@ -68,6 +70,7 @@ impl PlacementService {
             round_index: 0,
             last_decision_round_index: 0,
             min_new_shard_index: 0,
+            reported_founding_id: None,
             reservation_count: 0,
             executed_reservation: (0, 0),
         }
@@ -112,9 +115,8 @@ impl PlacementService {
         if self.state.config.is_none() {
             let stores = context.get_topology().get_region(self.region).map_or(&[][..], |region| &region.stores);
             let configured_stores: Vec<_> = stores.iter().map(NodeDescriptor::get_id).collect();
-            for record in
-                self.get_planner().plan_founding(&configured_stores, context.generate_random()).unwrap_or_default()
-            {
+            let founding_id = self.reported_founding_id.unwrap_or_else(|| context.generate_random());
+            for record in self.get_planner().plan_founding(&configured_stores, founding_id).unwrap_or_default() {
                 self.propose_record(context, record);
             }
         }
@@ -213,6 +215,7 @@ impl PlacementService {
                 report.node.name, report.worker_count, report.node.region, config.worker_count
             ));
         }
+        self.reported_founding_id = self.reported_founding_id.or(report.founding_id);
         let known = self.state.stores.get(&report.node.get_id());
         if known.is_none_or(|store| store.node != report.node) {
             let is_decommissioned = known.is_some_and(|store| store.is_decommissioned);

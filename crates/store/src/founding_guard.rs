@@ -51,9 +51,13 @@ impl FoundingGuard {
                 delta.changes.founding_id
             }
             // A store of another region must get placement's refusal.
-            Message::Request { request: Request::Placement(PlacementRequest::Heartbeat(report)), .. }
+            Message::Request { shard, request: Request::Placement(PlacementRequest::Heartbeat(report)), .. }
                 if report.node.region == host.settings.node.region =>
             {
+                // A placement shard that has just been created must not register a store of an existing copy.
+                if report.founding_id.is_some() && host.founding_id.is_none() && host.is_leader(*shard) {
+                    return false;
+                }
                 report.founding_id
             }
             _ => None,
