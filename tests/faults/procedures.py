@@ -1,0 +1,284 @@
+"""Checks the operator's procedures with unreachable stores, full disks, slow links and few file descriptors.
+
+Needs `prlimit` and `unshare` on PATH.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from typing import Any
+
+from durability_support import RateLimitedLink, mount_small_disk
+from harness import REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
+from operations import FRONT, create_databases, create_deployment, read_ids, require_success
+from operations_deployment import Deployment
+
+GROUP = "procedures"
+DATABASE_NAMES = [f"user_{index}" for index in range(6)]
+# Exceeds the return of a restarted store's leaders, plus the lifetime of a revocation proof.
+LEADER_RETURN_DELAY_S = 20
+SMALL_DISK_CONFIGURATION = """
+[storage]
+min_free_disk_bytes = 30_000_000
+erasure_deadline_seconds = 30
+[raft_log]
+max_segment_bytes = 1_048_576
+checkpoint_log_bytes = 2_097_152
+max_retained_log_bytes = 4_194_304
+"""
+
+
+def issue_certificate(deployment: Deployment, name: str, host: str) -> None:
+    require_success(deployment, "generate-certificate", name, "--dir", deployment.directory, "--hosts", host)
+
+
+def enable_tls(deployment: Deployment) -> None:
+    deployment.stop_nodes()
+    for name, arguments in deployment.arguments.items():
+        issue_certificate(deployment, name, "127.0.0.1")
+        for key, file_name in (("ca", "ca.pem"), ("certificate", f"{name}.crt"), ("key", f"{name}.key")):
+            arguments.extend(["--set", f"tls.{key}_file={deployment.directory / file_name}"])
+    uri = f"{deployment.get_uri()}&tls=true&tlsCAFile={deployment.directory / 'ca.pem'}"
+    deployment.get_uri = lambda region=REGIONS[0]: uri
+    deployment.start_nodes()
+    require_condition(deployment.wait_until_healthy(), "the deployment is healthy with TLS")
+
+
+def list_shards(deployment: Deployment) -> list[dict[str, Any]]:
+    return deployment.create_client().admin.command("describeRegion", REGIONS[0])["shards"]
+
+
+def find_directory_leader(deployment: Deployment) -> str:
+    return next(shard["leader"] for shard in list_shards(deployment) if shard["id"] == "1-0")
+
+
+def judge_reads_after_restart(deployment: Deployment, store: str, *arguments: object) -> Verdict:
+    client = deployment.create_client()
+    create_databases(client, DATABASE_NAMES)
+    deployment.stop_nodes([store], signal.SIGTERM)
+    deployment.start_node(store, *arguments)
+    time.sleep(LEADER_RETURN_DELAY_S)
+    reads = [read_ids(client[name].entries) for name in DATABASE_NAMES]
+    return reads == [[name] for name in DATABASE_NAMES], (
+        f"the reads return {reads}; /ready answers {deployment.get_readiness(store)[0]} on {store} and "
+        f"{deployment.get_readiness(FRONT)[0]} on the front"
+    )
+
+
+def renew_certificate(cluster: Cluster, host: str) -> Verdict:
+    deployment = create_deployment(cluster)
+    enable_tls(deployment)
+    store = find_directory_leader(deployment)
+    issue_certificate(deployment, store, host)
+    return judge_reads_after_restart(deployment, store)
+
+
+@define_case(GROUP)
+def check_certificate_for_another_host(cluster: Cluster) -> Verdict:
+    """A region serves although the renewed certificate of one of its three stores names another host."""
+    return renew_certificate(cluster, "localhost")
+
+
+@define_case(GROUP)
+def check_certificate_for_another_host_control(cluster: Cluster) -> Verdict:
+    """A region serves after the certificate of one store was renewed for the host of its address."""
+    return renew_certificate(cluster, "127.0.0.1")
+
+
+def restart_with_listen_port(cluster: Cluster, is_reachable: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    store = find_directory_leader(deployment)
+    port = deployment.ports[store]
+    listen_port = port if is_reachable else deployment.next_port
+    arguments = ["--listen", f"127.0.0.1:{listen_port}", "--metrics-listen", f"127.0.0.1:{port + 1}"]
+    return judge_reads_after_restart(deployment, store, *arguments)
+
+
+@define_case(GROUP)
+def check_store_without_inbound_connections(cluster: Cluster) -> Verdict:
+    """A region serves although one of its three stores can open connections, but its address refuses them."""
+    return restart_with_listen_port(cluster, is_reachable=False)
+
+
+@define_case(GROUP)
+def check_store_without_inbound_connections_control(cluster: Cluster) -> Verdict:
+    """A region serves after one store has restarted with --listen set to its address."""
+    return restart_with_listen_port(cluster, is_reachable=True)
+
+
+def replace_lost_stores(cluster: Cluster, extra_configuration: str) -> Verdict:
+    configuration = f"[placement]\ndead_store_timeout_ms = 3000\nmin_shard_count = 48\n{extra_configuration}"
+    deployment = create_deployment(cluster, extra_configuration=configuration)
+    client = deployment.create_client()
+    create_databases(client, DATABASE_NAMES)
+    survivor, *lost_stores = deployment.list_nodes("store")
+    deployment.stop_nodes([survivor, *lost_stores])
+    deployment.start_node(survivor, "--lost-nodes", ",".join(lost_stores))
+    require_condition(deployment.wait_until_ready(survivor), "the survivor serves after the override")
+    is_dead = wait_until(lambda: list(deployment.get_store_states().values()).count("dead") == 2, 30, 0.5)
+    require_condition(is_dead, "the lost stores count as dead")
+    for name in ("us-east-store-3", "us-east-store-4"):
+        deployment.start_node(deployment.define_joining_store(REGIONS[0], name))
+        require_condition(deployment.wait_until_ready(name), f"{name} has joined")
+        time.sleep(3)
+    for name in lost_stores:
+        require_success(deployment, "decommission-store", name, "--region", REGIONS[0])
+    is_healthy = deployment.wait_until_healthy()
+    shard_counts = Counter(
+        sum(replica["state"] == "healthy" for replica in shard["replicas"]) for shard in list_shards(deployment)
+    )
+    return is_healthy, f"shards by healthy replica count: {dict(shard_counts)}; {deployment.get_store_states()}"
+
+
+@define_case(GROUP)
+def check_replacement_of_lost_stores(cluster: Cluster) -> Verdict:
+    """After --lost-nodes, two stores that join 3 s apart give every shard three replicas again."""
+    return replace_lost_stores(cluster, "")
+
+
+@define_case(GROUP)
+def check_replacement_of_lost_stores_control(cluster: Cluster) -> Verdict:
+    """Every shard gets three replicas again if placement.max_copies_per_store exceeds the number of shards."""
+    return replace_lost_stores(cluster, "max_copies_per_store = 200")
+
+
+def add_fifth_store(cluster: Cluster, extra_configuration: str) -> Verdict:
+    deployment = create_deployment(
+        cluster, store_count=4, extra_configuration=SMALL_DISK_CONFIGURATION + extra_configuration
+    )
+    stores = deployment.list_nodes("store")
+    deployment.stop_nodes(stores)
+    disks = [mount_small_disk(cluster, name, 300) for name in stores]
+    for name, disk in zip(stores, disks, strict=True):
+        (deployment.directory / name).symlink_to(shutil.move(deployment.directory / name, disk / "data"))
+    deployment.start_nodes(stores)
+    require_condition(deployment.wait_until_healthy(), "the stores serve from the small disks")
+    client, names = deployment.create_client(), [f"user_{index}" for index in range(8)]
+    create_databases(client, names)
+
+    def insert_round() -> int:
+        """Insert 250 kB into each database, and return the number of refusals."""
+        time.sleep(0.2)
+        return sum(
+            capture_status(client[name].entries.insert_one, {"body": os.urandom(250_000)}) != "ok" for name in names
+        )
+
+    def list_free_mib() -> list[int]:
+        return [shutil.disk_usage(disk).free >> 20 for disk in disks]
+
+    # Each store holds three quarters of these 128 MB.
+    require_condition(sum(insert_round() for _ in range(64)) == 0, "four stores accept 128 MB")
+    time.sleep(15)
+    for disk in disks:
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 60_000_000))
+    initial_free_mib = list_free_mib()
+    deployment.start_node(deployment.define_joining_store(REGIONS[0], "us-east-store-4"))
+    time.sleep(30)
+    refusal_count = sum(insert_round() for _ in range(12))
+    is_healthy = deployment.wait_until_healthy(30)
+    return refusal_count == 0 and is_healthy, (
+        f"the free MiB went from {initial_free_mib} to {list_free_mib()}; {refusal_count} of 96 later inserts were "
+        f"refused; is_healthy={is_healthy}"
+    )
+
+
+@define_case(GROUP, is_slow=True)
+def check_fifth_store_beside_nearly_full_disks(cluster: Cluster) -> Verdict:
+    """Adding a fifth store to four whose disks are over three quarters full does not make writes fail."""
+    return add_fifth_store(cluster, "")
+
+
+@define_case(GROUP, is_slow=True)
+def check_fifth_store_beside_nearly_full_disks_control(cluster: Cluster) -> Verdict:
+    """With placement.replica_count = 3, a fifth store frees space on the other four."""
+    return add_fifth_store(cluster, "[placement]\nreplica_count = 3")
+
+
+def fill_databases(deployment: Deployment, database_count: int, document_count: int) -> None:
+    """Create databases with incompressible documents of 2 kB."""
+    client, names = deployment.create_client(), [f"user_{index}" for index in range(database_count)]
+    client.admin.command("createDatabases", names, region=REGIONS[0])
+    for name in names:
+        client[name].entries.insert_many({"_id": index, "body": os.urandom(2000)} for index in range(document_count))
+
+
+def limit_client_bandwidth(cluster: Cluster, deployment: Deployment, bytes_per_second: int) -> RateLimitedLink:
+    link = RateLimitedLink(bytes_per_second)
+    link.forward_port(cluster, deployment.next_port, deployment.ports[FRONT])
+    deployment.ports[FRONT] = deployment.next_port
+    return link
+
+
+def back_up_over_slow_link(cluster: Cluster, *options: object) -> Verdict:
+    deployment = create_deployment(cluster)
+    fill_databases(deployment, database_count=36, document_count=2000)
+    link = limit_client_bandwidth(cluster, deployment, 1_250_000)
+    result = deployment.run_cli("backup", "--all", "--output", deployment.directory / "backup", *options, timeout_s=600)
+    return result.returncode == 0, f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}"
+
+
+@define_case(GROUP, is_slow=True)
+def check_backup_over_slow_link(cluster: Cluster) -> Verdict:
+    """A backup of 36 databases of 4 MB succeeds over a link of 10 Mbit/s."""
+    return back_up_over_slow_link(cluster)
+
+
+@define_case(GROUP, is_slow=True)
+def check_backup_over_slow_link_control(cluster: Cluster) -> Verdict:
+    """A backup of 36 databases of 4 MB succeeds over a link of 10 Mbit/s with --concurrency 4."""
+    return back_up_over_slow_link(cluster, "--concurrency", 4)
+
+
+def back_up_with_descriptor_limit(cluster: Cluster, soft_limit: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    fill_databases(deployment, database_count=600, document_count=1)
+    command = ["prlimit", f"--nofile={soft_limit}:", deployment.binary, "backup", "--all"]
+    command += ["--output", str(deployment.directory / "backup"), "--uri", deployment.get_uri()]
+    try:
+        result = subprocess.run(command, capture_output=True, text=True, timeout=45, check=False)
+    except subprocess.TimeoutExpired:
+        return False, "the backup has not finished after 45 s"
+    return result.returncode == 0, f"exit {result.returncode}: {result.stderr}"
+
+
+@define_case(GROUP)
+def check_backup_with_few_descriptors(cluster: Cluster) -> Verdict:
+    """A backup of 600 small databases succeeds with a soft limit of 256 file descriptors."""
+    return back_up_with_descriptor_limit(cluster, 256)
+
+
+@define_case(GROUP)
+def check_backup_with_few_descriptors_control(cluster: Cluster) -> Verdict:
+    """A backup of 600 small databases succeeds with a soft limit of 1,024 file descriptors."""
+    return back_up_with_descriptor_limit(cluster, 1024)
+
+
+def restore_nested_validator(cluster: Cluster, depth: int) -> Verdict:
+    validator: Any = 1
+    for _ in range(depth):
+        validator = {"field": validator}
+    status = capture_status(cluster.create_database().command, "create", "entries", validator=validator)
+    path = cluster.temporary_directory / "backup"
+    cluster.run_cli("backup", "--all", "--output", path)
+    outcome = cluster.run_cli("restore", "--input", path, "--drop", check=False)
+    return outcome == "ok", f"create returns {status}, and the restore {outcome}"
+
+
+@define_case(GROUP)
+def check_restore_of_deep_validator(cluster: Cluster) -> Verdict:
+    """A validator of 199 levels is refused, or its database can be restored."""
+    return restore_nested_validator(cluster, 199)
+
+
+@define_case(GROUP)
+def check_restore_of_deep_validator_control(cluster: Cluster) -> Verdict:
+    """A database with a validator of 90 levels can be restored."""
+    return restore_nested_validator(cluster, 90)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
