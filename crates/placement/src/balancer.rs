@@ -94,11 +94,12 @@ impl Balancer {
         Self { stores, store_indexes, replica_count: replica_count as usize, max_copies_per_store }
     }
 
-    /// Counts an existing shard. Every node of its target must be among the balancer's stores.
-    pub fn add_shard(&mut self, class: ShardClass, record: &ShardRecord) {
+    /// Counts an existing shard. Every node of its target must be among the balancer's stores, and those that are not
+    /// in `voters` are receiving a copy.
+    pub fn add_shard(&mut self, class: ShardClass, record: &ShardRecord, voters: &[NodeId]) {
         self.count_target(class, &record.target, 1);
         if !record.is_founding() {
-            for node in record.target.iter().filter(|node| !record.voters.contains(node)) {
+            for node in record.target.iter().filter(|node| !voters.contains(node)) {
                 self.get_store_mut(*node).copy_count += 1;
             }
         }

@@ -14,6 +14,7 @@ pub(crate) struct StoreHealth {
     report_time: Instant,
     is_stopping: bool,
     pub worker_count: u8,
+    pub spare_disk_bytes: u64,
 }
 
 pub(crate) struct LeaderReport {
@@ -52,9 +53,9 @@ impl Liveness {
     }
 
     pub fn record_report(&mut self, address: Address, report: WorkerReport) {
-        let WorkerReport { disk, worker_count, disk_problem, is_stopping, led_shards, .. } = report;
+        let WorkerReport { disk, worker_count, disk_problem, spare_disk_bytes, is_stopping, led_shards, .. } = report;
         let report_time = self.now;
-        self.stores.insert(address.node, StoreHealth { report_time, is_stopping, worker_count });
+        self.stores.insert(address.node, StoreHealth { report_time, is_stopping, worker_count, spare_disk_bytes });
         self.disks.insert(address, (disk, disk_problem));
         for report in led_shards {
             if self.get_leader_report(report.shard).is_none_or(|known| known.report.term <= report.term) {

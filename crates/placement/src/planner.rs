@@ -10,7 +10,7 @@ use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::placement::{DiskProblem, ReplicaState, ShardReport};
 use hearthdb_protocol::region_map::{NodeList, ShardRecord};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Bound the time of one round, during which the thread serves nothing else.
 const MAX_BALANCED_SHARDS_PER_ROUND: usize = 64;
@@ -19,6 +19,8 @@ const MAX_REPAIRED_SHARDS_PER_ROUND: usize = 512;
 const SYSTEM_GENERATION: u32 = 0;
 /// A shard takes new databases while it exceeds the smallest one by at most this fraction of `max_shard_bytes`.
 const OPEN_SHARD_SLACK_DIVISOR: u64 = 16;
+/// The disk space that a replica needs for its merges, as a multiple of its size.
+const DISK_SPACE_FACTOR: u64 = 2;
 
 pub(crate) struct Planner<'a> {
     pub region: RegionId,
@@ -61,13 +63,38 @@ impl Planner<'_> {
 
     /// Returns a new configuration if the number of stores calls for another replica count. A failure never lowers it.
     pub fn plan_replica_count(&self, config: RegionConfig) -> Option<Record> {
+        if config.is_replica_count_fixed {
+            return None;
+        }
         let stores = self.state.stores.iter().filter(|(_, store)| !store.is_decommissioned);
-        let live_count = stores.clone().filter(|(node, _)| self.liveness.get_live_store(**node).is_some()).count();
+        let live_stores = stores.clone().filter_map(|(node, _)| Some((*node, self.liveness.get_live_store(*node)?)));
+        let spare_bytes = Vec::from_iter(live_stores.map(|(node, store)| (node, store.spare_disk_bytes)));
         let max_count = compute_default_replica_count(stores.count()).max(config.min_replica_count);
-        let replica_count =
-            self.settings.get_initial_replica_count(live_count).max(config.replica_count).min(max_count);
-        (!config.is_replica_count_fixed && replica_count != config.replica_count)
-            .then_some(Record::Config(RegionConfig { replica_count, ..config }))
+        let higher_counts = config.replica_count + 2..=self.settings.get_initial_replica_count(spare_bytes.len());
+        let replica_count = (higher_counts.rev().step_by(2))
+            .find(|count| self.has_room_for_replicas(*count, &spare_bytes))
+            .unwrap_or(config.replica_count)
+            .min(max_count);
+        (replica_count != config.replica_count).then_some(Record::Config(RegionConfig { replica_count, ..config }))
+    }
+
+    /// Returns whether each store in `spare_bytes` can hold its share of `replica_count` replicas of every shard.
+    fn has_room_for_replicas(&self, replica_count: u32, spare_bytes: &[(NodeId, u64)]) -> bool {
+        let (mut total_bytes, mut held_bytes) = (0, BTreeMap::<NodeId, u64>::new());
+        for (shard, _) in self.state.iterate_shards().filter(|(_, entry)| !entry.record.is_founding()) {
+            let Some(LeaderReport { report, .. }) = self.liveness.get_leader_report(shard) else { return false };
+            total_bytes += report.size_bytes;
+            report.list_voters().into_iter().for_each(|node| *held_bytes.entry(node).or_default() += report.size_bytes);
+        }
+        let share_bytes = total_bytes * u64::from(replica_count) / spare_bytes.len() as u64;
+        spare_bytes.iter().all(|(node, spare_bytes)| {
+            share_bytes.saturating_sub(held_bytes.get(node).copied().unwrap_or(0)) * DISK_SPACE_FACTOR <= *spare_bytes
+        })
+    }
+
+    /// The record's voters are outdated while the shard has a learner, which may be a store that never returns.
+    fn list_current_voters(&self, shard: ShardId, record: &ShardRecord) -> NodeList {
+        self.liveness.get_leader_report(shard).map_or_else(|| record.voters.clone(), |known| known.report.list_voters())
     }
 
     /// `round_index` selects the shards that this round examines.
@@ -80,7 +107,11 @@ impl Planner<'_> {
         let mut balancer = Balancer::new(stores, config.replica_count, self.settings.max_copies_per_store);
         let mut shards: Vec<_> = self.state.iterate_shards().collect();
         for (shard, entry) in &shards {
-            balancer.add_shard(get_class(*shard, entry.generation), &entry.record);
+            balancer.add_shard(
+                get_class(*shard, entry.generation),
+                &entry.record,
+                &self.list_current_voters(*shard, &entry.record),
+            );
         }
         let first_index = (round_index * MAX_BALANCED_SHARDS_PER_ROUND) % shards.len().max(1);
         shards.rotate_left(first_index);

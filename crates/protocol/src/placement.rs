@@ -61,6 +61,8 @@ pub struct WorkerReport {
     pub map_version: u64,
     pub topology_version: u64,
     pub disk_problem: Option<DiskProblem>,
+    /// The free space beyond the reserve.
+    pub spare_disk_bytes: u64,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,
 }

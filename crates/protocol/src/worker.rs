@@ -99,6 +99,12 @@ pub trait Context: Environment {
         None
     }
 
+    /// Returns whether this process has connected to another node, but no node has connected to it. Each node that
+    /// accepts a new process tries to connect back.
+    fn is_unreachable(&self) -> bool {
+        false
+    }
+
     fn send_message(&mut self, to: Address, message: &Message);
 
     fn spawn_job(&mut self, job: Job) -> JobId;

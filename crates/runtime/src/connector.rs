@@ -1,7 +1,10 @@
 //! Opens and accepts connections between nodes on the control thread, and transfers them to workers once they are
 //! authenticated. Name resolution and handshakes therefore never delay an event loop.
+//!
+//! A node that accepts no connections still exchanges messages with the nodes to which it connects, but no front can reach
+//! it. So a node that accepts a new process connects back to its address once, and that process waits for such a connection.
 
-use crate::handshake::{Authenticator, Hello};
+use crate::handshake::{Authenticator, Hello, Transport};
 use crate::inbox::{Command, Inbox};
 use crate::listener::{accept_connections, configure_socket};
 use crate::peers::LinkKey;
@@ -11,6 +14,7 @@ use anyhow::Context;
 use hearthdb_base::NodeId;
 use rustls::pki_types::ServerName;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream, lookup_host};
@@ -27,8 +31,25 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Failures are logged at powers of two from this count on. A few are normal while a cluster starts.
 const MIN_LOGGED_FAILURE_COUNT: u32 = 8;
 const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
+const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_PROBE_COUNT: u32 = 600;
+
+#[derive(Default)]
+pub struct Reachability {
+    has_opened_connection: AtomicBool,
+    has_accepted_connection: AtomicBool,
+    /// The latest process of each node to which this one has started to connect back.
+    probed_start_ids: Mutex<BTreeMap<NodeId, u64>>,
+}
+
+impl Reachability {
+    fn lock_start_ids(&self) -> MutexGuard<'_, BTreeMap<NodeId, u64>> {
+        self.probed_start_ids.lock().expect("no code panics while it holds the ids")
+    }
+}
 
 pub struct Connector {
+    pub reachability: Reachability,
     pub authenticator: Authenticator,
     pub tls: Option<TlsContext>,
     pub address_overrides: BTreeMap<String, String>,
@@ -48,15 +69,16 @@ impl Connector {
             if failure_count > 0 {
                 sleep((RETRY_DELAY_STEP * failure_count).min(MAX_RETRY_DELAY)).await;
             }
-            let mut result = connector.try_address(source_worker, link, &address).await;
+            let mut result = connector.try_address(Some(source_worker), link, &address).await;
             let node = link.address.node;
             let fallback =
                 connector.get_announced_address(node).or_else(|| connector.fallback_addresses.get(&node).cloned());
             if let Some(fallback) = fallback.filter(|fallback| result.is_err() && *fallback != address) {
-                result = connector.try_address(source_worker, link, &fallback).await.or(result);
+                result = connector.try_address(Some(source_worker), link, &fallback).await.or(result);
             }
             let command = match result {
                 Ok((remote, stream)) => {
+                    connector.reachability.has_opened_connection.store(true, Ordering::Relaxed);
                     connector.record_announced_address(&remote);
                     Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true }
                 }
@@ -91,25 +113,73 @@ impl Connector {
         self.announced_addresses.lock().expect("no code panics while it holds the addresses")
     }
 
-    async fn try_address(&self, worker: u8, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
+    pub fn is_unreachable(&self) -> bool {
+        self.reachability.has_opened_connection.load(Ordering::Relaxed)
+            && !self.reachability.has_accepted_connection.load(Ordering::Relaxed)
+    }
+
+    /// Connects back to the process that sent `remote`, unless it is a front or has been probed before.
+    fn start_probe(self: &Arc<Self>, remote: &Hello) {
+        let (link, start_id) =
+            (LinkKey { address: remote.get_source(), channel: remote.channel }, remote.node.start_id);
+        let node = link.address.node;
+        if remote.peer_address.is_empty() || self.reachability.lock_start_ids().insert(node, start_id) == Some(start_id)
+        {
+            return;
+        }
+        let address = self.address_overrides.get(&remote.node.name).unwrap_or(&remote.peer_address).clone();
+        let connector = self.clone();
+        self.control_runtime.spawn(async move {
+            for attempt_count in 1..=MAX_PROBE_COUNT {
+                let Err(error) = connector.try_address(None, link, &address).await else { return };
+                if attempt_count == MIN_LOGGED_FAILURE_COUNT {
+                    tracing::warn!(address, error = format!("{error:#}"), "cannot connect back to a peer");
+                }
+                sleep(PROBE_RETRY_DELAY).await;
+                if connector.reachability.lock_start_ids().get(&node) != Some(&start_id) {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Without a `worker`, the connection is a probe.
+    async fn try_address(&self, worker: Option<u8>, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
         timeout(ATTEMPT_TIMEOUT, self.open_connection(worker, link, address))
             .await
             .context("the handshake timed out")?
     }
 
-    async fn open_connection(&self, worker: u8, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
+    async fn open_connection(
+        &self,
+        worker: Option<u8>,
+        link: LinkKey,
+        address: &str,
+    ) -> anyhow::Result<(Hello, Stream)> {
         let socket_addresses: Vec<_> = lookup_host(address).await?.collect();
         let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(&socket_addresses[..]));
         let mut socket = connection.await.context("the connection timed out")??;
         configure_socket(&socket, PEER_STALL_TIMEOUT)?;
         let Some(tls) = &self.tls else {
-            let remote = self.authenticator.initiate_handshake(&mut socket, worker, link.address, link.channel).await?;
+            let remote = self.authenticate_acceptor(&mut socket, worker, link).await?;
             return Ok((remote, Stream::from_tcp(socket)?));
         };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let mut stream = tls.peer_connector.connect(ServerName::try_from(host.to_owned())?, socket).await?;
-        let remote = self.authenticator.initiate_handshake(&mut stream, worker, link.address, link.channel).await?;
+        let remote = self.authenticate_acceptor(&mut stream, worker, link).await?;
         Ok((remote, Stream::from_tls(stream.into())?))
+    }
+
+    async fn authenticate_acceptor(
+        &self,
+        transport: &mut impl Transport,
+        worker: Option<u8>,
+        link: LinkKey,
+    ) -> anyhow::Result<Hello> {
+        match worker {
+            Some(worker) => self.authenticator.initiate_handshake(transport, worker, link.address, link.channel).await,
+            None => self.authenticator.initiate_probe(transport, link.address).await,
+        }
     }
 
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
@@ -118,6 +188,11 @@ impl Connector {
             async move {
                 let (remote, stream) = connector.accept_connection(socket).await?;
                 drop(permit);
+                connector.reachability.has_accepted_connection.store(true, Ordering::Relaxed);
+                if remote.is_probe {
+                    return Ok(());
+                }
+                connector.start_probe(&remote);
                 connector.record_announced_address(&remote);
                 let inbox = &connector.inboxes[usize::from(remote.get_destination().worker)];
                 inbox.send_command(Command::AddPeer { stream, remote: Box::new(remote), is_outbound: false });

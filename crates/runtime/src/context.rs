@@ -67,6 +67,10 @@ impl Context for LoopContext {
         self.peers.get_announced_address(node)
     }
 
+    fn is_unreachable(&self) -> bool {
+        self.peers.is_unreachable()
+    }
+
     fn register_peer(&mut self, node: &NodeDescriptor) {
         self.peers.register_peer(node);
     }

@@ -47,6 +47,8 @@ pub struct Hello {
     cluster_id: Option<String>,
     /// Where the sender accepts nodes. Empty for a front.
     pub peer_address: String,
+    /// The initiator only shows the acceptor that it is reachable. The connection ends with the handshake.
+    pub is_probe: bool,
 }
 
 impl Hello {
@@ -95,10 +97,19 @@ impl Authenticator {
         destination: Address,
         channel: Channel,
     ) -> anyhow::Result<Hello> {
-        let local = self.build_hello(source_worker, destination, channel);
+        self.send_handshake(transport, self.build_hello(source_worker, destination, channel)).await
+    }
+
+    /// Like `initiate_handshake`, but the acceptor closes the connection afterwards.
+    pub async fn initiate_probe(&self, transport: &mut impl Transport, destination: Address) -> anyhow::Result<Hello> {
+        let local = Hello { is_probe: true, ..self.build_hello(0, destination, Channel::Interactive) };
+        self.send_handshake(transport, local).await
+    }
+
+    async fn send_handshake(&self, transport: &mut impl Transport, local: Hello) -> anyhow::Result<Hello> {
         write_hello(transport, &local).await?;
         let remote = read_hello(transport).await?;
-        remote.check_source(destination)?;
+        remote.check_source(local.destination)?;
         local.check_cluster_id(&remote)?;
         write_proof(transport, self.build_mac(INITIATOR_LABEL, &local, &remote)?).await?;
         verify_proof(transport, self.build_mac(ACCEPTOR_LABEL, &local, &remote)?).await?;
@@ -127,6 +138,7 @@ impl Authenticator {
             challenge: rand::random(),
             cluster_id,
             peer_address: self.peer_address.clone(),
+            is_probe: false,
         }
     }
 

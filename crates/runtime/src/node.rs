@@ -165,6 +165,7 @@ fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
         tls: options.tls.clone(),
         address_overrides: options.peer_address_overrides.clone(),
         fallback_addresses: options.fallback_peer_addresses.clone(),
+        reachability: Default::default(),
         announced_addresses: Default::default(),
         control_runtime: tokio::runtime::Handle::current(),
     })

@@ -134,6 +134,10 @@ impl Peers {
         self.connector.get_announced_address(node)
     }
 
+    pub fn is_unreachable(&self) -> bool {
+        self.connector.is_unreachable()
+    }
+
     pub fn register_peer(&mut self, node: &NodeDescriptor) {
         let address = self.connector.address_overrides.get(&node.name).unwrap_or(&node.peer_address);
         if !address.is_empty() {

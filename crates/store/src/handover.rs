@@ -46,6 +46,8 @@ pub(crate) enum Condition {
     Lagging,
     DiskFull,
     CheckpointsStalled,
+    /// No other node has been able to connect to this one.
+    Unreachable,
     Stopping,
 }
 

@@ -18,6 +18,7 @@ struct Model {
     silent_stores: Vec<NodeId>,
     full_stores: Vec<NodeId>,
     first_generation_size_bytes: u64,
+    spare_disk_bytes: u64,
     round_index: usize,
     min_new_shard_index: u32,
     /// The reports of shards that exist, although `state` lacks them or has abandoned them.
@@ -50,6 +51,7 @@ impl Model {
             silent_stores: Vec::new(),
             full_stores: Vec::new(),
             first_generation_size_bytes: 0,
+            spare_disk_bytes: 0,
             round_index: 0,
             min_new_shard_index: 0,
             unlisted_reports: Vec::new(),
@@ -115,6 +117,7 @@ impl Model {
                     map_version: 0,
                     topology_version: 0,
                     disk_problem: self.full_stores.contains(node).then_some(DiskProblem::Full),
+                    spare_disk_bytes: self.spare_disk_bytes,
                     is_stopping: false,
                     led_shards: std::mem::take(&mut reports),
                 };
@@ -325,4 +328,37 @@ fn lower_the_replica_count_without_a_silent_store() {
     model.config.replica_count = 3;
     model.run_round();
     assert_eq!(model.count_first_generation(2), (0, 0));
+}
+
+#[test]
+fn raise_the_replica_count_only_if_every_store_has_room() {
+    let mut model = Model::new(5, 3, 1);
+    model.first_generation_size_bytes = 1 << 20;
+    // The four stores that share a zone each lack 10 of the 20 data shards.
+    for (spare_disk_bytes, expected_count) in [(19 << 20, None), (20 << 20, Some(5))] {
+        model.spare_disk_bytes = spare_disk_bytes;
+        model.run_until_stable();
+        let config = RegionConfig { is_replica_count_fixed: false, ..model.config };
+        let expected = expected_count.map(|replica_count| Record::Config(RegionConfig { replica_count, ..config }));
+        assert_eq!(model.get_planner().plan_replica_count(config), expected);
+    }
+}
+
+#[test]
+fn count_no_finished_copy_of_a_shard_whose_learner_is_lost() {
+    let mut model = Model::new(5, 3, 1);
+    (1..3).for_each(|index| model.set_store(index, true));
+    // Store 0 has survived an override. Each shard has since gained one of two new stores, and lost store 1 as a learner.
+    for (index, (shard, mut entry)) in model.state.shards.clone().into_iter().enumerate() {
+        entry.record.target = [0, 3 + index % 2, 1].map(get_node)[..].into();
+        entry.record.voters = [get_node(0)][..].into();
+        let mut report =
+            ShardReport { term: 2, membership_position: None, ..model.create_report(shard, &entry).unwrap() };
+        report.replicas[2].state = ReplicaState::Learner;
+        model.unlisted_reports.push(report);
+        model.state.insert_record(Record::Shard(shard, entry));
+    }
+    model.run_round();
+    let repaired_shards = model.state.iterate_shards().filter(|(_, entry)| !entry.record.target.contains(&get_node(1)));
+    assert_eq!(repaired_shards.count() as u32, 2 * model.settings.max_copies_per_store);
 }

@@ -53,7 +53,7 @@ impl StoreWorker {
             shutdown.last_drain_time.get_or_insert(now);
         }
         self.host.update_disk_health(now);
-        let condition = self.get_condition();
+        let condition = self.get_condition(context);
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
         self.founding.take_if(|founding| founding.handle_tick(context, host));
@@ -93,12 +93,14 @@ impl StoreWorker {
             self.handover.review_shard(context, host, &mut self.leaders, &self.rebuild_arbiter, shard, &target);
         }
         self.gauges.update_values(host);
-        self.update_status(now);
+        self.update_status(condition, now);
     }
 
-    fn get_condition(&self) -> Condition {
+    fn get_condition(&self, context: &dyn Context) -> Condition {
         if self.shutdown.as_ref().is_some_and(|shutdown| shutdown.last_drain_time.is_some()) {
             Condition::Stopping
+        } else if context.is_unreachable() {
+            Condition::Unreachable
         } else if self.host.is_disk_full() {
             Condition::DiskFull
         } else if self.host.are_checkpoints_stalled {
@@ -113,7 +115,7 @@ impl StoreWorker {
         }
     }
 
-    fn update_status(&mut self, now: Instant) {
+    fn update_status(&mut self, condition: Condition, now: Instant) {
         if let Some(Shutdown { start_time, last_drain_time: Some(last_drain_time) }) = &mut self.shutdown {
             if self.handover.get_deadline().is_some() && self.status != WorkerStatus::Stopped {
                 *last_drain_time = now;
@@ -124,6 +126,7 @@ impl StoreWorker {
             }
         }
         let reason = self.explain_unreadiness().map(|reason| self.declaration.extend_wait_reason(reason));
+        let reason = reason.or_else(|| (condition == Condition::Unreachable).then(|| self.explain_unreachability()));
         let Some(reason) = reason.or_else(|| self.explain_disk_problem()) else {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;
@@ -133,6 +136,13 @@ impl StoreWorker {
             self.last_status_log_time = now;
         }
         self.status = WorkerStatus::NotReady { reason };
+    }
+
+    fn explain_unreachability(&self) -> String {
+        format!(
+            "no other node has been able to connect to {}; check --listen, the firewall and the certificate's hosts",
+            self.host.settings.node.peer_address
+        )
     }
 
     fn explain_disk_problem(&self) -> Option<String> {
