@@ -11,14 +11,13 @@ Damage in the last frame remains indistinguishable from a torn write.
 The first version also refused a replica that had gained peers since its checkpoint, as a model-run test of the fix showed. Such a replica
 now starts. If its surviving state names only itself, it becomes a tombstone that its peers refill.
 
-**Open: an interrupted repair.** A second model-run test made that start fail on a log write, and the next start refused with "its
-oldest segments are missing". An empty data directory repairs it from the peers. The error now gives that advice first, because removing
-only the log would let the old checkpoint elect itself. The case is `interrupted_repair_of_former_sole_voter`. No fix has been tried.
+**An interrupted repair.** A second model-run test made that start fail on a log write. The frames that showed the peers were gone and the
+tombstone was not written, so the next start refused. An empty marker file now records the peers before any frame is removed.
 
-**Open: a missing newest segment.** A sole voter starts without it, and lacks the acknowledged commits in it. The remaining log is
-well-formed, and nothing else records where it ends. A fix needs a synced record of each new segment outside that segment, which
-changes the stored format, and has not been tried. `tests/test_sole_voter_disks.py` shows it as an expected failure.
+**A missing newest segment.** The remaining log was well-formed, and a sole voter served it. Another marker now names the newest segment and
+its length, before that segment's first frame is acknowledged. Without free space or descriptors the marker waits for a later frame, so that
+a drop still commits. [The catalog nodes' record](old-disk-of-a-former-sole-voter.md) covers a log directory that is missing altogether.
 
-**Cost.** After corruption, the start reads the rest of the log.
+**Cost.** After corruption, the start reads the rest of the log. One directory sync per segment delays a commit.
 
-**Tests.** The tests of corrupt frames in `lost_frame_tests.rs`.
+**Tests.** `lost_frame_tests.rs`, `tests/test_sole_voter_disks.py`, and the case `interrupted_repair_of_former_sole_voter`.

@@ -12,4 +12,3 @@ A model-run review of the known bugs gave these arguments. None is a formal proo
 | Writes during `restore --drop` go with the replaced database | They precede the replacement. Refusing them would preserve nothing. |
 | A restore of all databases revives dropped users | A new cluster has no record of the drop. `--without-users` creates no user. |
 | A cut-off region serves its own clients for 8 s | A front cannot tell a cut from a delay at once, and its answers in that time are correct. |
-| Seven stores do not survive every minority | See [replica growth](replica-growth.md). |

@@ -4,9 +4,15 @@ voters, the store returned on that copy while they were down, and served data wi
 
 **Cause.** The copy's membership names only this store, so it is a quorum by itself.
 
-**Not fixed.** The copy is byte for byte the disk of a sole voter that has merely restarted, which must serve. No rule in the store can
-separate the two while its peers are silent. This is the one-voter form of the limit in `restart-quorum.md`. Asking the catalog for the
-region's stores at each start would narrow it, and has not been tried: a sole voter would then depend on the catalog, whose list lags,
-does not say who votes, and still has the stores that an override declared lost. An empty disk is the safer replacement.
+**Fix.** The copy is byte for byte the disk of a sole voter that has merely restarted, so the record must be elsewhere. A sole voter reports its
+applied position to the catalog nodes every 100 ms, up to the entry that adds a second voter, and every other replica once per start. They store it
+under the disk's id. A restarted sole voter elects itself only once a majority of them, or their leader, knows no later entry. A node that names itself
+in `--lost-nodes` skips the check through a quorum override, so the catalog confirms its databases.
 
-**Tests.** `tests/test_sole_voter_disks.py`, as an expected failure, and the case `old_disk_of_former_sole_voter`.
+**Remains.** A copy is accepted if the catalog nodes that answer have stored no report since it was taken: it is younger than the last report,
+they were unreachable ever since, or their disks are as old. Closing that would make every commit wait for a second node, which is a second replica.
+The catalog's own sole voter is not checked, and recovers from the directories.
+
+**Cost.** A sole voter does not restart while the catalog has neither a majority nor a leader. Each store thread sends one small message per second to each catalog node.
+
+**Tests.** `tests/test_sole_voter_disks.py`, and the case `old_disk_of_former_sole_voter`.

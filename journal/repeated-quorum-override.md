@@ -11,11 +11,10 @@ exempted only shards with a recorded override, and a model-run test of upgrades 
 The simulator showed that a shard can also recover without an override and need one after the next restart. So it stays eligible
 while a minority of its voters is declared lost and none of those has started again.
 
-**Open.** A second model-run test kept the flag on the only founder of a region that had grown to three stores. The founder started first
-on an empty disk and created the region again, and a database acknowledged there was lost when its peers returned. The disk held the
-only record that the flag was spent, so this start equals that of an operator who has just lost all three. The flag must be removed before a
-start on an empty disk. The case is `empty_founder_with_stale_lost_nodes`.
+A second model-run test kept the flag on the only founder of a region that had grown to three stores. The founder started first
+on an empty disk and created the region again, because the disk had held the only record that the flag was spent. The catalog nodes now
+record the names with which each store has held data, and an empty founder ignores the same names. The case is `empty_founder_with_stale_lost_nodes`.
 
 **Cost.** Declaring the same nodes lost a second time needs one start without the flag in between.
 
-**Test.** `tests/test_repeated_override.py`.
+**Tests.** `tests/test_repeated_override.py` and `test_empty_founder_ignores_lost_nodes_with_which_it_has_run_before`.

@@ -19,8 +19,11 @@ stores had reconnected, and the region was created again. A node cannot detect a
 Founders that create a lost region again with `--lost-nodes` receive the catalog's list of the lost stores, and placement waited 60 s for
 those, which nearly exhausted a test's timeout. It no longer waits for a list that lacks one of the founders.
 
-**Open.** If the founders are empty, all catalog disks are empty or that old, and the real stores are down or silent for those 2 s, the
-region is created again. The running nodes then have the disks, configuration and messages of a first start. Only an explicit
+If the founders are empty, all catalog disks are empty or that old, and the real stores are down or silent for those 2 s, the
+region is still created again. A model-run test then started the real stores: they deleted the second copy's replicas, or exited as superseded.
+Each founding now draws a random id, which its workers store. A worker takes no Raft message, map or heartbeat with another id, so both copies keep their data.
+
+**Open.** The second creation itself. The running nodes have the disks, configuration and messages of a first start. Only an explicit
 initialization command could separate the two, and the documented first start has none.
 
 **Cost.** A new cluster starts 2 s later, and no region is created within 2 s of the start of the catalog nodes.
@@ -29,3 +32,4 @@ version required the majority, and the simulator showed that no region could the
 
 **Tests.** `tests/test_second_founding.py`, and the case `empty_founders_and_empty_catalog`.
 `test_empty_founder_and_empty_catalog_wait_for_stopped_stores` is an expected failure.
+`test_both_copies_of_a_region_that_was_created_twice_keep_their_data` covers the id.

@@ -13,3 +13,4 @@ chosen, because they would block the drop.
 **Cost.** With one store full and another down, writes are refused.
 
 **Tests.** `refuse_writes_when_no_majority_has_disk_space` and `tests/test_unequal_disks.py`.
+`test_full_store_removes_its_recycled_log_segments` shows that 6d89d5c kept its spare segments on a full disk.

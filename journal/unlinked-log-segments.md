@@ -11,3 +11,4 @@ sync. Otherwise the write is repeated, after every removed segment has been writ
 **Cost.** One `fstat` per log write.
 
 **Tests.** `recycle_no_removed_segment` and `keep_entries_that_follow_the_removal_of_open_segments`.
+`test_commits_survive_the_removal_of_a_running_log` deletes the segments of a real store. With 6d89d5c, that store never serves again after a restart.
