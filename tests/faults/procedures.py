@@ -13,7 +13,17 @@ from collections import Counter
 from typing import Any
 
 from durability_support import RateLimitedLink, mount_small_disk
-from harness import REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
+from harness import (
+    PASSWORD,
+    REGIONS,
+    Cluster,
+    Verdict,
+    capture_status,
+    define_case,
+    require_condition,
+    run_cases,
+    wait_until,
+)
 from operations import FRONT, create_databases, create_deployment, read_ids, require_success
 from operations_deployment import Deployment
 
@@ -144,6 +154,82 @@ def check_replacement_of_lost_stores(cluster: Cluster) -> Verdict:
 def check_replacement_of_lost_stores_control(cluster: Cluster) -> Verdict:
     """Every shard gets three replicas again if placement.max_copies_per_store exceeds the number of shards."""
     return replace_lost_stores(cluster, "max_copies_per_store = 200")
+
+
+def remount_data_directories(cluster: Cluster, unmounted_count: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    client, stores = deployment.create_client(), deployment.list_nodes("store")[:unmounted_count]
+    create_databases(client, DATABASE_NAMES)
+    client.admin.command("createUser", "alice", pwd=PASSWORD, roles=[{"role": "read", "db": "user_*"}])
+    deployment.stop_nodes()
+    for name in stores:
+        (deployment.directory / name).rename(deployment.directory / f"{name}.volume")
+    deployment.start_nodes()
+    is_healthy = deployment.wait_until_healthy(20)
+    if is_healthy:
+        client, other_names = deployment.create_client(), [f"other_{index}" for index in range(6)]
+        create_databases(client, other_names)
+        for name in other_names * 20:
+            client[name].entries.update_one({}, {"$inc": {"count": 1}})
+    for name in stores:
+        deployment.stop_nodes([name], signal.SIGTERM)
+        deployment.erase_disks([name])
+        (deployment.directory / f"{name}.volume").rename(deployment.directory / name)
+        deployment.start_node(name)
+        deployment.wait_until_ready(name, 10)
+    exited_stores = [name for name in deployment.list_nodes("store") if deployment.processes[name].poll() is not None]
+    for name in exited_stores:
+        deployment.start_node(name)
+    deployment.wait_until_healthy(20)
+    reader = deployment.create_client(username="alice", password=PASSWORD)
+    reads = [read_ids(reader[name].entries) for name in DATABASE_NAMES]
+    return reads == [[name] for name in DATABASE_NAMES], (
+        f"is_healthy={is_healthy} on the empty directories; exited_stores={exited_stores}; alice reads {reads}"
+    )
+
+
+@define_case(GROUP)
+def check_remounted_data_directories(cluster: Cluster) -> Verdict:
+    """No databases are mixed after all stores ran on empty directories and got theirs back in turn."""
+    return remount_data_directories(cluster, unmounted_count=3)
+
+
+@define_case(GROUP)
+def check_remounted_data_directories_control(cluster: Cluster) -> Verdict:
+    """No databases are mixed after one store ran on an empty directory and got its own back."""
+    return remount_data_directories(cluster, unmounted_count=1)
+
+
+def restore_lost_region(cluster: Cluster, min_shard_count: int) -> Verdict:
+    deployment, region = create_deployment(cluster, region_count=2), REGIONS[1]
+    require_success(deployment, "configure-region", region, "--min-shards", min_shard_count)
+    # The catalog asks for a region's shards every 2 s.
+    time.sleep(5)
+    client, names = deployment.create_client(), [f"user_{index}" for index in range(12)]
+    create_databases(client, names, region)
+    path, stores = deployment.directory / "backup", deployment.founding_stores[region]
+    require_success(deployment, "backup", "--all", "--output", path)
+    deployment.stop_nodes(stores)
+    deployment.erase_disks(stores)
+    for name in stores:
+        deployment.start_node(name, "--lost-nodes", ",".join(stores))
+    require_condition(deployment.wait_until_healthy(), "the region is created again")
+    process = deployment.start_cli("restore", "--input", path, "--drop")
+    wait_until(lambda: process.poll() is not None, 45)
+    failed_names = [name for name in names if read_ids(client[name].entries) != [name]]
+    return not failed_names, f"the restore's exit code after 45 s is {process.poll()}; unreadable: {failed_names}"
+
+
+@define_case(GROUP)
+def check_restore_of_lost_region(cluster: Cluster) -> Verdict:
+    """All databases of a region that had gained shards can be restored after the loss of all its disks."""
+    return restore_lost_region(cluster, min_shard_count=12)
+
+
+@define_case(GROUP)
+def check_restore_of_lost_region_control(cluster: Cluster) -> Verdict:
+    """All databases of a region with its initial shards can be restored after the loss of all its disks."""
+    return restore_lost_region(cluster, min_shard_count=6)
 
 
 def add_fifth_store(cluster: Cluster, extra_configuration: str) -> Verdict:
