@@ -4,12 +4,14 @@ Needs `prlimit` and `unshare` on PATH.
 """
 
 import os
+import resource
 import shutil
 import signal
 import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 from typing import Any
 
 from durability_support import RateLimitedLink, mount_small_disk
@@ -24,7 +26,7 @@ from harness import (
     run_cases,
     wait_until,
 )
-from operations import FRONT, create_databases, create_deployment, read_ids, require_success
+from operations import FRONT, create_databases, create_deployment, read_ids, require_success, restart_in_turn
 from operations_deployment import Deployment
 
 GROUP = "procedures"
@@ -120,6 +122,31 @@ def check_store_without_inbound_connections_control(cluster: Cluster) -> Verdict
     return restart_with_listen_port(cluster, is_reachable=True)
 
 
+def restart_front_beside_store(cluster: Cluster, descriptor_limit: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    create_databases(deployment.create_client(), DATABASE_NAMES)
+    pid = deployment.processes[find_directory_leader(deployment)].pid
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    deployment.stop_nodes([FRONT], signal.SIGTERM)
+    deployment.start_node(FRONT)
+    time.sleep(LEADER_RETURN_DELAY_S)
+    client = deployment.create_client()
+    reads = [read_ids(client[name].entries) for name in DATABASE_NAMES]
+    return reads == [[name] for name in DATABASE_NAMES], f"the reads return {reads}"
+
+
+@define_case(GROUP)
+def check_store_without_descriptors_keeps_leaders(cluster: Cluster) -> Verdict:
+    """A restarted front serves although one of three stores has no file descriptor with which to accept it."""
+    return restart_front_beside_store(cluster, 3)
+
+
+@define_case(GROUP)
+def check_store_without_descriptors_keeps_leaders_control(cluster: Cluster) -> Verdict:
+    """A restarted front serves beside a store with a limit of 1,024 file descriptors."""
+    return restart_front_beside_store(cluster, 1024)
+
+
 def replace_lost_stores(cluster: Cluster, extra_configuration: str) -> Verdict:
     configuration = f"[placement]\ndead_store_timeout_ms = 3000\nmin_shard_count = 48\n{extra_configuration}"
     deployment = create_deployment(cluster, extra_configuration=configuration)
@@ -156,31 +183,42 @@ def check_replacement_of_lost_stores_control(cluster: Cluster) -> Verdict:
     return replace_lost_stores(cluster, "max_copies_per_store = 200")
 
 
-def remount_data_directories(cluster: Cluster, unmounted_count: int) -> Verdict:
-    deployment = create_deployment(cluster)
-    client, stores = deployment.create_client(), deployment.list_nodes("store")[:unmounted_count]
-    create_databases(client, DATABASE_NAMES)
-    client.admin.command("createUser", "alice", pwd=PASSWORD, roles=[{"role": "read", "db": "user_*"}])
+def start_without_volumes(deployment: Deployment, names: Sequence[str]) -> bool:
+    """Restart all nodes, those in `names` on empty directories. Return whether the deployment becomes healthy."""
     deployment.stop_nodes()
-    for name in stores:
+    for name in names:
         (deployment.directory / name).rename(deployment.directory / f"{name}.volume")
     deployment.start_nodes()
-    is_healthy = deployment.wait_until_healthy(20)
-    if is_healthy:
-        client, other_names = deployment.create_client(), [f"other_{index}" for index in range(6)]
-        create_databases(client, other_names)
-        for name in other_names * 20:
-            client[name].entries.update_one({}, {"$inc": {"count": 1}})
-    for name in stores:
+    return deployment.wait_until_healthy(20)
+
+
+def mount_volumes_in_turn(deployment: Deployment, names: Sequence[str]) -> list[str]:
+    """Restart each node on its previous directory. Return the nodes that exited, which are started again."""
+    for name in names:
         deployment.stop_nodes([name], signal.SIGTERM)
         deployment.erase_disks([name])
         (deployment.directory / f"{name}.volume").rename(deployment.directory / name)
         deployment.start_node(name)
         deployment.wait_until_ready(name, 10)
-    exited_stores = [name for name in deployment.list_nodes("store") if deployment.processes[name].poll() is not None]
-    for name in exited_stores:
+    exited_nodes = [name for name, process in deployment.processes.items() if process.poll() is not None]
+    for name in exited_nodes:
         deployment.start_node(name)
     deployment.wait_until_healthy(20)
+    return exited_nodes
+
+
+def remount_data_directories(cluster: Cluster, unmounted_count: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    client, stores = deployment.create_client(), deployment.list_nodes("store")[:unmounted_count]
+    create_databases(client, DATABASE_NAMES)
+    client.admin.command("createUser", "alice", pwd=PASSWORD, roles=[{"role": "read", "db": "user_*"}])
+    is_healthy = start_without_volumes(deployment, stores)
+    if is_healthy:
+        client, other_names = deployment.create_client(), [f"other_{index}" for index in range(6)]
+        create_databases(client, other_names)
+        for name in other_names * 20:
+            client[name].entries.update_one({}, {"$inc": {"count": 1}})
+    exited_stores = mount_volumes_in_turn(deployment, stores)
     reader = deployment.create_client(username="alice", password=PASSWORD)
     reads = [read_ids(reader[name].entries) for name in DATABASE_NAMES]
     return reads == [[name] for name in DATABASE_NAMES], (
@@ -198,6 +236,42 @@ def check_remounted_data_directories(cluster: Cluster) -> Verdict:
 def check_remounted_data_directories_control(cluster: Cluster) -> Verdict:
     """No databases are mixed after one store ran on an empty directory and got its own back."""
     return remount_data_directories(cluster, unmounted_count=1)
+
+
+def return_catalog_disk(cluster: Cluster, returns_disk: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    client, catalog_nodes = deployment.create_client(), deployment.list_nodes("catalog")
+    create_databases(client, [f"user_{index}" for index in range(15)])
+    client.admin.command("createUser", "alice", pwd=PASSWORD, roles=[{"role": "read", "db": "user_*"}])
+    require_condition(start_without_volumes(deployment, catalog_nodes), "the catalog recovers from the directory")
+    client, other_names = deployment.create_client(), [f"other_{index}" for index in range(40)]
+    client.admin.command("dropUser", "alice")
+    create_databases(client, other_names)
+    exited_nodes = mount_volumes_in_turn(deployment, catalog_nodes[:1] if returns_disk else [])
+    # The restarts make the first node the leader at some time.
+    for name in catalog_nodes[1:] * 3:
+        restart_in_turn(deployment, [name])
+        if set(other_names) - set(client.list_database_names()):
+            break
+    read = read_ids(deployment.create_client(username="alice", password=PASSWORD).user_0.entries)
+    client.admin.command("createDatabases", other_names, region=REGIONS[0])
+    time.sleep(1)
+    emptied_names = [name for name in other_names if read_ids(client[name].entries) != [name]]
+    return read == "error 18" and not emptied_names, (
+        f"exited_nodes={exited_nodes}; the dropped user reads {read}; a repeated create has emptied {emptied_names}"
+    )
+
+
+@define_case(GROUP)
+def check_catalog_disk_from_before_recovery(cluster: Cluster) -> Verdict:
+    """Revocations and databases survive if the catalog recovers on empty disks, and one node gets its old disk back."""
+    return return_catalog_disk(cluster, returns_disk=True)
+
+
+@define_case(GROUP)
+def check_catalog_disk_from_before_recovery_control(cluster: Cluster) -> Verdict:
+    """Revocations and databases survive if the catalog recovers on empty disks, and stays on them."""
+    return return_catalog_disk(cluster, returns_disk=False)
 
 
 def restore_lost_region(cluster: Cluster, min_shard_count: int) -> Verdict:
