@@ -358,12 +358,15 @@ def check_fifth_store_beside_nearly_full_disks_control(cluster: Cluster) -> Verd
     return add_fifth_store(cluster, "[placement]\nreplica_count = 3")
 
 
-def fill_databases(deployment: Deployment, database_count: int, document_count: int) -> None:
-    """Create databases with incompressible documents of 2 kB."""
+def fill_databases(
+    deployment: Deployment, database_count: int, document_count: int, region: str = REGIONS[0]
+) -> list[str]:
+    """Create databases with incompressible documents of 2 kB, and return their names."""
     client, names = deployment.create_client(), [f"user_{index}" for index in range(database_count)]
-    client.admin.command("createDatabases", names, region=REGIONS[0])
+    client.admin.command("createDatabases", names, region=region)
     for name in names:
         client[name].entries.insert_many({"_id": index, "body": os.urandom(2000)} for index in range(document_count))
+    return names
 
 
 def limit_client_bandwidth(cluster: Cluster, deployment: Deployment, bytes_per_second: int) -> RateLimitedLink:
@@ -391,6 +394,65 @@ def check_backup_over_slow_link(cluster: Cluster) -> Verdict:
 def check_backup_over_slow_link_control(cluster: Cluster) -> Verdict:
     """A backup of 36 databases of 4 MB succeeds over a link of 10 Mbit/s with --concurrency 4."""
     return back_up_over_slow_link(cluster, "--concurrency", 4)
+
+
+def limit_region_bandwidth(cluster: Cluster, deployment: Deployment, bytes_per_second: int) -> RateLimitedLink:
+    link = RateLimitedLink(bytes_per_second)
+    regions = {name: region for region in REGIONS for name in deployment.list_nodes(region)}
+    regions |= deployment.catalog_regions
+    proxy_ports = {name: port + 100 for name, port in deployment.ports.items() if "front" not in name}
+    for name, port in proxy_ports.items():
+        link.forward_port(cluster, port, deployment.ports[name])
+    deployment.stop_nodes()
+    for name, region in regions.items():
+        peers = [peer for peer in proxy_ports if regions[peer] != region]
+        deployment.start_node(name, *(f"--set=peer_addresses.{peer}=127.0.0.1:{proxy_ports[peer]}" for peer in peers))
+    require_condition(deployment.wait_until_healthy(), "the regions are connected through the link")
+    return link
+
+
+def move_over_slow_link(cluster: Cluster, batch_size: int) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2)
+    names = fill_databases(deployment, database_count=12, document_count=2000, region=REGIONS[1])
+    link = limit_region_bandwidth(cluster, deployment, 1_250_000)
+    for index in range(0, len(names), batch_size):
+        batch = names[index : index + batch_size]
+        result = deployment.run_cli("move-database", *batch, "--to-region", REGIONS[0], timeout_s=300)
+        if result.returncode != 0:
+            break
+    return result.returncode == 0, f"after {link.forwarded_bytes} bytes: {result.stdout} {result.stderr[:150]}"
+
+
+@define_case(GROUP)
+def check_concurrent_moves_over_slow_link(cluster: Cluster) -> Verdict:
+    """One command moves 12 idle databases of 4 MB over a link of 10 Mbit/s."""
+    return move_over_slow_link(cluster, batch_size=12)
+
+
+@define_case(GROUP)
+def check_concurrent_moves_over_slow_link_control(cluster: Cluster) -> Verdict:
+    """12 idle databases of 4 MB move one at a time over a link of 10 Mbit/s."""
+    return move_over_slow_link(cluster, batch_size=1)
+
+
+def back_up_remote_region(cluster: Cluster, concurrency: int) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2)
+    fill_databases(deployment, database_count=6, document_count=2000, region=REGIONS[1])
+    link, path = limit_region_bandwidth(cluster, deployment, 1_250_000), deployment.directory / "backup"
+    result = deployment.run_cli("backup", "--all", "--output", path, "--concurrency", concurrency)
+    return result.returncode == 0, f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}"
+
+
+@define_case(GROUP)
+def check_backup_of_region_behind_slow_link(cluster: Cluster) -> Verdict:
+    """Six concurrent reads of 4 MB over a link of 10 Mbit/s do not make their region count as unreachable."""
+    return back_up_remote_region(cluster, concurrency=6)
+
+
+@define_case(GROUP)
+def check_backup_of_region_behind_slow_link_control(cluster: Cluster) -> Verdict:
+    """Six consecutive reads of 4 MB succeed over a link of 10 Mbit/s."""
+    return back_up_remote_region(cluster, concurrency=1)
 
 
 def back_up_with_descriptor_limit(cluster: Cluster, soft_limit: int) -> Verdict:
