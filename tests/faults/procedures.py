@@ -4,17 +4,29 @@ Needs `prlimit` and `unshare` on PATH.
 """
 
 import os
+import resource
 import shutil
 import signal
 import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 from typing import Any
 
 from durability_support import RateLimitedLink, mount_small_disk
-from harness import REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
-from operations import FRONT, create_databases, create_deployment, read_ids, require_success
+from harness import (
+    PASSWORD,
+    REGIONS,
+    Cluster,
+    Verdict,
+    capture_status,
+    define_case,
+    require_condition,
+    run_cases,
+    wait_until,
+)
+from operations import FRONT, create_databases, create_deployment, read_ids, require_success, restart_in_turn
 from operations_deployment import Deployment
 
 GROUP = "procedures"
@@ -110,6 +122,31 @@ def check_store_without_inbound_connections_control(cluster: Cluster) -> Verdict
     return restart_with_listen_port(cluster, is_reachable=True)
 
 
+def restart_front_beside_store(cluster: Cluster, descriptor_limit: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    create_databases(deployment.create_client(), DATABASE_NAMES)
+    pid = deployment.processes[find_directory_leader(deployment)].pid
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    deployment.stop_nodes([FRONT], signal.SIGTERM)
+    deployment.start_node(FRONT)
+    time.sleep(LEADER_RETURN_DELAY_S)
+    client = deployment.create_client()
+    reads = [read_ids(client[name].entries) for name in DATABASE_NAMES]
+    return reads == [[name] for name in DATABASE_NAMES], f"the reads return {reads}"
+
+
+@define_case(GROUP)
+def check_store_without_descriptors_keeps_leaders(cluster: Cluster) -> Verdict:
+    """A restarted front serves although one of three stores has no file descriptor with which to accept it."""
+    return restart_front_beside_store(cluster, 3)
+
+
+@define_case(GROUP)
+def check_store_without_descriptors_keeps_leaders_control(cluster: Cluster) -> Verdict:
+    """A restarted front serves beside a store with a limit of 1,024 file descriptors."""
+    return restart_front_beside_store(cluster, 1024)
+
+
 def replace_lost_stores(cluster: Cluster, extra_configuration: str) -> Verdict:
     configuration = f"[placement]\ndead_store_timeout_ms = 3000\nmin_shard_count = 48\n{extra_configuration}"
     deployment = create_deployment(cluster, extra_configuration=configuration)
@@ -144,6 +181,129 @@ def check_replacement_of_lost_stores(cluster: Cluster) -> Verdict:
 def check_replacement_of_lost_stores_control(cluster: Cluster) -> Verdict:
     """Every shard gets three replicas again if placement.max_copies_per_store exceeds the number of shards."""
     return replace_lost_stores(cluster, "max_copies_per_store = 200")
+
+
+def start_without_volumes(deployment: Deployment, names: Sequence[str]) -> bool:
+    """Restart all nodes, those in `names` on empty directories. Return whether the deployment becomes healthy."""
+    deployment.stop_nodes()
+    for name in names:
+        (deployment.directory / name).rename(deployment.directory / f"{name}.volume")
+    deployment.start_nodes()
+    return deployment.wait_until_healthy(20)
+
+
+def mount_volumes_in_turn(deployment: Deployment, names: Sequence[str]) -> list[str]:
+    """Restart each node on its previous directory. Return the nodes that exited, which are started again."""
+    for name in names:
+        deployment.stop_nodes([name], signal.SIGTERM)
+        deployment.erase_disks([name])
+        (deployment.directory / f"{name}.volume").rename(deployment.directory / name)
+        deployment.start_node(name)
+        deployment.wait_until_ready(name, 10)
+    exited_nodes = [name for name, process in deployment.processes.items() if process.poll() is not None]
+    for name in exited_nodes:
+        deployment.start_node(name)
+    deployment.wait_until_healthy(20)
+    return exited_nodes
+
+
+def remount_data_directories(cluster: Cluster, unmounted_count: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    client, stores = deployment.create_client(), deployment.list_nodes("store")[:unmounted_count]
+    create_databases(client, DATABASE_NAMES)
+    client.admin.command("createUser", "alice", pwd=PASSWORD, roles=[{"role": "read", "db": "user_*"}])
+    is_healthy = start_without_volumes(deployment, stores)
+    if is_healthy:
+        client, other_names = deployment.create_client(), [f"other_{index}" for index in range(6)]
+        create_databases(client, other_names)
+        for name in other_names * 20:
+            client[name].entries.update_one({}, {"$inc": {"count": 1}})
+    exited_stores = mount_volumes_in_turn(deployment, stores)
+    reader = deployment.create_client(username="alice", password=PASSWORD)
+    reads = [read_ids(reader[name].entries) for name in DATABASE_NAMES]
+    return reads == [[name] for name in DATABASE_NAMES], (
+        f"is_healthy={is_healthy} on the empty directories; exited_stores={exited_stores}; alice reads {reads}"
+    )
+
+
+@define_case(GROUP)
+def check_remounted_data_directories(cluster: Cluster) -> Verdict:
+    """No databases are mixed after all stores ran on empty directories and got theirs back in turn."""
+    return remount_data_directories(cluster, unmounted_count=3)
+
+
+@define_case(GROUP)
+def check_remounted_data_directories_control(cluster: Cluster) -> Verdict:
+    """No databases are mixed after one store ran on an empty directory and got its own back."""
+    return remount_data_directories(cluster, unmounted_count=1)
+
+
+def return_catalog_disk(cluster: Cluster, returns_disk: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    client, catalog_nodes = deployment.create_client(), deployment.list_nodes("catalog")
+    create_databases(client, [f"user_{index}" for index in range(15)])
+    client.admin.command("createUser", "alice", pwd=PASSWORD, roles=[{"role": "read", "db": "user_*"}])
+    require_condition(start_without_volumes(deployment, catalog_nodes), "the catalog recovers from the directory")
+    client, other_names = deployment.create_client(), [f"other_{index}" for index in range(40)]
+    client.admin.command("dropUser", "alice")
+    create_databases(client, other_names)
+    exited_nodes = mount_volumes_in_turn(deployment, catalog_nodes[:1] if returns_disk else [])
+    # The restarts make the first node the leader at some time.
+    for name in catalog_nodes[1:] * 3:
+        restart_in_turn(deployment, [name])
+        if set(other_names) - set(client.list_database_names()):
+            break
+    read = read_ids(deployment.create_client(username="alice", password=PASSWORD).user_0.entries)
+    client.admin.command("createDatabases", other_names, region=REGIONS[0])
+    time.sleep(1)
+    emptied_names = [name for name in other_names if read_ids(client[name].entries) != [name]]
+    return read == "error 18" and not emptied_names, (
+        f"exited_nodes={exited_nodes}; the dropped user reads {read}; a repeated create has emptied {emptied_names}"
+    )
+
+
+@define_case(GROUP)
+def check_catalog_disk_from_before_recovery(cluster: Cluster) -> Verdict:
+    """Revocations and databases survive if the catalog recovers on empty disks, and one node gets its old disk back."""
+    return return_catalog_disk(cluster, returns_disk=True)
+
+
+@define_case(GROUP)
+def check_catalog_disk_from_before_recovery_control(cluster: Cluster) -> Verdict:
+    """Revocations and databases survive if the catalog recovers on empty disks, and stays on them."""
+    return return_catalog_disk(cluster, returns_disk=False)
+
+
+def restore_lost_region(cluster: Cluster, min_shard_count: int) -> Verdict:
+    deployment, region = create_deployment(cluster, region_count=2), REGIONS[1]
+    require_success(deployment, "configure-region", region, "--min-shards", min_shard_count)
+    # The catalog asks for a region's shards every 2 s.
+    time.sleep(5)
+    client, names = deployment.create_client(), [f"user_{index}" for index in range(12)]
+    create_databases(client, names, region)
+    path, stores = deployment.directory / "backup", deployment.founding_stores[region]
+    require_success(deployment, "backup", "--all", "--output", path)
+    deployment.stop_nodes(stores)
+    deployment.erase_disks(stores)
+    for name in stores:
+        deployment.start_node(name, "--lost-nodes", ",".join(stores))
+    require_condition(deployment.wait_until_healthy(), "the region is created again")
+    process = deployment.start_cli("restore", "--input", path, "--drop")
+    wait_until(lambda: process.poll() is not None, 45)
+    failed_names = [name for name in names if read_ids(client[name].entries) != [name]]
+    return not failed_names, f"the restore's exit code after 45 s is {process.poll()}; unreadable: {failed_names}"
+
+
+@define_case(GROUP)
+def check_restore_of_lost_region(cluster: Cluster) -> Verdict:
+    """All databases of a region that had gained shards can be restored after the loss of all its disks."""
+    return restore_lost_region(cluster, min_shard_count=12)
+
+
+@define_case(GROUP)
+def check_restore_of_lost_region_control(cluster: Cluster) -> Verdict:
+    """All databases of a region with its initial shards can be restored after the loss of all its disks."""
+    return restore_lost_region(cluster, min_shard_count=6)
 
 
 def add_fifth_store(cluster: Cluster, extra_configuration: str) -> Verdict:
@@ -198,12 +358,15 @@ def check_fifth_store_beside_nearly_full_disks_control(cluster: Cluster) -> Verd
     return add_fifth_store(cluster, "[placement]\nreplica_count = 3")
 
 
-def fill_databases(deployment: Deployment, database_count: int, document_count: int) -> None:
-    """Create databases with incompressible documents of 2 kB."""
+def fill_databases(
+    deployment: Deployment, database_count: int, document_count: int, region: str = REGIONS[0]
+) -> list[str]:
+    """Create databases with incompressible documents of 2 kB, and return their names."""
     client, names = deployment.create_client(), [f"user_{index}" for index in range(database_count)]
-    client.admin.command("createDatabases", names, region=REGIONS[0])
+    client.admin.command("createDatabases", names, region=region)
     for name in names:
         client[name].entries.insert_many({"_id": index, "body": os.urandom(2000)} for index in range(document_count))
+    return names
 
 
 def limit_client_bandwidth(cluster: Cluster, deployment: Deployment, bytes_per_second: int) -> RateLimitedLink:
@@ -231,6 +394,65 @@ def check_backup_over_slow_link(cluster: Cluster) -> Verdict:
 def check_backup_over_slow_link_control(cluster: Cluster) -> Verdict:
     """A backup of 36 databases of 4 MB succeeds over a link of 10 Mbit/s with --concurrency 4."""
     return back_up_over_slow_link(cluster, "--concurrency", 4)
+
+
+def limit_region_bandwidth(cluster: Cluster, deployment: Deployment, bytes_per_second: int) -> RateLimitedLink:
+    link = RateLimitedLink(bytes_per_second)
+    regions = {name: region for region in REGIONS for name in deployment.list_nodes(region)}
+    regions |= deployment.catalog_regions
+    proxy_ports = {name: port + 100 for name, port in deployment.ports.items() if "front" not in name}
+    for name, port in proxy_ports.items():
+        link.forward_port(cluster, port, deployment.ports[name])
+    deployment.stop_nodes()
+    for name, region in regions.items():
+        peers = [peer for peer in proxy_ports if regions[peer] != region]
+        deployment.start_node(name, *(f"--set=peer_addresses.{peer}=127.0.0.1:{proxy_ports[peer]}" for peer in peers))
+    require_condition(deployment.wait_until_healthy(), "the regions are connected through the link")
+    return link
+
+
+def move_over_slow_link(cluster: Cluster, batch_size: int) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2)
+    names = fill_databases(deployment, database_count=12, document_count=2000, region=REGIONS[1])
+    link = limit_region_bandwidth(cluster, deployment, 1_250_000)
+    for index in range(0, len(names), batch_size):
+        batch = names[index : index + batch_size]
+        result = deployment.run_cli("move-database", *batch, "--to-region", REGIONS[0], timeout_s=300)
+        if result.returncode != 0:
+            break
+    return result.returncode == 0, f"after {link.forwarded_bytes} bytes: {result.stdout} {result.stderr[:150]}"
+
+
+@define_case(GROUP)
+def check_concurrent_moves_over_slow_link(cluster: Cluster) -> Verdict:
+    """One command moves 12 idle databases of 4 MB over a link of 10 Mbit/s."""
+    return move_over_slow_link(cluster, batch_size=12)
+
+
+@define_case(GROUP)
+def check_concurrent_moves_over_slow_link_control(cluster: Cluster) -> Verdict:
+    """12 idle databases of 4 MB move one at a time over a link of 10 Mbit/s."""
+    return move_over_slow_link(cluster, batch_size=1)
+
+
+def back_up_remote_region(cluster: Cluster, concurrency: int) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2)
+    fill_databases(deployment, database_count=6, document_count=2000, region=REGIONS[1])
+    link, path = limit_region_bandwidth(cluster, deployment, 1_250_000), deployment.directory / "backup"
+    result = deployment.run_cli("backup", "--all", "--output", path, "--concurrency", concurrency)
+    return result.returncode == 0, f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}"
+
+
+@define_case(GROUP)
+def check_backup_of_region_behind_slow_link(cluster: Cluster) -> Verdict:
+    """Six concurrent reads of 4 MB over a link of 10 Mbit/s do not make their region count as unreachable."""
+    return back_up_remote_region(cluster, concurrency=6)
+
+
+@define_case(GROUP)
+def check_backup_of_region_behind_slow_link_control(cluster: Cluster) -> Verdict:
+    """Six consecutive reads of 4 MB succeed over a link of 10 Mbit/s."""
+    return back_up_remote_region(cluster, concurrency=1)
 
 
 def back_up_with_descriptor_limit(cluster: Cluster, soft_limit: int) -> Verdict:
