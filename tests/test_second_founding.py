@@ -211,3 +211,27 @@ def test_both_copies_of_a_region_that_was_created_twice_keep_their_data(
         restart_nodes(cluster, front, *configured_nodes, *members)
         wait_until_ready(cluster, front)
         check_entries(first_database, first_entries)
+
+
+def test_empty_stores_do_not_create_a_region_that_has_held_data(tmp_path: Path) -> None:
+    with run_region() as cluster:
+        database, stores = cluster.create_database(), list_stores(cluster)
+        acknowledged = [write_entry(database)]
+        time.sleep(LISTENING_DURATION_S)
+        cluster.kill_nodes(*stores)
+        for store in stores:
+            shutil.move(cluster.get_node(store).data_dir, tmp_path / store)
+        restart_nodes(cluster, *stores)
+
+        def is_refusing() -> bool:
+            assert [count_foundings(cluster, store) for store in stores] == [1] * 3
+            return "missing=[]; the region has held data" in (get_unreadiness(cluster, stores[0]) or "")
+
+        wait_until(is_refusing, "every node has answered the founder")
+        cluster.kill_nodes(*stores)
+        for store in stores:
+            shutil.rmtree(cluster.get_node(store).data_dir)
+            shutil.move(tmp_path / store, cluster.get_node(store).data_dir)
+        restart_nodes(cluster, *stores)
+        wait_until_serving(cluster)
+        check_entries(database, acknowledged)

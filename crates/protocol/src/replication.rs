@@ -57,6 +57,12 @@ impl Membership {
         self.registrations.iter().find(|registration| registration.node == node)
     }
 
+    /// Tells apart two logs with equal positions. A group that restarts on empty or old disks repeats terms and indexes,
+    /// but its first entry registers a new random incarnation.
+    pub fn compute_history_id(&self) -> u64 {
+        self.registrations.iter().fold(0, |id, registration| id ^ registration.incarnation.0)
+    }
+
     /// Returns the position since which `node` has had its current registration, or has had none.
     pub fn get_registration_position(&self, node: NodeId) -> LogPosition {
         self.find_registration(node).map_or(self.position, |registration| registration.position)
@@ -166,6 +172,9 @@ pub enum MessageBody {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub previous: LogPosition,
+    /// `Membership::compute_history_id` at `previous`.
+    #[serde(with = "postcard::fixint::le")]
+    pub previous_history_id: u64,
     pub entries: SmallVec<[Entry; 1]>,
     pub commit_index: u64,
 }

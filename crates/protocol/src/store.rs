@@ -102,6 +102,8 @@ pub struct FoundingReply {
     pub is_catalog_leader: bool,
     /// The founder has already held data while it ran with its current `--lost-nodes`.
     pub is_declaration_repeated: bool,
+    /// A store has announced to the catalog node, at any time, that it holds data of the region.
+    pub has_region_held_data: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

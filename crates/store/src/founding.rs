@@ -3,6 +3,7 @@
 //! Empty founders do not show that the group is new, because the data may have moved to stores that no configuration
 //! lists. So a founder creates its replica only after every configured node, and every store that a majority of the
 //! catalog nodes knows in the region, has answered that it holds nothing. Otherwise it joins the existing group.
+//! If a catalog node knows that the region has held data, the operator must also declare its stores lost.
 //! A founder that is wiped during the first election creates its replica again, because that election needs it.
 
 use crate::host::Host;
@@ -19,6 +20,8 @@ use std::time::Duration;
 /// After a majority of the catalog nodes or their leader has answered, the others get this long. Those that have
 /// answered may have lost their disks.
 const CATALOG_MINORITY_TIMEOUT: Duration = Duration::from_secs(3);
+const DECLARATION_NOTICE: &str = "; the region has held data, so check --data-dir and its volume. To create the region \
+                                  again without its databases, name its lost stores in --lost-nodes on every founder";
 const REPETITION_NOTICE: &str = " (--lost-nodes is ignored because this node has already run with the same names; to \
                                  declare the nodes lost now, first start once without the flag)";
 
@@ -36,6 +39,8 @@ pub(crate) struct Founding {
     catalog_majority_time: Option<Instant>,
     /// The node ran with the same `--lost-nodes` before it lost its disk, and those nodes may have returned since.
     is_declaration_repeated: bool,
+    /// The region has held data, and the operator has not declared it lost. Its disks may only be unmounted.
+    needs_declaration: bool,
 }
 
 impl Founding {
@@ -63,6 +68,7 @@ impl Founding {
             answered_nodes: BTreeSet::new(),
             catalog_majority_time: None,
             is_declaration_repeated: false,
+            needs_declaration: false,
         })
     }
 
@@ -101,6 +107,7 @@ impl Founding {
         }
         self.is_declaration_repeated |= reply.is_declaration_repeated;
         let lost_nodes = if self.is_declaration_repeated { &[][..] } else { &host.settings.lost_nodes };
+        self.needs_declaration |= reply.has_region_held_data && lost_nodes.is_empty();
         for store in reply.stores {
             match self.members.get(&store.get_id()) {
                 _ if store.region != host.settings.node.region || lost_nodes.contains(&store.name) => {}
@@ -128,6 +135,7 @@ impl Founding {
         let has_catalog_answered =
             silent_count == 0 || self.catalog_majority_time.is_some_and(|time| now - time >= CATALOG_MINORITY_TIMEOUT);
         let is_new = has_catalog_answered
+            && !self.needs_declaration
             && self.relocated_stores.is_empty()
             && self.members.keys().all(|node| self.answered_nodes.contains(node));
         if is_new {
@@ -141,8 +149,9 @@ impl Founding {
         let names = self.iterate_silent_nodes().map(|node| &node.name).chain(&self.relocated_stores);
         format!(
             "the first start needs all configured nodes, and all stores that the catalog nodes know in the region \
-             unless --lost-nodes names them: missing=[{}]{}",
+             unless --lost-nodes names them: missing=[{}]{}{}",
             Vec::from_iter(names.map(String::as_str)).join(", "),
+            if self.needs_declaration { DECLARATION_NOTICE } else { "" },
             if self.is_declaration_repeated { REPETITION_NOTICE } else { "" }
         )
     }

@@ -4,8 +4,8 @@
 //! disks together with the founders. A catalog node cannot detect an old disk, so it listens after every start before
 //! it answers.
 //!
-//! The node also keeps two facts that a store loses with its disk: the `--lost-nodes` with which it has run, and how far
-//! the logs of sole voters have come. They bypass the catalog's service, which needs the regions first.
+//! The node also keeps what a store loses with its disk: that its region has held data, the `--lost-nodes` with which it
+//! has run, and how far its logs have come. These bypass the catalog's service, which needs the regions first.
 
 use crate::data_directory::{BackgroundFile, WorkerDirectory};
 use crate::host::{Host, JobOwner};
@@ -33,6 +33,8 @@ struct StoredReports {
     declarations: BTreeMap<u64, BTreeSet<String>>,
     /// By disk id and `ShardId::index`, the term and index of an entry that the disk has held.
     positions: BTreeMap<(u64, u32), (u64, u64)>,
+    /// The regions in which a store has held data.
+    region_names: BTreeSet<String>,
 }
 
 pub(crate) struct StoreRegistry {
@@ -85,6 +87,7 @@ impl StoreRegistry {
             self.reports.declarations.insert(store.get_id().0, names);
             self.file.needs_write = true;
         }
+        self.file.needs_write |= self.reports.region_names.insert(store.region.clone());
         self.announced_stores.insert(store.get_id(), (store, now));
     }
 
@@ -124,7 +127,16 @@ impl StoreRegistry {
         let has_seen_region = !stores.is_empty();
         stores.extend(descriptor.iter().flat_map(|descriptor| descriptor.stores.clone()));
         let is_catalog_leader = host.is_leader(ShardId::CATALOG);
-        Some(FoundingReply { id, stores, has_seen_region, is_catalog_leader, ..FoundingReply::default() })
+        let has_region_held_data =
+            descriptor.is_some_and(|descriptor| self.reports.region_names.contains(&descriptor.name));
+        Some(FoundingReply {
+            id,
+            stores,
+            has_region_held_data,
+            has_seen_region,
+            is_catalog_leader,
+            ..FoundingReply::default()
+        })
     }
 }
 
@@ -132,13 +144,14 @@ impl StoreRegistry {
 mod tests {
     use super::*;
 
-    const GOLDEN_BYTES: &[u8] = b"\x01\x04\x01\x01a\x01\xac\x02\x05\x06\x07";
+    const GOLDEN_BYTES: &[u8] = b"\x01\x04\x01\x01a\x01\xac\x02\x05\x06\x07\x01\x01r";
 
     #[test]
     fn match_the_golden_bytes_of_the_reports() {
         let reports = StoredReports {
             declarations: [(4, ["a".to_owned()].into())].into(),
             positions: [((300, 5), (6, 7))].into(),
+            region_names: ["r".to_owned()].into(),
         };
         assert_eq!(postcard::to_stdvec(&reports).unwrap(), GOLDEN_BYTES);
         assert_eq!(postcard::from_bytes(GOLDEN_BYTES), Ok(reports));

@@ -38,13 +38,17 @@ impl Group {
             // The leader treats this as a lost message.
             return;
         }
-        if !self.remove_conflict(host, append.previous) || append.previous.index > self.entries.get_last_index() {
+        let mut history_id = append.previous_history_id;
+        if !self.remove_conflict(host, append.previous, history_id)
+            || append.previous.index > self.entries.get_last_index()
+        {
             return self.reject_append(host, leader, append.previous.index);
         }
         let mut index = append.previous.index;
         for entry in append.entries {
             index += 1;
-            if !self.remove_conflict(host, LogPosition { term: entry.term, index }) {
+            history_id = entry.membership.as_ref().map_or(history_id, |membership| membership.compute_history_id());
+            if !self.remove_conflict(host, LogPosition { term: entry.term, index }, history_id) {
                 return self.reject_append(host, leader, append.previous.index);
             }
             if index > self.entries.get_last_index() {
@@ -57,10 +61,10 @@ impl Group {
 
     /// Removes the entries from `position.index` on if the leader's entry there differs from this replica's. Returns
     /// whether the replica can accept the leader's entries.
-    fn remove_conflict(&mut self, host: &mut Host, position: LogPosition) -> bool {
+    fn remove_conflict(&mut self, host: &mut Host, position: LogPosition, history_id: u64) -> bool {
         let base = self.entries.get_base().position;
         let is_conflict = match self.entries.get_term(position.index) {
-            Some(term) => term != position.term,
+            Some(term) => term != position.term || self.has_other_history(position, history_id),
             // The entries before the base are gone, but none of them had a later term than the base.
             None => position.index < base.index && position.term > base.term,
         };
@@ -73,6 +77,10 @@ impl Group {
         }
         self.truncate_log(host, position.index);
         true
+    }
+
+    pub(super) fn has_other_history(&self, position: LogPosition, history_id: u64) -> bool {
+        self.has_data() && self.entries.find_membership(position.index).compute_history_id() != history_id
     }
 
     /// Removes the entries from `first_index` on, which are not committed.

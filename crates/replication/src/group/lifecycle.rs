@@ -108,7 +108,9 @@ impl Group {
             return false;
         }
         let position = metadata.position;
-        if self.has_data() && self.entries.contains_position(position) {
+        let history_id = metadata.membership.compute_history_id();
+        if self.has_data() && self.entries.contains_position(position) && !self.has_other_history(position, history_id)
+        {
             // The entries after the snapshot may have been acknowledged, so they stay.
             (self.checkpoint_index, self.applied_index) = (position.index, position.index);
             self.commit_index = self.commit_index.max(position.index);

@@ -36,7 +36,9 @@ impl Sender<'_> {
     fn send_append(&self, host: &mut Host, progress: &mut Progress, entries: SmallVec<[Entry; 1]>) {
         let previous = self.entries.get_position(progress.next_index - 1);
         progress.next_index += entries.len() as u64;
-        let body = MessageBody::Append(Append { previous, entries, commit_index: self.commit_index });
+        let previous_history_id = self.entries.find_membership(previous.index).compute_history_id();
+        let body =
+            MessageBody::Append(Append { previous, previous_history_id, entries, commit_index: self.commit_index });
         let message = GroupMessage { shard: self.shard, term: self.term, body };
         host.outbox.push_message(progress.node, progress.mode == Mode::CatchUp, message);
     }

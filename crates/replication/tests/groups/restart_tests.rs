@@ -302,6 +302,47 @@ fn stop_and_keep_the_data_if_a_leader_lacks_a_commit_without_an_override() {
     assert_eq!(cluster.get_status(follower, SHARD).unwrap().last_index, index);
 }
 
+/// After a restart on empty or old disks, the group repeats the terms and indexes of the commits that it has lost.
+#[test]
+fn append_nothing_to_a_log_of_another_history_with_equal_terms() {
+    for are_disks_empty in [false, true] {
+        let mut has_equal_terms = false;
+        for seed in 0..5 {
+            let mut cluster = Cluster::with_group(seed);
+            let old_disks = [A, B, C].map(|node| (node, cluster.get_node(node).disk.copy_disk()));
+            if !are_disks_empty {
+                [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
+                cluster.wait_for_convergence(SHARD);
+            }
+            cluster.commit_entries(SHARD, 2);
+            cluster.wait_for_convergence(SHARD);
+            let first_term = cluster.history.get_leader_term(SHARD);
+            let first_disks = [A, B, C].map(|node| (node, cluster.get_node(node).disk.copy_disk()));
+            let first_index = cluster.history.get_applied_index(SHARD);
+            [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
+            cluster.history = Default::default();
+            for (node, disk) in old_disks {
+                cluster.replace_disk(node, if are_disks_empty { Disk::new(0) } else { disk });
+            }
+            cluster.create_group(SHARD, &[A, B, C]);
+            cluster.wait_for_convergence(SHARD);
+            has_equal_terms |= cluster.history.get_leader_term(SHARD) == first_term;
+            let leader = cluster.find_leader(SHARD).unwrap();
+            let (follower, disk) = first_disks.into_iter().find(|(node, _)| *node != leader).unwrap();
+            cluster.kill_node(follower);
+            cluster.commit_entries(SHARD, 8);
+            // The follower replays its own commits.
+            cluster.history = Default::default();
+            cluster.replace_disk(follower, disk);
+            cluster.wait_until(|cluster| {
+                cluster.get_failure(follower).is_some_and(|reason| reason.contains("lacks entry"))
+            });
+            assert!(cluster.get_status(follower, SHARD).unwrap().last_index <= first_index);
+        }
+        assert!(has_equal_terms);
+    }
+}
+
 #[test]
 fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     let mut cluster = Cluster::with_group(13);

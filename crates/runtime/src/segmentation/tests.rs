@@ -74,7 +74,12 @@ fn build_request(call: u64, operation: DataOperation) -> Message {
 fn build_append(shard_index: u16, entry_lengths: &[usize]) -> GroupMessage {
     let build_entry = |&length| Entry { term: 1, data: build_payload(length), membership: None };
     let entries = entry_lengths.iter().map(build_entry).collect();
-    let body = MessageBody::Append(Append { previous: LogPosition::default(), entries, commit_index: 0 });
+    let body = MessageBody::Append(Append {
+        previous: LogPosition::default(),
+        previous_history_id: 0,
+        entries,
+        commit_index: 0,
+    });
     GroupMessage { shard: build_shard(shard_index), term: 1, body }
 }
 
