@@ -56,9 +56,13 @@ pub struct WorkerReport {
     pub node: NodeDescriptor,
     pub disk: DiskId,
     pub worker_count: u8,
+    /// The sender's `RegionMap::founding_id`.
+    pub founding_id: Option<u64>,
     pub map_version: u64,
     pub topology_version: u64,
     pub disk_problem: Option<DiskProblem>,
+    /// The free space beyond the reserve.
+    pub spare_disk_bytes: u64,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,
 }

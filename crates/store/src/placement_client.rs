@@ -89,9 +89,11 @@ impl PlacementClient {
                 node: host.settings.node.clone(),
                 disk: self.disk,
                 worker_count: host.settings.worker_count,
+                founding_id: host.founding_id,
                 map_version: host.get_map().version,
                 topology_version: host.router.get_topology().version,
                 disk_problem,
+                spare_disk_bytes: host.engine.get_spare_disk_bytes().try_into().unwrap_or(0),
                 is_stopping,
                 led_shards: led_shards.collect(),
             };

@@ -72,6 +72,54 @@ fn recover_from_restart_of_all_nodes_with_one_empty_disk() {
     }
 }
 
+/// Stores with full disks discard intact replicas, and may restart before their log has recorded that.
+#[test]
+fn recover_from_an_empty_disk_beside_discarded_replicas() {
+    for (voter_count, is_restarted, is_discard_durable) in
+        [(3, false, true), (3, true, true), (3, true, false), (5, false, true), (5, true, true), (5, true, false)]
+    {
+        let mut cluster = Cluster::new(7, voter_count, create_small_config());
+        let voters = Vec::from_iter(cluster.list_nodes());
+        cluster.create_group(SHARD, &voters);
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 100);
+        cluster.advance_time(1000);
+        cluster.kill_node(A);
+        voters.iter().for_each(|node| cluster.isolate_node(*node));
+        for &node in &voters[voters.len() / 2 + 1..] {
+            if is_discard_durable {
+                cluster.discard_replica(node, SHARD);
+                cluster.advance_time(100);
+            } else {
+                cluster.get_node(node).disk.checkpoints.clear();
+            }
+            if is_restarted {
+                cluster.restart_node(node);
+            }
+            assert_eq!(cluster.get_status(node, SHARD).unwrap().wait_reason, Some(WaitReason::Snapshot));
+        }
+        cluster.replace_disk(A, Disk::new(0));
+        cluster.blocked_links.clear();
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 1);
+    }
+}
+
+#[test]
+fn elect_no_replica_that_lacks_commits_of_a_discarded_replica() {
+    let mut cluster = Cluster::with_group(8);
+    cluster.isolate_node(C);
+    cluster.commit_entries(SHARD, 5);
+    cluster.kill_node(A);
+    cluster.discard_replica(B, SHARD);
+    cluster.replace_disk(A, Disk::new(0));
+    cluster.blocked_links.clear();
+    cluster.assert_stopped();
+    cluster.restart_node(B);
+    cluster.assert_stopped();
+    assert_wait_reason(&cluster, C, &[], &[], &[A, B]);
+}
+
 #[test]
 fn require_every_initial_voter_for_first_election() {
     let mut cluster = Cluster::new(3, 3, create_small_config());
@@ -254,6 +302,47 @@ fn stop_and_keep_the_data_if_a_leader_lacks_a_commit_without_an_override() {
     assert_eq!(cluster.get_status(follower, SHARD).unwrap().last_index, index);
 }
 
+/// After a restart on empty or old disks, the group repeats the terms and indexes of the commits that it has lost.
+#[test]
+fn append_nothing_to_a_log_of_another_history_with_equal_terms() {
+    for are_disks_empty in [false, true] {
+        let mut has_equal_terms = false;
+        for seed in 0..5 {
+            let mut cluster = Cluster::with_group(seed);
+            let old_disks = [A, B, C].map(|node| (node, cluster.get_node(node).disk.copy_disk()));
+            if !are_disks_empty {
+                [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
+                cluster.wait_for_convergence(SHARD);
+            }
+            cluster.commit_entries(SHARD, 2);
+            cluster.wait_for_convergence(SHARD);
+            let first_term = cluster.history.get_leader_term(SHARD);
+            let first_disks = [A, B, C].map(|node| (node, cluster.get_node(node).disk.copy_disk()));
+            let first_index = cluster.history.get_applied_index(SHARD);
+            [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
+            cluster.history = Default::default();
+            for (node, disk) in old_disks {
+                cluster.replace_disk(node, if are_disks_empty { Disk::new(0) } else { disk });
+            }
+            cluster.create_group(SHARD, &[A, B, C]);
+            cluster.wait_for_convergence(SHARD);
+            has_equal_terms |= cluster.history.get_leader_term(SHARD) == first_term;
+            let leader = cluster.find_leader(SHARD).unwrap();
+            let (follower, disk) = first_disks.into_iter().find(|(node, _)| *node != leader).unwrap();
+            cluster.kill_node(follower);
+            cluster.commit_entries(SHARD, 8);
+            // The follower replays its own commits.
+            cluster.history = Default::default();
+            cluster.replace_disk(follower, disk);
+            cluster.wait_until(|cluster| {
+                cluster.get_failure(follower).is_some_and(|reason| reason.contains("lacks entry"))
+            });
+            assert!(cluster.get_status(follower, SHARD).unwrap().last_index <= first_index);
+        }
+        assert!(has_equal_terms);
+    }
+}
+
 #[test]
 fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     let mut cluster = Cluster::with_group(13);
@@ -273,7 +362,7 @@ fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     process.replication.handle_message(
         &mut process.context,
         C,
-        ReplicationMessage { is_bulk: false, messages: vec![message] },
+        ReplicationMessage { founding_id: None, is_bulk: false, messages: vec![message] },
     );
     [A, B].into_iter().for_each(|node| cluster.get_node(node).is_paused = false);
     cluster.update_replication(A, |_| ());
