@@ -55,6 +55,10 @@ pub enum Table {
     /// Both by the name of the database.
     SchemaFailures,
     ResolvedSchemaFailures,
+    /// The sessions of the databases that were dropped in `period`, by name.
+    DroppedSessions {
+        period: u64,
+    },
 }
 
 impl Table {
@@ -71,6 +75,7 @@ impl Table {
             Self::MoveQueue => (8, 0),
             Self::SchemaFailures => (9, 0),
             Self::ResolvedSchemaFailures => (10, 0),
+            Self::DroppedSessions { period } => (11, period),
         };
         KeyspaceId(number << 4 | kind)
     }

@@ -6,16 +6,24 @@
 //! - A move: `Move` at the source until `Moved`; `CompleteMove` at the target, and the new home in the catalog; `Release`
 //!   at the source.
 //! - A cancellation: `CancelMove` at the source. On `Moved`, finish the move. On `Done`, `Discard` at the target.
+//! - A drop: `Drop`. After `Dropped`, `InheritSessions` at a staged database that takes the name, and `DeleteSessions`.
 //!
 //! `Release` and `Discard` only free space. They stay safe however late they arrive, so the next operation on the
 //! database need not wait for them.
 
 use crate::catalog::Refusal;
-use crate::data::Home;
+use crate::data::{Home, TransactionId};
 use crate::transfer::AttemptId;
 use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::sync::Arc;
+
+/// The latest `txnNumber` of each session that has written to a dropped database, the most recent write first.
+pub type DroppedSessions = Arc<Vec<TransactionId>>;
+
+/// Bounds `DroppedSessions`, and the log entry that creates a database with them, to about 1 MB.
+pub const MAX_DROPPED_SESSION_COUNT: usize = 30_000;
 
 /// Positive, and higher for each later move of a database.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +88,17 @@ pub enum LifecycleOperation {
     FindRetiredCopy {
         epoch: u64,
     },
+    /// `Create` and `InheritSessions` in one log entry.
+    CreateSuccessor {
+        name: String,
+        sessions: DroppedSessions,
+    },
+    /// Makes the database answer a retry of the writes in `sessions` with an unknown outcome.
+    InheritSessions {
+        sessions: DroppedSessions,
+    },
+    /// Deletes the sessions of `LifecycleResponse::Dropped`, which the catalog has stored.
+    DeleteSessions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +118,8 @@ pub enum LifecycleResponse {
         /// The start of the next page. `None` on the last page.
         next_database: Option<DatabaseId>,
     },
+    /// Answers `Drop` in place of `Done` if the database had unexpired outcome records.
+    Dropped(DroppedSessions),
 }
 
 /// A copy whose move the catalog may not have ended.

@@ -290,7 +290,9 @@ impl Database {
         }
         match &task.kind {
             TaskKind::Data(caller, request) => self.handle_data(shard, *caller, request, &mut task.progress),
-            TaskKind::Lifecycle(caller, operation) => self.handle_lifecycle(shard, *caller, operation),
+            TaskKind::Lifecycle(caller, operation) => {
+                self.handle_lifecycle(shard, *caller, operation, &mut task.progress)
+            }
             TaskKind::Transfer(caller, request) => self.handle_transfer(shard, *caller, request),
             TaskKind::Maintain(step) => match &mut self.copy {
                 Some(copy) => copy.run_maintenance(shard, *step, &mut task.progress),

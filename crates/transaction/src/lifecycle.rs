@@ -11,15 +11,18 @@ pub(crate) use ownership::{OwnershipCheck, build_absence_response};
 pub use sweep::OverriddenDataService;
 
 use crate::database::Database;
+use crate::outcome::{LogPosition, build_inherited_records};
 use crate::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
-use crate::serving::ServingCopy;
+use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions};
 use crate::shard::{Shard, Validity};
-use crate::task::{Blocked, read_or_prefetch};
-use hearthdb_protocol::data::Home;
+use crate::task::{Blocked, Progress, read_or_prefetch};
+use crate::write_set::append_write;
+use hearthdb_protocol::data::{Home, TransactionId};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::Caller;
 use hearthdb_protocol::transfer::AttemptId;
+use hearthdb_storage::WriteBatch;
 use std::ops::Range;
 
 /// The worker's thread decodes a page, so it is small.
@@ -61,7 +64,17 @@ impl Database {
     }
 
     /// Proposes `record` in place of the current one, and deletes the keyspaces that it no longer names.
-    pub fn propose_record(&mut self, shard: &mut Shard<'_>, mut record: DatabaseRecord) {
+    pub fn propose_record(&mut self, shard: &mut Shard<'_>, record: DatabaseRecord) {
+        self.propose_record_with_rows(shard, record, |_| {});
+    }
+
+    /// Like `propose_record`. What `write_rows` adds is atomic with the record.
+    fn propose_record_with_rows(
+        &mut self,
+        shard: &mut Shard<'_>,
+        mut record: DatabaseRecord,
+        write_rows: impl FnOnce(&mut WriteBatch),
+    ) {
         if record.list_keyspaces().next().is_none() {
             record.name.clear();
         }
@@ -69,6 +82,7 @@ impl Database {
         let key = DatabaseRecord::build_key(shard.database);
         self.record_proposal = Some(shard.propose(|batch| {
             batch.put(RECORD_KEYSPACE, &key, &self.record.encode_record());
+            write_rows(batch);
             for keyspace in previous.list_keyspaces() {
                 if !self.record.list_keyspaces().any(|kept| kept == keyspace) {
                     batch.drop_keyspace(keyspace);
@@ -99,14 +113,26 @@ impl Database {
         shard: &mut Shard<'_>,
         caller: Caller,
         operation: &LifecycleOperation,
+        progress: &mut Progress,
     ) -> Result<(), Blocked> {
         let mut response = LifecycleResponse::Done;
         match *operation {
-            LifecycleOperation::Create { ref name } => self.create_database(shard, name)?,
+            LifecycleOperation::Create { ref name } => self.create_database(shard, name, &[])?,
+            LifecycleOperation::CreateSuccessor { ref name, ref sessions } => {
+                self.create_database(shard, name, sessions)?
+            }
+            LifecycleOperation::InheritSessions { ref sessions } => match &mut self.copy {
+                Some(copy) => copy.inherit_sessions(shard, sessions, progress)?,
+                None => response = LifecycleResponse::NotHere,
+            },
+            LifecycleOperation::DeleteSessions => {
+                let database = shard.database;
+                shard.propose(|batch| write_dropped_sessions(batch, database, &[]));
+            }
             LifecycleOperation::Drop => match self.record.residence {
                 // Only a catalog that has lost the move sends this here.
                 Residence::Moved(home) => response = LifecycleResponse::Moved(home),
-                _ => self.update_record(shard, |record| *record = DatabaseRecord::build_dropped_record())?,
+                _ => response = self.drop_database(shard, progress)?,
             },
             LifecycleOperation::CompleteMove { epoch, source } => {
                 response = self.complete_move(shard, epoch, source)?
@@ -204,15 +230,43 @@ impl Database {
         Ok(LifecycleResponse::Done)
     }
 
-    fn create_database(&mut self, shard: &mut Shard<'_>, name: &str) -> Result<(), Blocked> {
+    fn create_database(
+        &mut self,
+        shard: &mut Shard<'_>,
+        name: &str,
+        sessions: &[TransactionId],
+    ) -> Result<(), Blocked> {
         if self.record != DatabaseRecord::default() {
             return Ok(());
         }
         let (keyspace, start_index) = (shard.allocate_keyspace(), shard.context.get_applied_index());
-        self.update_record(shard, |record| {
-            record.name = name.to_owned();
-            record.activate_copy(keyspace, 1, start_index);
-        })
+        let mut record = DatabaseRecord { name: name.to_owned(), ..DatabaseRecord::default() };
+        record.activate_copy(keyspace, 1, start_index);
+        let writes = build_inherited_records(sessions, LogPosition { epoch: 1, index: start_index }, |_| Ok(None))
+            .expect("a new database reads no stored row");
+        self.propose_record_with_rows(shard, record, |batch| {
+            writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
+        });
+        Err(Blocked::Wait)
+    }
+
+    fn drop_database(&mut self, shard: &mut Shard<'_>, progress: &Progress) -> Result<LifecycleResponse, Blocked> {
+        let (database, record) = (shard.database, DatabaseRecord::build_dropped_record());
+        if self.record == record {
+            let sessions = read_dropped_sessions(shard, progress)?;
+            return Ok(if sessions.is_empty() {
+                LifecycleResponse::Done
+            } else {
+                LifecycleResponse::Dropped(sessions)
+            });
+        }
+        let sessions = self.copy.as_mut().map(|copy| copy.prepare_drop(shard, progress)).transpose()?;
+        self.propose_record_with_rows(shard, record, |batch| {
+            if let Some(sessions) = sessions.filter(|sessions| !sessions.is_empty()) {
+                write_dropped_sessions(batch, database, &sessions);
+            }
+        });
+        Err(Blocked::Wait)
     }
 
     fn cancel_move(&mut self, shard: &mut Shard<'_>, move_id: MoveId) -> Result<(), Blocked> {

@@ -17,6 +17,10 @@
 //! - A transaction without a record has not committed, unless a bucket on its path has dropped a record that was
 //!   written at or after the transaction's read version.
 
+mod inheritance;
+
+pub(crate) use inheritance::{build_inherited_records, list_sessions};
+
 use crate::record::{decode_with, encode_with_version};
 use crate::view::View;
 use crate::write_set::WriteSet;
@@ -56,6 +60,8 @@ enum StoredReply {
     Inline(Bytes),
     Separate,
     Erased,
+    /// The write went to an earlier database of the same name.
+    Inherited,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -154,10 +160,17 @@ pub(crate) fn build_reply_key(session: [u8; 16]) -> Bytes {
 }
 
 impl SessionOutcome {
-    pub fn load(view: &View, SessionKey(session): SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
+    pub fn load(view: &View, session: SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
+        Self::load_buckets(session, |key| view.get(key, mode))
+    }
+
+    fn load_buckets(
+        SessionKey(session): SessionKey,
+        read_row: impl Fn(&[u8]) -> Result<Option<Bytes>, ReadError>,
+    ) -> Result<Self, ReadError> {
         let mut outcome = Self { session, buckets: SmallVec::new(), command_hash: None };
         for prefix_length in 1..=session.len() {
-            let bucket = Bucket::decode_bucket(view.get(&build_key(BUCKET_PREFIX, &session[..prefix_length]), mode)?)?;
+            let bucket = Bucket::decode_bucket(read_row(&build_key(BUCKET_PREFIX, &session[..prefix_length]))?)?;
             let has_overflow = bucket.has_overflow;
             outcome.buckets.push(bucket);
             if !has_overflow || outcome.find_record().is_some() {
@@ -198,7 +211,7 @@ impl SessionOutcome {
     /// Returns the reply of the latest write, or `None` if it is erased or the latest outcome is a transaction's.
     pub fn load_reply(&self, view: &View, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         match self.find_record().map(|record| &record.reply) {
-            None | Some(StoredReply::None | StoredReply::Erased) => Ok(None),
+            None | Some(StoredReply::None | StoredReply::Erased | StoredReply::Inherited) => Ok(None),
             Some(StoredReply::Inline(reply)) => Ok(Some(reply.clone())),
             Some(StoredReply::Separate) => view.get(&build_reply_key(self.session), mode),
         }
@@ -222,7 +235,7 @@ impl SessionOutcome {
 
     /// Adds to `writes` what records this outcome, and drops the records written before `expiry` from its bucket.
     pub fn write_record(
-        mut self,
+        self,
         number: u64,
         reply: Option<&Bytes>,
         written_at: LogPosition,
@@ -232,6 +245,26 @@ impl SessionOutcome {
         if is_planted(PlantedBug::NoOutcomeRecord) {
             return;
         }
+        let session = self.session;
+        let (stored_reply, separate_reply) = match reply {
+            None => (StoredReply::None, None),
+            Some(reply) if reply.len() <= MAX_INLINE_REPLY_BYTES => (StoredReply::Inline(reply.clone()), None),
+            Some(reply) => (StoredReply::Separate, Some(reply)),
+        };
+        self.replace_record(number, stored_reply, written_at, expiry, writes);
+        if let Some(reply) = separate_reply {
+            writes.insert(build_reply_key(session), Some(reply.clone()));
+        }
+    }
+
+    fn replace_record(
+        mut self,
+        number: u64,
+        reply: StoredReply,
+        written_at: LogPosition,
+        expiry: LogPosition,
+        writes: &mut WriteSet,
+    ) {
         let session = self.session;
         let bucket_index = self.select_bucket(expiry, writes);
         let bucket = &mut self.buckets[bucket_index];
@@ -243,14 +276,6 @@ impl SessionOutcome {
                 writes.insert(build_reply_key(record.session), None);
             }
         }
-        let reply = match reply {
-            None => StoredReply::None,
-            Some(reply) if reply.len() <= MAX_INLINE_REPLY_BYTES => StoredReply::Inline(reply.clone()),
-            Some(reply) => {
-                writes.insert(build_reply_key(session), Some(reply.clone()));
-                StoredReply::Separate
-            }
-        };
         bucket.records.push(Record { session, number, written_at, reply, command_hash: self.command_hash });
         self.write_bucket(bucket_index, writes);
     }

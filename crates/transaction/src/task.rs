@@ -107,6 +107,8 @@ pub(crate) struct Progress {
     pub expiry_wait: Option<ExpiryWait>,
     /// An estimate of the database's size could not decide whether the task's writes fit.
     pub needs_exact_size: bool,
+    /// How many sessions of `InheritSessions` are proposed.
+    pub inherited_session_count: usize,
 }
 
 impl Progress {

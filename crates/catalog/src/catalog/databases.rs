@@ -7,6 +7,7 @@
 
 use super::Catalog;
 use super::commands::{CommandResult, Failure, build_refusal, defer_command, get_region_name, refuse_command};
+use super::dropped_sessions::DropRecord;
 use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::{Completion, Step, Task, TaskId};
@@ -16,7 +17,7 @@ use hearthdb_base::{DatabaseId, RegionId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Refusal, Reply, Route, StagedName};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::LifecycleResponse;
+use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleResponse};
 use hearthdb_protocol::message::CallId;
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_protocol::topology::Topology;
@@ -69,9 +70,10 @@ impl Catalog {
             self.confirm_home(context, &database)?;
             return self.repeat_create(context, name, database.route, region, schema);
         }
+        let drop_record = self.read_drop_record(context, name)?;
         let route = self.allocate_route(context, region, schema)?;
         self.state.metadata.database_count += 1;
-        Ok(self.start_creation(name, route))
+        Ok(self.start_creation(name, route, drop_record))
     }
 
     /// Chooses the id and the shard of a new database.
@@ -103,9 +105,12 @@ impl Catalog {
         Ok(Route { database, home: Home { shard, epoch: 1 }, schema: schema.and(self.last_used_schema.clone()) })
     }
 
-    pub(super) fn start_creation(&mut self, name: &str, route: Route) -> Outcome {
+    pub(super) fn start_creation(&mut self, name: &str, route: Route, drop_record: Option<DropRecord>) -> Outcome {
         let sequence = self.state.publish_entry(EntryKey::Route(name.to_owned()), Some(Entry::Route(route.clone())));
         let task = self.tasks.start_task(&mut self.state, name, route.database, route.home, Step::Create);
+        if let Some((DropRecord { sessions, .. }, task)) = drop_record.zip(self.tasks.get_task(task)) {
+            self.tasks.put_task(&mut self.state, Task { sessions, ..task.clone() });
+        }
         let conditions = [Condition::TaskFinished(task), Condition::InDirectory(route.home.shard.region, sequence)];
         Outcome::new(self.build_database_reply(name, route), conditions)
     }
@@ -156,13 +161,22 @@ impl Catalog {
         call: CallId,
         response: &LifecycleResponse,
     ) -> Result<(), Blocked> {
-        use LifecycleResponse::{Done, MoveBlocked, Moved, Moving, NotHere};
+        use LifecycleResponse::{Done, Dropped, MoveBlocked, Moved, Moving, NotHere};
         let Some(task) = self.tasks.find_caller(call).cloned() else { return Ok(()) };
         match (task.step.clone(), response) {
-            (Step::Create, Done) if task.is_dropping() => {
-                self.tasks.put_task(&mut self.state, Task { step: Step::Drop, ..task });
+            (Step::Drop, Dropped(sessions)) => {
+                let task = Task { sessions: sessions.clone(), ..task };
+                match task.get_inheriting_route() {
+                    Some(_) => self.tasks.put_task(&mut self.state, task),
+                    None => self.finish_drop(context, task)?,
+                }
             }
-            (Step::Create, Done) | (Step::Release { .. } | Step::Discard { .. }, Done | NotHere) => {
+            (Step::Create, Done) if task.is_dropping() => {
+                self.tasks
+                    .put_task(&mut self.state, Task { step: Step::Drop, sessions: DroppedSessions::default(), ..task });
+            }
+            (Step::Create, Done)
+            | (Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions, Done | NotHere) => {
                 self.finish_task(context, task.id, &[]);
             }
             (Step::Drop, Done | NotHere) => self.finish_drop(context, task)?,
@@ -247,6 +261,13 @@ impl Catalog {
 
     fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
         let schema_rows = self.read_schema_rows(context, &task.name)?;
+        if !task.sessions.is_empty() {
+            // No later database has the same staged name.
+            if StagedName::parse(&task.name).is_none() {
+                self.store_dropped_sessions(context, &task.name, &task.sessions)?;
+            }
+            self.tasks.start_task(&mut self.state, &task.name, task.database, task.home, Step::DeleteSessions);
+        }
         self.delete_schema_rows(&task.name, &schema_rows);
         let mut conditions = Vec::new();
         if let Completion::Replace { staged_name, route } = task.completion {

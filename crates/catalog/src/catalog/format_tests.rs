@@ -1,5 +1,6 @@
 //! The exact bytes of every kind of row, and a fuzz target for their decoders. Never change the bytes of a version.
 
+use super::dropped_sessions::DropRecord;
 use super::moves::{Move, MoveOutcome};
 use super::state::Metadata;
 use super::tasks::Task;
@@ -122,7 +123,19 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     ] {
         let task = format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} {values}"#);
         add_row(decode_row::<Task>, &format!("01 05 0161 ac02 {home} {step}"), &task);
+        add_row(decode_row::<Task>, &format!("02 05 0161 ac02 {home} {step} 00"), &task);
     }
+    let (sessions, session_values) = ("01 07*16 09", format!("TransactionId SessionKey {}9", "7 ".repeat(16)));
+    add_row(
+        decode_row::<Task>,
+        &format!("02 05 0161 ac02 {home} 07 00 {sessions}"),
+        &format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} DeleteSessions Keep {session_values}"#),
+    );
+    add_row(
+        decode_row::<DropRecord>,
+        &format!("01 ac02 {sessions}"),
+        &format!("DropRecord DatabaseId 300 {session_values}"),
+    );
 
     let (counters, counter_values) =
         ("05060708090a0b0c0d0e0f 01 0102 0304", "5 6 7 8 9 10 11 12 13 14 15 RegionId 1 RegionId 2 3..4");

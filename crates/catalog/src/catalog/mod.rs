@@ -7,6 +7,7 @@
 
 mod commands;
 mod databases;
+mod dropped_sessions;
 #[cfg(test)]
 mod format_tests;
 mod loader;
@@ -330,6 +331,7 @@ impl Catalog {
             self.next_generation_time = now + GENERATION_DURATION;
             self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
             self.state.metadata.generation += 1;
+            self.expire_drop_records();
         }
         record_metrics(&self.get_status(now));
     }

@@ -60,6 +60,7 @@ impl Catalog {
         if self.staging_leases.len() >= MAX_STAGED_DATABASES {
             return defer_command(format!("{MAX_STAGED_DATABASES} databases are already staged"));
         }
+        let drop_record = self.read_drop_record(context, name)?;
         let route = self.allocate_route(context, region, request.schema.as_deref())?;
         let staged_name = StagedName { database: route.database, replaced, final_name: name, omits_schema: false };
         if route.schema.is_some() {
@@ -67,7 +68,7 @@ impl Catalog {
             self.state.publish_entry(key, Some(Entry::Route(Route { schema: None, ..route })));
         }
         self.staging_leases.insert(staged_name.to_string(), context.get_time() + STAGING_LEASE);
-        Ok(self.start_creation(&staged_name.to_string(), route))
+        Ok(self.start_creation(&staged_name.to_string(), route, drop_record))
     }
 
     pub(super) fn renew_staged_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
@@ -88,7 +89,13 @@ impl Catalog {
             return refuse_missing_database(staged_name);
         }
         let Some(route) = self.read_route(context, name)? else { return refuse_missing_database(staged_name) };
-        if live_route.as_ref().map(|live| (live.database, live.home.shard.region)) != staged_name.replaced {
+        // The copy has not inherited the sessions of a database that was both created and dropped in the meantime.
+        let has_later_drop = self
+            .read_drop_record(context, final_name)?
+            .is_some_and(|record| route.database <= record.max_earlier_database);
+        if has_later_drop
+            || live_route.as_ref().map(|live| (live.database, live.home.shard.region)) != staged_name.replaced
+        {
             let message = format!("database {final_name:?} was created, dropped or moved after its copy was staged");
             return refuse_command(ErrorCode::WriteConflict, message);
         }

@@ -2,14 +2,15 @@
 //!
 //! # Invariants
 //! - A database has at most one task, apart from those that only delete old copies.
-//! - A step is sent only after it is durable. `Activate` is the exception: the source's log has already decided it.
+//! - A step is sent only after it is durable. The exceptions are `Activate` and the inheritance before a switch,
+//!   which a data shard's log has already decided.
 
 use super::state::{RegionPair, State};
-use crate::rows::{Row, Table, define_enum_layout, define_struct_layout};
+use crate::rows::{Layout, Row, Table, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::catalog::{Refusal, Route, get_original_name};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
+use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleRequest, MoveId};
 use hearthdb_protocol::message::{CallId, Request};
 use hearthdb_protocol::service::LeaderContext;
 use rustc_hash::FxHashMap;
@@ -46,6 +47,7 @@ pub enum Step {
         move_id: MoveId,
         target: ShardId,
     },
+    DeleteSessions,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +58,8 @@ pub struct Task {
     pub home: Home,
     pub step: Step,
     pub completion: Completion,
+    /// In `Step::Create`, those that the database inherits. In `Step::Drop`, those that the shard has reported.
+    pub sessions: DroppedSessions,
 }
 
 /// What becomes of the database once its task has created it or ended its move.
@@ -79,11 +83,20 @@ define_enum_layout!(Step {
     4 => Activate { source },
     5 => Release { source },
     6 => Discard { move_id, target },
+    7 => DeleteSessions,
 });
 define_enum_layout!(Completion { 0 => Keep, 1 => Drop, 2 => Replace { staged_name, route } });
-define_struct_layout!(Task { id, name, database, home, step, completion });
+define_struct_layout!(Task { id, name, database, home, step, completion, sessions });
 
-impl Row for Task {}
+impl Row for Task {
+    const VERSION: u8 = 2;
+
+    /// Version 1 ends before `sessions`.
+    fn read_old_version(version: u8, input: &mut &[u8]) -> Option<Self> {
+        let mut upgraded = &[std::mem::take(input), &[0]].concat()[..];
+        Self::read(&mut upgraded).filter(|_| version == 1 && upgraded.is_empty())
+    }
+}
 
 impl Task {
     /// Returns the id and the target of the task's undecided move.
@@ -104,13 +117,37 @@ impl Task {
     }
 
     pub fn is_cleanup(&self) -> bool {
-        matches!(self.step, Step::Release { .. } | Step::Discard { .. })
+        matches!(self.step, Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions)
+    }
+
+    /// Returns the staged database that must inherit `sessions` before the switch, once the task's own is dropped.
+    pub fn get_inheriting_route(&self) -> Option<&Route> {
+        match (&self.step, &self.completion) {
+            (Step::Drop, Completion::Replace { route, .. }) if !self.sessions.is_empty() => Some(route),
+            _ => None,
+        }
+    }
+
+    fn build_request(&self) -> (ShardId, LifecycleRequest) {
+        if let Some(route) = self.get_inheriting_route() {
+            let operation = LifecycleOperation::InheritSessions { sessions: self.sessions.clone() };
+            return (route.home.shard, LifecycleRequest { database: route.database, operation });
+        }
+        let (shard, operation) = self.build_operation();
+        (shard, LifecycleRequest { database: self.database, operation })
     }
 
     fn build_operation(&self) -> (ShardId, LifecycleOperation) {
         let Home { shard, epoch } = self.home;
         match self.step {
-            Step::Create => (shard, LifecycleOperation::Create { name: get_original_name(&self.name).to_owned() }),
+            Step::Create => {
+                let name = get_original_name(&self.name).to_owned();
+                match self.sessions.is_empty() {
+                    true => (shard, LifecycleOperation::Create { name }),
+                    false => (shard, LifecycleOperation::CreateSuccessor { name, sessions: self.sessions.clone() }),
+                }
+            }
+            Step::DeleteSessions => (shard, LifecycleOperation::DeleteSessions),
             Step::Drop => (shard, LifecycleOperation::Drop),
             Step::Move { move_id, target } => {
                 (shard, LifecycleOperation::Move { move_id, source_epoch: epoch, target })
@@ -188,7 +225,7 @@ impl Tasks {
 
     pub fn describe_wait(&self, id: TaskId) -> String {
         let Some(running) = self.tasks.get(&id) else { return String::new() };
-        running.reason.clone().unwrap_or_else(|| format!("waiting for shard {}", running.task.build_operation().0))
+        running.reason.clone().unwrap_or_else(|| format!("waiting for shard {}", running.task.build_request().0))
     }
 
     pub fn start_task(
@@ -214,7 +251,10 @@ impl Tasks {
     ) -> TaskId {
         state.metadata.last_task_id += 1;
         let id = TaskId(state.metadata.last_task_id);
-        self.put_task(state, Task { id, name: name.to_owned(), database, home, step, completion });
+        self.put_task(
+            state,
+            Task { id, name: name.to_owned(), database, home, step, completion, sessions: DroppedSessions::default() },
+        );
         id
     }
 
@@ -222,7 +262,8 @@ impl Tasks {
     pub fn put_task(&mut self, state: &mut State, task: Task) {
         state.put_row(Table::Tasks, &task.id.0.to_be_bytes(), &task);
         self.remove_task(task.id);
-        let commit_number = if matches!(task.step, Step::Activate { .. }) { 0 } else { state.get_last_commit_number() };
+        let is_decided = matches!(task.step, Step::Activate { .. }) || task.get_inheriting_route().is_some();
+        let commit_number = if is_decided { 0 } else { state.get_last_commit_number() };
         self.insert_task(task, commit_number);
     }
 
@@ -258,9 +299,8 @@ impl Tasks {
         let now = context.get_time();
         if running.call.is_none() && running.commit_number <= applied_commit_number && now >= running.earliest_send_time
         {
-            let (shard, operation) = running.task.build_operation();
-            let request = Request::Lifecycle(LifecycleRequest { database: running.task.database, operation });
-            let call = context.start_call(shard, request, STEP_TIMEOUT);
+            let (shard, request) = running.task.build_request();
+            let call = context.start_call(shard, Request::Lifecycle(request), STEP_TIMEOUT);
             running.call = Some(call);
             running.earliest_send_time = now + MIN_RESEND_INTERVAL;
             self.ids_by_call.insert(call, id);

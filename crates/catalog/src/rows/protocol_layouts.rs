@@ -7,7 +7,7 @@ use hearthdb_protocol::catalog::{
     PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema, SchemaFailure, ScramVerifier, SnapshotPosition, User,
     UserFieldVersions, UserId,
 };
-use hearthdb_protocol::data::Home;
+use hearthdb_protocol::data::{Home, SessionKey, TransactionId};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use std::sync::Arc;
@@ -52,6 +52,7 @@ define_struct_layout!(RegionId { 0 });
 define_struct_layout!(UserId { 0 });
 define_struct_layout!(ShardId { region, index, worker });
 define_struct_layout!(Home { shard, epoch });
+define_struct_layout!(TransactionId { session, number });
 define_struct_layout!(Route { database, home, schema });
 
 define_struct_layout!(ScramVerifier { salt, iteration_count, stored_key, server_key });
@@ -89,6 +90,16 @@ define_enum_layout!(Reply {
     4 => Resubmit(order),
     else _
 });
+
+impl Layout for SessionKey {
+    fn write(&self, output: &mut Vec<u8>) {
+        output.extend(self.0);
+    }
+
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        input.split_off(..size_of::<Self>())?.try_into().ok().map(Self)
+    }
+}
 
 /// Tag 1 is a user without field versions, and occurs only in format version 1.
 impl Layout for Entry {

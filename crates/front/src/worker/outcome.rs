@@ -97,7 +97,10 @@ impl FrontWorker {
                 self.record_commit_outcome(&operation, Phase::Aborted);
                 Err(Failure::new(ErrorCode::from_number(code), message))
             }
-            _ => Err(Failure::for_lost_reply(kind, "its record has expired, or a later txnNumber has replaced it")),
+            _ => Err(Failure::for_lost_reply(
+                kind,
+                "its record has expired, a later txnNumber has replaced it, or its database was dropped or replaced",
+            )),
         };
         match result {
             Ok(()) => self.return_internal_session(&operation),

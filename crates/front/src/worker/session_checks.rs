@@ -3,7 +3,7 @@
 //! # Invariants
 //! - A transaction does not commit after another front has answered one of its statements.
 //! - The rerun of an object mapper's transaction knows the writes of the aborted attempts, or the driver starts none.
-//! - All attempts of a retryable write reach one database, even if its name passes to another.
+//! - The retry of a write whose database was dropped creates no new one. A later database of the name refuses it by itself.
 
 use super::FrontWorker;
 use super::continuation::split_continuation;
@@ -27,8 +27,6 @@ use std::time::Duration;
 const MAX_SPLIT_COUNT: u8 = 5;
 /// An error reply waits this long for the registration of its transaction's abort.
 const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A write waits no longer for the registry of a remote home, which the database may have left.
-const HOME_REGISTRATION_TIMEOUT: Duration = Duration::from_millis(500);
 const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
 
 /// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
@@ -298,35 +296,20 @@ impl FrontWorker {
         };
         let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
         let database = route.map(|route| route.database);
-        let remote_home =
-            route.map(|route| route.home.shard).filter(|shard| shard.region != self.shared.settings.region);
         let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
         let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
         let deadline = self.get_deadline(&operation);
-        let check_records = move |worker: &mut Self, context: &mut dyn Context, records: Vec<Option<SessionRecord>>| {
-            let Some(mut records) = records.into_iter().collect::<Option<Vec<_>>>() else {
+        self.register_session(context, record, deadline, move |worker, context, record| {
+            let Some(record) = record else {
                 return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
             };
-            let mut record = records.remove(0);
             worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
-            records.into_iter().for_each(|home_record| record.merge_record(home_record));
             let was_sent_elsewhere = record.id == id
                 && record.facts.iter().any(|fact| {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
                         && build_fact(attempt).is_none_or(|fact| record.facts.binary_search(&fact).is_err()))
                 });
             resume(worker, context, operation, was_sent_elsewhere);
-        };
-        let parts = split_continuation(1 + usize::from(remote_home.is_some()), check_records);
-        for (home, part) in [None, remote_home].into_iter().zip(parts) {
-            let Some(home) = home else {
-                self.register_session(context, record.clone(), deadline, part);
-                continue;
-            };
-            let deadline = deadline.min(self.now + HOME_REGISTRATION_TIMEOUT);
-            self.register_in_region(context, home, record.clone(), deadline, move |worker, context, record| {
-                part(worker, context, record.or(Some(SessionRecord { id, facts: Vec::new() })));
-            });
-        }
+        });
     }
 }

@@ -3,6 +3,7 @@
 mod capacity;
 mod commit;
 mod expiry;
+mod inherited_sessions;
 mod maintenance;
 mod read;
 mod repair;
@@ -15,6 +16,7 @@ mod ttl;
 mod write;
 mod write_priority;
 
+pub(crate) use inherited_sessions::{read_dropped_sessions, write_dropped_sessions};
 pub(crate) use schema::{SchemaCache, SchemaReporter};
 pub(crate) use transaction::Transaction;
 
@@ -58,6 +60,8 @@ pub(crate) struct ServingCopy {
     /// The writes that a running move has not sent yet.
     captured_changes: Option<CapturedChanges>,
     is_frozen: bool,
+    /// A `Drop` is listing the sessions, so no commit may follow.
+    is_dropping: bool,
     name_state: staged_name::NameState,
     write_priority: write_priority::WritePriority,
     pub unsent_replies: UnsentReplies,
@@ -120,6 +124,7 @@ impl ServingCopy {
             unapplied_step: None,
             captured_changes: None,
             is_frozen: false,
+            is_dropping: false,
             name_state: staged_name::NameState::Unknown,
             write_priority: Default::default(),
             unsent_replies: UnsentReplies::default(),
@@ -248,7 +253,7 @@ impl ServingCopy {
     pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {
         let was_backlogged = self.versions.is_backlogged();
         self.versions.handle_applied(shard.state.applied_proposal);
-        self.should_resume |= was_backlogged || self.write_priority.get_staged_part_count() > 0;
+        self.should_resume |= was_backlogged || self.is_dropping || self.write_priority.get_staged_part_count() > 0;
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
         if self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some() {
             self.expiry.handle_step_applied();

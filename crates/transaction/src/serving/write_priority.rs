@@ -161,7 +161,7 @@ impl ServingCopy {
             Some(holder) => holder != progress.id,
             None => self.versions.is_backlogged(),
         };
-        if self.is_frozen || is_other_commit_ahead {
+        if self.is_frozen || self.is_dropping || is_other_commit_ahead {
             return Err(Blocked::Wait);
         }
         if shard.context.get_write_pressure() == WritePressure::Overloaded {
