@@ -57,8 +57,49 @@ def test_first_statements_on_two_fronts_commit_nothing(
         assert target.entries.count_documents({}) == 0
 
 
-def test_statement_that_fails_on_another_front_aborts_its_transaction(cluster: Cluster, database: Database) -> None:
-    first, second = (cluster.connect_client(front_index=index)[database.name] for index in range(2))
+def connect_regional_databases(cluster: Cluster) -> list[Database]:
+    """Returns a new database in each of two regions, through a local front, as an asynchronous driver."""
+    return [
+        cluster.connect_client(region, front_index=0, driver=DriverInfo("async"))[cluster.create_database(region).name]
+        for region in ("us-east", "eu-west")
+    ]
+
+
+def test_transaction_on_local_databases_of_two_regions_commits_nothing(cluster: Cluster) -> None:
+    databases, fields = connect_regional_databases(cluster), generate_transaction_fields()
+    # The split transactions follow none, one of the first region, and one of the second region.
+    for number, indexes in enumerate([(0, 1), (0,), (0,), (0, 1), (0,), (0,), (1, 0), (1,), (0,), (1, 0)], start=1):
+        fields["txnNumber"] = Int64(number)
+        first, last = databases[indexes[0]], databases[indexes[-1]]
+        send_command(first, build_insert(number) | fields | FIRST)
+        if first is last:
+            commit_transaction(first.client, fields)
+            continue
+        with expect_error(251):
+            send_command(last, build_insert(number) | fields | FIRST)
+        with expect_error(251):
+            commit_transaction(first.client, fields)
+    assert [database.entries.distinct("_id") for database in databases] == [[2, 3, 5, 6, 9], [8]]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a cut-off region is not notified")
+def test_transaction_through_a_cut_off_region_commits_nothing(private_cluster: Cluster) -> None:
+    databases, fields = connect_regional_databases(private_cluster), generate_transaction_fields()
+    for database in databases:
+        database.entries.find_one()
+    private_cluster.isolate_target("eu-west")
+    for database in reversed(databases):
+        send_command(database, build_insert(1) | fields | FIRST)
+    with expect_error(251):
+        commit_transaction(databases[0].client, fields)
+
+
+@pytest.mark.parametrize("second_region", ["us-east", "eu-west"])
+def test_statement_that_fails_on_another_front_aborts_its_transaction(
+    cluster: Cluster, database: Database, second_region: str
+) -> None:
+    first = cluster.connect_client(front_index=0)[database.name]
+    second = cluster.connect_client(second_region, front_index=1)[database.name]
     fields = generate_transaction_fields()
     send_command(first, build_insert(1) | fields | FIRST)
     with expect_error(251):

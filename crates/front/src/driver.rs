@@ -45,6 +45,8 @@ impl ObjectMapper {
 pub struct DriverProperties {
     /// A session never has two requests in flight, so a transaction's first statement has no siblings.
     pub is_sequential: bool,
+    /// Only one statement of a transaction has `startTransaction`, although a load balancer may divert later ones.
+    pub has_single_first_statement: bool,
     pub resends_after_reauthentication: bool,
     /// The rerun of a transaction may omit writes, as `DocumentWrites` explains.
     pub mapper: Option<ObjectMapper>,
@@ -58,11 +60,13 @@ impl DriverProperties {
     /// Returns `None` unless `hello` is a connection's first one, which has the driver's metadata.
     pub fn from_handshake(hello: &RawDocument) -> Option<Self> {
         let name = hello.get_document("client").ok()?.get_document("driver").ok()?.get_str("name").ok()?;
+        let reuses_numbers = name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor"));
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
             reports_commit_retry_error: name.split('|').any(|part| part == "nodejs"),
-            reuses_numbers: name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor")),
+            has_single_first_statement: name.split('|').next() == Some("PyMongo") && !reuses_numbers,
+            reuses_numbers,
             mapper: ObjectMapper::from_driver_name(name),
         })
     }

@@ -4,7 +4,7 @@
 //! majorities intersect, so it learns every fact whose registration had finished. No leader or log is involved.
 
 use crate::data::TransactionId;
-use hearthdb_base::DatabaseId;
+use hearthdb_base::{DatabaseId, RegionId};
 use serde::{Deserialize, Serialize};
 
 /// A statement about one `txnNumber` of a session.
@@ -41,6 +41,9 @@ pub enum SessionFact {
     Ended,
     /// The transaction of the previous `txnNumber` had `Ended`.
     FollowsEnd,
+    /// A front of `region` has started the session's transaction `number`, and has registered that in the regions whose
+    /// bits are set in `notified_regions`. Every later `txnNumber` inherits the newest such fact of each region.
+    UsedInRegion { region: RegionId, number: u64, notified_regions: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +76,7 @@ impl SessionRecord {
         let has_ended = self.facts.contains(&SessionFact::Ended);
         self.facts.iter().filter_map(move |fact| match *fact {
             SessionFact::Ended => Some(SessionFact::FollowsEnd),
+            SessionFact::UsedInRegion { .. } => Some(*fact),
             _ if has_ended => None,
             SessionFact::Wrote { hash, count } => Some(SessionFact::RequiresWrite { hash, count }),
             SessionFact::RequiresWrite { .. } if is_rerun => Some(*fact),
@@ -94,14 +98,18 @@ impl SessionRecord {
             _ => self.facts.extend(other.list_inherited_facts().filter(|fact| *fact != SessionFact::FollowsEnd)),
         }
         self.facts.sort_unstable();
-        self.facts.dedup_by(|later, earlier| match (*later, *earlier) {
-            (SessionFact::Wrote { hash, .. }, SessionFact::Wrote { hash: earlier_hash, .. })
-                if hash == earlier_hash =>
-            {
+        self.facts.dedup_by(|later, earlier| {
+            let is_superseded = match (*later, *earlier) {
+                (SessionFact::Wrote { hash, .. }, SessionFact::Wrote { hash: other, .. }) => hash == other,
+                (SessionFact::UsedInRegion { region, .. }, SessionFact::UsedInRegion { region: other, .. }) => {
+                    region == other
+                }
+                _ => later == earlier,
+            };
+            if is_superseded {
                 *earlier = *later;
-                true
             }
-            _ => later == earlier,
+            is_superseded
         });
     }
 }

@@ -126,7 +126,7 @@ impl FrontWorker {
         });
     }
 
-    fn announce_fact(&mut self, context: &mut dyn Context, id: TransactionId, fact: SessionFact) {
+    pub(super) fn announce_fact(&mut self, context: &mut dyn Context, id: TransactionId, fact: SessionFact) {
         self.register_session(
             context,
             SessionRecord { id, facts: vec![fact] },

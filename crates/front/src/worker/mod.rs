@@ -14,6 +14,7 @@ mod forwarding;
 mod handshake;
 mod outcome;
 mod overload;
+mod region_notices;
 mod registry;
 mod reply;
 mod reply_memory;

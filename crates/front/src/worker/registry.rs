@@ -8,7 +8,7 @@ use super::continuation::Continuation;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::{CallId, Message};
 use hearthdb_protocol::region_map::NodeList;
-use hearthdb_protocol::session_registry::SessionRecord;
+use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
 use smallvec::{SmallVec, smallvec};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,8 @@ use std::time::Duration;
 const FIRST_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(250);
 const DIRECTORY_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
+/// Once a store has answered without the required fact, the others have until this age of the registration.
+const REQUIRED_FACT_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Registration {
     /// The registry is that of this shard's region.
@@ -24,6 +26,10 @@ struct Registration {
     /// The registered facts, and those of `responders`.
     record: SessionRecord,
     responders: NodeList,
+    /// A store that lacks this fact may have lost later ones too, so it counts toward no majority.
+    required_fact: Option<SessionFact>,
+    /// The stores that have answered without `required_fact`. They are not in `responders`.
+    incomplete_responders: NodeList,
     start_time: Instant,
     resend_time: Instant,
     deadline: Instant,
@@ -40,6 +46,10 @@ pub struct RegistryClient {
 impl RegistryClient {
     pub fn is_idle(&self) -> bool {
         self.registrations.is_empty()
+    }
+
+    pub fn is_region_silent(&self, region: RegionId) -> bool {
+        self.silent_regions.contains(&region)
     }
 }
 
@@ -63,11 +73,26 @@ impl FrontWorker {
         deadline: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
     ) {
+        self.register_after_fact(context, shard, record, None, deadline, resume);
+    }
+
+    /// Like `register_in_region`, but `resume` gets `None` unless a majority still has `required_fact`.
+    pub(super) fn register_after_fact(
+        &mut self,
+        context: &mut dyn Context,
+        shard: ShardId,
+        record: SessionRecord,
+        required_fact: Option<SessionFact>,
+        deadline: Instant,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
+    ) {
         let call = CallId(context.generate_random());
         let registration = Registration {
             shard,
             record,
             responders: NodeList::new(),
+            required_fact,
+            incomplete_responders: NodeList::new(),
             start_time: self.now,
             resend_time: self.now,
             deadline,
@@ -84,12 +109,29 @@ impl FrontWorker {
         record: SessionRecord,
     ) {
         let Some(mut registration) = self.registry.registrations.remove(&call) else { return };
+        if registration.required_fact.is_none_or(|fact| record.facts.contains(&fact)) {
+            registration.responders.push(store);
+        } else {
+            registration.incomplete_responders.push(store);
+        }
         registration.record.merge_record(record);
-        registration.responders.push(store);
         if self.check_majority(context, &registration) {
             return (registration.resume)(self, context, Some(registration.record));
         }
+        if self.is_required_fact_lost(context, &registration) {
+            return (registration.resume)(self, context, None);
+        }
         self.registry.registrations.insert(call, registration);
+    }
+
+    /// Returns whether the directory's voters that can still answer are too few to confirm `required_fact`.
+    fn is_required_fact_lost(&mut self, context: &mut dyn Context, registration: &Registration) -> bool {
+        if registration.incomplete_responders.is_empty() {
+            return false;
+        }
+        let voters = self.list_directory_voters(context, registration.shard.region);
+        let incomplete_count = voters.iter().filter(|node| registration.incomplete_responders.contains(node)).count();
+        2 * incomplete_count >= voters.len() || self.now - registration.start_time >= REQUIRED_FACT_TIMEOUT
     }
 
     /// Returns whether a majority has answered. That of the directory ends the use of the other groups.

@@ -64,6 +64,11 @@ fn is_sole_owner(id: TransactionId, own: u64, record: &SessionRecord) -> bool {
         && !record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { owner } if *owner != own))
 }
 
+/// Returns whether `failure` makes an object mapper's driver start a rerun.
+fn needs_requirements(request: &ClientRequest, failure: &Failure) -> bool {
+    request.driver.mapper.is_some() && failure.is_transient()
+}
+
 impl FrontWorker {
     /// Calls `resume` if no other front has seen the transaction, of which `operation` is the first statement.
     pub(super) fn register_transaction(
@@ -84,7 +89,8 @@ impl FrontWorker {
         });
     }
 
-    /// Registers in the region of `shard` that the first statement `operation` has started the transaction `id`.
+    /// Registers in the region of `shard` that the first statement `operation` has started the transaction `id`. If that
+    /// is the front's own region, also notifies the others.
     pub(super) fn register_start(
         &mut self,
         context: &mut dyn Context,
@@ -94,22 +100,32 @@ impl FrontWorker {
         owner: u64,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>, Result<(), Failure>) + 'static,
     ) {
-        let mut record = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
-        record.facts.extend(operation.may_be_rerun.then_some(SessionFact::MayBeRerun));
-        self.register_in_region(
-            context,
-            shard,
-            record,
-            self.get_deadline(&operation),
-            move |worker, context, record| {
-                let (Some(record), Some((user, number))) = (record, operation.request.transaction) else {
-                    return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
-                };
-                let result =
-                    worker.sessions.update_attempt(user, number, |attempt| judge_start(attempt, id, owner, &record));
-                resume(worker, context, operation, result.unwrap_or(Ok(())));
-            },
-        );
+        let mut start = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
+        start.facts.extend(operation.may_be_rerun.then_some(SessionFact::MayBeRerun));
+        let ClientRequest { transaction, driver, .. } = operation.request;
+        let judge_record = move |worker: &mut Self, record: &SessionRecord| {
+            let (user, number) = transaction.expect("a first statement belongs to a transaction");
+            worker
+                .sessions
+                .update_attempt(user, number, |attempt| judge_start(attempt, id, owner, record))
+                .unwrap_or(Ok(()))
+        };
+        let should_notify = shard.region == self.shared.settings.region && !driver.has_single_first_statement;
+        let deadline = self.get_deadline(&operation);
+        self.register_in_region(context, shard, start.clone(), deadline, move |worker, context, record| {
+            let Some(record) = record else {
+                return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
+            };
+            match judge_record(worker, &record) {
+                Ok(()) if should_notify => {
+                    worker.announce_start(context, start, &record, move |worker, context, records| {
+                        let result = records.iter().try_for_each(|record| judge_record(worker, record));
+                        resume(worker, context, operation, result);
+                    })
+                }
+                result => resume(worker, context, operation, result),
+            }
+        });
     }
 
     /// Registers the writes of an object mapper's successful statement. Aborts the transaction if another front has
@@ -157,7 +173,7 @@ impl FrontWorker {
         request
     }
 
-    /// Runs `commitTransaction`, after aborting the transaction if another front has seen one of its statements.
+    /// Runs `commitTransaction`, after aborting the transaction if another front may have seen one of its statements.
     pub(super) fn start_commit(
         &mut self,
         context: &mut dyn Context,
@@ -177,16 +193,15 @@ impl FrontWorker {
         let remote_home = home.filter(|shard| shard.region != own_region);
         let shards = Vec::from_iter(remote_home.into_iter().chain([ShardId::for_directory(own_region)]));
         let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Option<SessionRecord>>| {
-            let is_split =
-                |record: SessionRecord| record.id.number <= id.number + 1 && !is_sole_owner(id, owner, &record);
-            if records.into_iter().any(|record| record.is_none_or(is_split)) {
+            if records.iter().any(|record| record.as_ref().is_none_or(|record| !is_sole_owner(id, owner, record))) {
                 worker.sessions.abort_transaction(user.id, number);
             }
             command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
         });
         for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
-            self.register_in_region(context, shard, record, self.get_request_deadline(&request), part);
+            let (start, deadline) = (SessionFact::Started { owner }, self.get_request_deadline(&request));
+            self.register_after_fact(context, shard, record, Some(start), deadline, part);
         }
         Ok(())
     }
@@ -244,12 +259,30 @@ impl FrontWorker {
             .sessions
             .update_attempt(user.id, number, |attempt| (attempt.owner, attempt.split_count))
             .unwrap_or_default();
-        let needs_requirements = request.driver.mapper.is_some() && failure.is_transient();
         // No other front can commit a transaction that this one has registered.
-        if owner.is_some() && !needs_requirements {
+        if owner.is_some() && !needs_requirements(&request, &failure) {
             return self.send_error_reply(context, &request, failure);
         }
-        let (id, deadline) = (derive_transaction_id(&user.name, number), self.now + ABORT_REGISTRATION_TIMEOUT);
+        let id = derive_transaction_id(&user.name, number);
+        if owner.is_some() {
+            return self.register_local_abort(context, request, id, split_count, failure);
+        }
+        let record = SessionRecord { id, facts: vec![SessionFact::Aborted] };
+        self.notify_regions(context, record, 0, move |worker, context, _| {
+            worker.register_local_abort(context, request, id, split_count, failure);
+        });
+    }
+
+    fn register_local_abort(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        id: TransactionId,
+        split_count: u8,
+        failure: Failure,
+    ) {
+        let needs_requirements = needs_requirements(&request, &failure);
+        let deadline = self.now + ABORT_REGISTRATION_TIMEOUT;
         let next_id = TransactionId { number: id.number + 1, ..id };
         let register_next = move |worker: &mut Self, context: &mut dyn Context, record: Option<SessionRecord>| {
             let requirements =

@@ -134,6 +134,10 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(options: FrontOptions) -> Self {
+        Self::start_worker(Self::build_shared_state(options, RegionId(1)), 1)
+    }
+
+    fn build_shared_state(options: FrontOptions, region: RegionId) -> Arc<SharedState> {
         let describe_node = |name: &str, role| NodeDescriptor {
             name: name.into(),
             role,
@@ -151,14 +155,9 @@ impl Fixture {
             catalog_nodes: vec![describe_node("catalog", NodeRole::Catalog)],
             regions: [(1, "local"), (2, "remote")].map(describe_region).into(),
         };
-        let settings = FrontSettings {
-            node_name: "front".into(),
-            region: RegionId(1),
-            topology,
-            limits: Default::default(),
-            options,
-        };
-        Self::start_worker(SharedState::new(settings), 1)
+        let settings =
+            FrontSettings { node_name: "front".into(), region, topology, limits: Default::default(), options };
+        SharedState::new(settings)
     }
 
     /// Returns another worker of the same front.
@@ -170,6 +169,16 @@ impl Fixture {
     pub fn start_other_front(&self) -> Self {
         let shared = Self::new(FrontOptions::default()).shared;
         Self { session_records: self.session_records.clone(), ..Self::start_worker(shared, 3) }
+    }
+
+    pub fn start_remote_front(&self) -> Self {
+        let shared = Self::build_shared_state(FrontOptions::default(), RegionId(2));
+        Self { session_records: self.session_records.clone(), ..Self::start_worker(shared, 4) }
+    }
+
+    /// Empties the registry of every store, as a restart does.
+    pub fn clear_registries(&self) {
+        self.session_records.borrow_mut().clear();
     }
 
     fn start_worker(shared: Arc<SharedState>, seed: u64) -> Self {

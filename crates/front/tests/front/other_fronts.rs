@@ -54,3 +54,47 @@ fn serve_another_region_while_the_local_stores_are_silent() {
     assert_success(&front.poll_reply(connection).unwrap());
     assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
 }
+
+#[test]
+fn never_commit_a_transaction_that_the_registry_has_lost() {
+    let (mut front, connection) = start_front();
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+    front.clear_registries();
+    assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+}
+
+#[test]
+fn never_commit_after_a_front_of_another_region_has_refused_a_statement() {
+    let (mut front, connection) = start_front();
+    let mut remote_front = front.start_remote_front();
+    let remote_connection = remote_front.connect_user("alice");
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+    remote_front.send_command(remote_connection, continue_transaction(build_insert(), 1));
+    remote_front.advance_time(300);
+    assert_failure(&remote_front.poll_reply(remote_connection).unwrap(), 251, TRANSIENT);
+    assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+}
+
+#[test]
+fn await_another_region_only_for_the_first_transaction_of_a_session() {
+    let (mut front, connection) = start_front();
+    for number in 1..=3 {
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), number), build_open(true)));
+        assert_success(&front.forward_command(connection, build_commit(number), DataResponse::Committed));
+        front.unreachable_nodes = vec!["remote"];
+    }
+}
+
+#[test]
+fn await_a_silent_region_only_once() {
+    let (mut front, connection) = start_front();
+    front.unreachable_nodes.push("remote");
+    for (number, delay_ms) in [(1, 1100), (2, 0)] {
+        front.send_command(connection, begin_transaction(build_insert(), number));
+        assert_eq!(front.store_calls.is_empty(), delay_ms > 0);
+        front.advance_time(delay_ms);
+        front.answer_call(build_open(true));
+        assert_success(&front.poll_reply(connection).unwrap());
+        assert_success(&front.forward_command(connection, build_commit(number), DataResponse::Committed));
+    }
+}

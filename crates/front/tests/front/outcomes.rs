@@ -51,10 +51,13 @@ fn enforce_increasing_transaction_numbers() {
     front.forward_command(connection, begin_transaction(build_insert(), 5), build_open(true));
     assert_failure(&front.run_command(connection, add_transaction_number(build_insert(), 5)), 117, &[]);
     assert_failure(&front.run_command(connection, add_transaction_number(build_insert(), 4)), 225, &[]);
-    front.send_command(connection, continue_transaction(build_insert(), 6));
+    assert_success(&front.forward_command(connection, build_commit(5), DataResponse::Committed));
+    front.forward_command(connection, begin_transaction(build_insert(), 6), build_open(true));
+    front.send_command(connection, continue_transaction(build_insert(), 7));
     front.advance_time(300);
     assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
-    assert_success(&front.forward_command(connection, build_commit(5), DataResponse::Committed));
+    // The registry no longer knows whether another front has seen txnNumber 6.
+    assert_failure(&front.run_command(connection, build_commit(6)), 251, TRANSIENT);
 }
 
 #[test]

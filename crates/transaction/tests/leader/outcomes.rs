@@ -1,9 +1,12 @@
 //! Commits and writes take effect exactly once.
 
+use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleResponse};
 use hearthdb_protocol::limits::{Limits, SESSION_TIMEOUT_MINUTES};
+use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
 use hearthdb_transaction::{DataService, WorkerResources};
 use std::time::Duration;
@@ -211,4 +214,53 @@ fn refuse_delayed_requests_of_a_staged_name_once_the_database_is_live() {
     let deletion = use_staged_name(Session::new(3).build_write(&build_delete(doc! {}), Default::default()));
     assert!(matches!(shard.run_operation(deletion), DataResponse::NotHere));
     assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 5));
+}
+
+fn drop_database(shard: &mut TestShard) -> DroppedSessions {
+    let caller = shard.send_lifecycle(LifecycleOperation::Drop);
+    shard.run_until_idle();
+    shard.advance_time(Duration::from_secs(2));
+    match shard.context.responses.remove(&caller) {
+        Some((Response::Lifecycle(LifecycleResponse::Dropped(sessions)), _)) => sessions,
+        Some((Response::Lifecycle(LifecycleResponse::Done), _)) => DroppedSessions::default(),
+        other => panic!("expected the response to a drop: {other:?}"),
+    }
+}
+
+#[test]
+fn refuse_every_write_of_a_dropped_database_in_its_successors() {
+    // The larger count needs a job for the drop, and several steps for the inheritance.
+    for session_count in [1, 4000] {
+        let shard = &mut create_habits(Limits::default(), 1);
+        let build_write = |seed| Session::new(seed).build_write(&build_increment(0), Default::default());
+        for seed in 1..session_count {
+            shard.run_operation(build_write(seed));
+            shard.advance_time(Duration::from_millis(1));
+        }
+        // This write is not applied when the drop arrives.
+        shard.send_operation(build_write(0));
+        shard.send_lifecycle(LifecycleOperation::Drop);
+        shard.apply_proposals();
+        let late_caller = shard.send_operation(build_write(session_count));
+        let sessions = drop_database(shard);
+        assert!(matches!(shard.get_response(late_caller), Some(DataResponse::NotHere)));
+        shard.replace_leader();
+        assert_eq!(drop_database(shard), sessions);
+        shard.send_lifecycle(LifecycleOperation::DeleteSessions);
+        shard.run_until_idle();
+        assert!(drop_database(shard).is_empty());
+
+        shard.select_database(43);
+        let creation = LifecycleOperation::CreateSuccessor { name: "user_42".into(), sessions: sessions.clone() };
+        for operation in [LifecycleOperation::InheritSessions { sessions }, creation] {
+            shard.send_lifecycle(operation);
+            shard.run_until_idle();
+            for seed in 0..session_count {
+                assert!(matches!(shard.run_operation(build_write(seed)), DataResponse::OutcomeUnknown), "seed={seed}");
+            }
+            assert_eq!(get_error_code(&shard.run_operation(build_write(session_count))), None);
+            assert_eq!(drop_database(shard).len(), 1);
+            shard.database.0 += 1;
+        }
+    }
 }

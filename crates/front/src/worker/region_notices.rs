@@ -1,0 +1,90 @@
+//! Registers a transaction in the other regions, whose fronts may have received statements of it too.
+//!
+//! # Invariants
+//! - Of two connected regions that start one transaction, at least one notifies the other before it runs the statement.
+//!   A region omits the notice only if it has sent one for an earlier transaction, and has received none since.
+//! - A silent region is notified, but not awaited.
+
+use super::FrontWorker;
+use super::continuation::split_continuation;
+use hearthdb_base::{RegionId, ShardId};
+use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
+use hearthdb_protocol::worker::Context;
+use std::time::Duration;
+
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A cluster has at most 64 regions, with consecutive ids.
+fn get_region_bit(region: RegionId) -> u64 {
+    1 << (u32::from(region.0) % u64::BITS)
+}
+
+/// Returns the bits of the regions which know that `own_region` was the last to use the session with `facts`.
+fn find_notified_regions(facts: &[SessionFact], own_region: RegionId) -> u64 {
+    let uses = facts.iter().filter_map(|fact| match *fact {
+        SessionFact::UsedInRegion { region, number, notified_regions } => {
+            Some((number, region != own_region, notified_regions))
+        }
+        _ => None,
+    });
+    match uses.max() {
+        Some((_, false, notified_regions)) => notified_regions,
+        _ => 0,
+    }
+}
+
+impl FrontWorker {
+    /// Registers `start` in the regions that need it according to `local_record`. `resume` gets their records.
+    pub(super) fn announce_start(
+        &mut self,
+        context: &mut dyn Context,
+        mut start: SessionRecord,
+        local_record: &SessionRecord,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Vec<SessionRecord>) + 'static,
+    ) {
+        let (id, region) = (start.id, self.shared.settings.region);
+        let skipped_regions = find_notified_regions(&local_record.facts, region);
+        let build_fact =
+            move |notified_regions| SessionFact::UsedInRegion { region, number: id.number, notified_regions };
+        start.facts.push(build_fact(0));
+        self.notify_regions(context, start, skipped_regions, move |worker, context, answers| {
+            if !answers.is_empty() {
+                let notified_regions =
+                    answers.iter().fold(skipped_regions, |bits, (region, _)| bits | get_region_bit(*region));
+                worker.announce_fact(context, id, build_fact(notified_regions));
+            }
+            resume(worker, context, answers.into_iter().map(|(_, record)| record).collect());
+        });
+    }
+
+    /// Registers `record` in each other region whose bit is not in `skipped_regions`. `resume` gets the answers.
+    pub(super) fn notify_regions(
+        &mut self,
+        context: &mut dyn Context,
+        record: SessionRecord,
+        skipped_regions: u64,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Vec<(RegionId, SessionRecord)>) + 'static,
+    ) {
+        let skipped_regions = skipped_regions | get_region_bit(self.shared.settings.region);
+        let regions = self.router.get_topology().regions.iter().map(|region| region.id);
+        let (silent_regions, awaited_regions): (Vec<_>, Vec<_>) = regions
+            .filter(|region| skipped_regions & get_region_bit(*region) == 0)
+            .partition(|region| self.registry.is_region_silent(*region));
+        let deadline = self.now + NOTICE_TIMEOUT;
+        for region in silent_regions {
+            self.register_in_region(context, ShardId::for_directory(region), record.clone(), deadline, |_, _, _| {});
+        }
+        if awaited_regions.is_empty() {
+            return resume(self, context, Vec::new());
+        }
+        let parts = split_continuation(awaited_regions.len(), |worker, context, answers: Vec<Option<_>>| {
+            resume(worker, context, answers.into_iter().flatten().collect());
+        });
+        for (region, part) in awaited_regions.into_iter().zip(parts) {
+            let shard = ShardId::for_directory(region);
+            self.register_in_region(context, shard, record.clone(), deadline, move |worker, context, record| {
+                part(worker, context, record.map(|record| (region, record)));
+            });
+        }
+    }
+}

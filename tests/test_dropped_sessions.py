@@ -1,0 +1,58 @@
+"""A retry does not run in a later database of its name, although no session registry knows its first attempt."""
+
+import pytest
+from bson import Int64
+
+from control import expect_error, send_command
+from harness import Cluster, Database, wait_until
+from test_session_identity import INCREMENT, generate_write_fields
+
+# Its registry has seen none of the first attempts.
+RETRY_REGION = "eu-west"
+
+
+@pytest.mark.parametrize(
+    "steps", ["drop create", "restore", "drop restore", "restore restore", "drop create write drop create"]
+)
+def test_retry_does_not_run_in_a_later_database(cluster: Cluster, database: Database, steps: str) -> None:
+    target, admin = cluster.connect_client(RETRY_REGION)[database.name], database.client.admin
+    write = INCREMENT | generate_write_fields()
+    send_command(database, write)
+    for step in steps.split():
+        if step == "drop":
+            database.client.drop_database(database.name)
+        elif step == "create":
+            admin.command("createDatabase", database.name, region=RETRY_REGION)
+        elif step == "write":
+            target.notes.insert_one({})
+        else:
+            staged_name = admin.command("stageDatabase", database.name, region=RETRY_REGION, replace=True)["stagedName"]
+            admin.command("commitStagedDatabase", staged_name)
+    with expect_error(6, "dropped or replaced"):
+        send_command(target, write)
+    send_command(target, write | {"txnNumber": Int64(2)})
+    assert target.entries.distinct("count") == [1]
+
+
+def test_sessions_of_a_dropped_database_survive_a_restart(private_cluster: Cluster) -> None:
+    database, write = private_cluster.create_database(), INCREMENT | generate_write_fields()
+    send_command(database, write)
+    database.client.drop_database(database.name)
+    private_cluster.stop_nodes()
+    private_cluster.start_nodes()
+    client = private_cluster.connect_client()
+    creation = {"createDatabase": database.name, "region": "us-east"}
+    wait_until(lambda: client.admin.command(creation, check=False)["ok"], "the database is created")
+    with expect_error(6, "dropped or replaced"):
+        send_command(client[database.name], write)
+
+
+def test_refuse_a_switch_after_the_name_was_created_and_dropped(database: Database) -> None:
+    client = database.client
+    client.drop_database(database.name)
+    staged_name = client.admin.command("stageDatabase", database.name, region=RETRY_REGION)["stagedName"]
+    client.admin.command("createDatabase", database.name, region="us-east")
+    database.entries.insert_one({})
+    client.drop_database(database.name)
+    with expect_error(112, "created, dropped or moved"):
+        client.admin.command("commitStagedDatabase", staged_name)
