@@ -11,7 +11,7 @@ from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
 from control import PASSWORD, expect_error, generate_session_id, send_command
-from harness import Cluster, Database
+from harness import Cluster, Database, Document
 from test_session_identity import (
     FIRST,
     INCREMENT,
@@ -118,6 +118,52 @@ def test_session_time_stays_marked_although_the_fronts_clock_is_behind(database:
         session_time = Timestamp(session_time.time, 2)
 
 
+def send_increments(database: Database, numbers: list[int]) -> Document:
+    """Sends a write of a new session with each txnNumber of `numbers`, and returns the last one."""
+    write = INCREMENT | generate_write_fields()
+    for number in numbers:
+        write["txnNumber"] = Int64(number)
+        send_command(database, write)
+    return write
+
+
+def connect_asynchronous_driver(cluster: Cluster, database: Database) -> Database:
+    return cluster.connect_client(driver=DriverInfo("async"))[database.name]
+
+
+def test_write_after_consecutive_numbers_is_retried_beside_its_open_connection(
+    cluster: Cluster, database: Database
+) -> None:
+    write = send_increments(connect_asynchronous_driver(cluster, database), [1, 2, 3])
+    send_command(connect_asynchronous_driver(cluster, database), write)
+    assert database.entries.distinct("count") == [3]
+
+
+@pytest.mark.parametrize(
+    ("numbers", "is_disconnected"),
+    [
+        ([2], False),
+        ([1, 3], True),
+        ([2, 3], False),
+        pytest.param(
+            [2, 3],
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: equal to a retry"),
+        ),
+    ],
+)
+def test_late_equal_write_is_not_acknowledged(
+    cluster: Cluster, database: Database, numbers: list[int], is_disconnected: bool
+) -> None:
+    first = connect_asynchronous_driver(cluster, database)
+    write = send_increments(first, numbers)
+    if is_disconnected:
+        first.client.close()
+    time.sleep(2.5)
+    with expect_error(6, "another write"):
+        send_command(connect_asynchronous_driver(cluster, database), write)
+
+
 @pytest.mark.parametrize("max_idle_time_ms", [None, 500])
 def test_idle_disconnect_does_not_make_an_equal_write_a_retry(
     cluster: Cluster, database: Database, max_idle_time_ms: int | None
@@ -127,8 +173,7 @@ def test_idle_disconnect_does_not_make_an_equal_write_a_retry(
         for timeout_ms in (max_idle_time_ms, None)
     )
     second.command("ping")
-    write = INCREMENT | generate_write_fields()
-    send_command(first, write)
+    write = send_increments(first, [2, 3])
     with ThreadPoolExecutor(1) as executor, expect_error(6, "another write"):
         equal_write = executor.submit(send_command, second, write)
         time.sleep(1.7)

@@ -481,6 +481,11 @@ pub fn derive_write_id(id: TransactionId, database_name: &str) -> TransactionId 
     TransactionId { session: hash_session_key(&[b"write", &id.session.0, database_name.as_bytes()]), ..id }
 }
 
+/// Returns the id under which the registry knows which numbers the session of `id` has used.
+pub fn derive_numbering_id(id: TransactionId) -> TransactionId {
+    TransactionId { session: hash_session_key(&[b"numbering", &id.session.0]), ..id }
+}
+
 pub fn build_unknown_transaction_failure(request: SessionNumber) -> Failure {
     let message = format!("the transaction with txnNumber {} is not in progress on this front", request.number);
     Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, message)

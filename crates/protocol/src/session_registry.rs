@@ -44,6 +44,12 @@ pub enum SessionFact {
     /// A front of `region` has started the session's transaction `number`, and has registered that in the regions whose
     /// bits are set in `notified_regions`. Every later `txnNumber` inherits the newest such fact of each region.
     UsedInRegion { region: RegionId, number: u64, notified_regions: u64 },
+    /// A transaction has started with this `txnNumber`, or a write with it has run.
+    UsedNumber,
+    /// The previous `txnNumber` has `UsedNumber`.
+    FollowsUsedNumber,
+    /// Every lower `txnNumber`, from 1 on, has `UsedNumber`.
+    FollowsAllNumbers,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,10 +79,13 @@ impl SessionRecord {
         // The first statement of a rerun may have been lost.
         let has_started = self.facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }));
         let is_rerun = if has_started { is_rerun(&self.facts) } else { allows_rerun(&self.facts) };
+        let is_used = self.facts.contains(&SessionFact::UsedNumber);
         let has_ended = self.facts.contains(&SessionFact::Ended);
         self.facts.iter().filter_map(move |fact| match *fact {
             SessionFact::Ended => Some(SessionFact::FollowsEnd),
             SessionFact::UsedInRegion { .. } => Some(*fact),
+            SessionFact::UsedNumber => Some(SessionFact::FollowsUsedNumber),
+            SessionFact::FollowsAllNumbers if is_used => Some(*fact),
             _ if has_ended => None,
             SessionFact::Wrote { hash, count } => Some(SessionFact::RequiresWrite { hash, count }),
             SessionFact::RequiresWrite { .. } if is_rerun => Some(*fact),
@@ -94,8 +103,13 @@ impl SessionRecord {
         match self.id.number - other.id.number {
             0 => self.facts.extend(other.facts),
             1 => self.facts.extend(other.list_inherited_facts()),
-            // A transaction in between, which `other` has missed, may not have ended.
-            _ => self.facts.extend(other.list_inherited_facts().filter(|fact| *fact != SessionFact::FollowsEnd)),
+            // A transaction in between, which `other` has missed, may not have ended or started.
+            _ => self.facts.extend(other.list_inherited_facts().filter(|fact| {
+                !matches!(
+                    fact,
+                    SessionFact::FollowsEnd | SessionFact::FollowsUsedNumber | SessionFact::FollowsAllNumbers
+                )
+            })),
         }
         self.facts.sort_unstable();
         self.facts.dedup_by(|later, earlier| {

@@ -40,7 +40,12 @@ impl SessionRegistry {
         let is_write = self.writes.records.contains(&record.id.session)
             || matches!(
                 record.facts.first(),
-                Some(SessionFact::Sent { .. } | SessionFact::Answered { .. } | SessionFact::Failed { .. })
+                Some(
+                    SessionFact::Sent { .. }
+                        | SessionFact::Answered { .. }
+                        | SessionFact::Failed { .. }
+                        | SessionFact::UsedNumber
+                )
             );
         if is_write { &mut self.writes } else { &mut self.transactions }.add_record(record)
     }

@@ -1,18 +1,22 @@
 //! Tells the retry of a write from an equal, concurrent write to which a driver has given the same `txnNumber`.
 //!
-//! A store runs one of them and replays its reply. A driver retries only after an error or after closing the connection,
-//! so each attempt registers which way it has ended, and a later one waits for that before it is acknowledged.
+//! A store runs one of them and replays its reply. Each write and transaction increments the session's `txnNumber`, so
+//! two writes share a number only if a lower one is unused. A second attempt is therefore
+//! - a retry if the session has used every lower number,
+//! - refused if it has skipped the previous number,
+//! - otherwise acknowledged only if the other attempts have ended with an error or a disconnect, or their front has failed.
 
 use super::FrontWorker;
 use super::forwarding::Operation;
 use crate::failure::{Failure, RequestKind};
+use crate::sessions::derive_numbering_id;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use std::time::Duration;
 
-/// A write counts as answered if its connection stays open for this long. An attempt that arrives later is a retry.
+/// A write counts as answered if its connection stays open for this long.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A front that has registered nothing this long after `DISCONNECT_TIMEOUT` has failed.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(300);
@@ -28,7 +32,8 @@ pub struct WriteAttempt {
 
 pub struct DuplicateCheck {
     write: WriteAttempt,
-    has_recent_attempt: bool,
+    driver_id: TransactionId,
+    has_other_attempt: bool,
 }
 
 impl WriteAttempt {
@@ -52,6 +57,7 @@ impl FrontWorker {
     pub(super) fn start_duplicate_check(
         &mut self,
         operation: &mut Operation,
+        driver_id: TransactionId,
         write: WriteAttempt,
         record: &SessionRecord,
     ) {
@@ -61,9 +67,10 @@ impl FrontWorker {
         if connection.is_closed {
             return self.report_failed_write(request.connection);
         }
-        let has_recent_attempt =
-            record.id == write.id && !write.has_other_answer(record) && !write.have_others_failed(record);
-        operation.duplicate_check = Some(DuplicateCheck { write, has_recent_attempt });
+        let is_other_attempt =
+            |fact: &SessionFact| matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != write.attempt);
+        let has_other_attempt = record.id == write.id && record.facts.iter().any(is_other_attempt);
+        operation.duplicate_check = Some(DuplicateCheck { write, driver_id, has_other_attempt });
     }
 
     /// Called when the connection's latest request has failed, or the connection has closed.
@@ -80,7 +87,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         operation: Box<Operation>,
-        DuplicateCheck { write, has_recent_attempt }: DuplicateCheck,
+        DuplicateCheck { write, driver_id, has_other_attempt }: DuplicateCheck,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
         let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
@@ -92,10 +99,39 @@ impl FrontWorker {
                 worker.announce_fact(context, write.id, SessionFact::Answered { attempt: write.attempt });
             }
         });
-        match has_recent_attempt {
-            true => self.await_other_attempts(context, operation, write, self.now, resume),
-            false => resume(self, context, operation),
+        if !has_other_attempt {
+            self.register_used_number(context, driver_id, |_, _, _| {});
+            return resume(self, context, operation);
         }
+        self.register_used_number(context, driver_id, move |worker, context, facts| {
+            if facts.contains(&SessionFact::FollowsAllNumbers) {
+                resume(worker, context, operation);
+            } else if facts.contains(&SessionFact::FollowsUsedNumber) {
+                worker.await_other_attempts(context, operation, write, worker.now, resume);
+            } else {
+                worker.fail_operation(context, &operation, build_reused_number_failure(write.id));
+            }
+        });
+    }
+
+    /// `resume` gets the facts about the numbering up to `id`, or none if they are unknown.
+    pub(super) fn register_used_number(
+        &mut self,
+        context: &mut dyn Context,
+        id: TransactionId,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Vec<SessionFact>) + 'static,
+    ) {
+        let id = derive_numbering_id(id);
+        let mut facts = vec![SessionFact::UsedNumber];
+        facts.extend((id.number == 1).then_some(SessionFact::FollowsAllNumbers));
+        let deadline = self.now + DISCONNECT_TIMEOUT;
+        self.register_session(context, SessionRecord { id, facts }, deadline, move |worker, context, record| {
+            resume(
+                worker,
+                context,
+                record.filter(|record| record.id == id).map(|record| record.facts).unwrap_or_default(),
+            );
+        });
     }
 
     fn await_other_attempts(
@@ -139,8 +175,8 @@ impl FrontWorker {
 /// The outcome is unknown, because the other write may be an earlier attempt of this one.
 pub fn build_reused_number_failure(id: TransactionId) -> Failure {
     let cause = format!(
-        "txnNumber {} belongs to another write too: the session has sent two writes at once, or this write's arguments \
-         changed before its retry",
+        "txnNumber {} may belong to another write too: the session has sent two writes at once, or this write is a retry \
+         that has changed arguments or follows an unregistered txnNumber",
         id.number
     );
     Failure::for_lost_reply(RequestKind::Write, &cause)

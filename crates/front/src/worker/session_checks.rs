@@ -82,6 +82,9 @@ impl FrontWorker {
             return resume(self, context, operation);
         };
         let shard = ShardId::for_directory(self.shared.settings.region);
+        if operation.request.driver.reuses_numbers {
+            self.register_used_number(context, id, |_, _, _| {});
+        }
         let owner = *operation.local_owner.insert(context.generate_random());
         self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| match result {
             Ok(()) => resume(worker, context, operation),
@@ -327,7 +330,8 @@ impl FrontWorker {
         let DataOperation::Write { id, has_driver_id: true, statement, .. } = &operation.action else {
             return resume(self, context, operation, false);
         };
-        let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
+        let driver_id = *id;
+        let (id, own_attempt) = (derive_write_id(driver_id, &operation.database_name), statement.cursor_id as u64);
         let database = route.map(|route| route.database);
         let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
         let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
@@ -336,7 +340,7 @@ impl FrontWorker {
             let Some(record) = record else {
                 return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
             };
-            worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
+            worker.start_duplicate_check(&mut operation, driver_id, WriteAttempt { id, attempt: own_attempt }, &record);
             let was_sent_elsewhere = record.id == id
                 && record.facts.iter().any(|fact| {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
