@@ -2,10 +2,11 @@
 
 import pytest
 from bson import Int64
+from pymongo.errors import OperationFailure
 
-from control import expect_error, send_command
+from control import PASSWORD, expect_error, send_command
 from harness import Cluster, Database, wait_until
-from test_session_identity import INCREMENT, generate_write_fields
+from test_session_identity import INCREMENT, create_automatic_user, generate_write_fields
 
 # Its registry has seen none of the first attempts.
 RETRY_REGION = "eu-west"
@@ -56,3 +57,27 @@ def test_refuse_a_switch_after_the_name_was_created_and_dropped(database: Databa
     client.drop_database(database.name)
     with expect_error(112, "created, dropped or moved"):
         client.admin.command("commitStagedDatabase", staged_name)
+
+
+def test_retry_on_a_missing_name_makes_the_driver_report_the_first_error(cluster: Cluster, database: Database) -> None:
+    write = INCREMENT | generate_write_fields()
+    send_command(database, write)
+    database.client.drop_database(database.name)
+    with pytest.raises(OperationFailure) as failure:
+        send_command(cluster.connect_client(RETRY_REGION)[database.name], write)
+    assert (failure.value.code, failure.value.has_error_label("NoWritesPerformed")) == (26, True)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="created again"),
+    reason="known issue: a retry creates an empty database",
+)
+def test_retry_does_not_create_its_dropped_database(cluster: Cluster, database: Database) -> None:
+    client = cluster.connect_client(RETRY_REGION, username=create_automatic_user(cluster), password=PASSWORD)
+    write = INCREMENT | generate_write_fields()
+    send_command(database, write)
+    database.client.drop_database(database.name)
+    with pytest.raises(OperationFailure, match="dropped or replaced"):
+        send_command(client[database.name], write)
+    assert database.name not in database.client.list_database_names(), "the database was created again"

@@ -16,8 +16,10 @@ pub enum SessionFact {
     Sent { attempt: u64, database: DatabaseId },
     /// The write's `attempt` has succeeded. Unless it has `Failed` too, the driver has had no cause to retry it.
     Answered { attempt: u64 },
-    /// The write's `attempt` has ended with an error or a disconnect, so the driver may retry it.
+    /// The write's `attempt` has ended with a disconnect, so the driver may retry it.
     Failed { attempt: u64 },
+    /// The write's `attempt` has been answered with an error, so it is never acknowledged.
+    Rejected { attempt: u64 },
     /// A front is about to report that the transaction was aborted.
     Aborted,
     /// The transaction may be the rerun of the previous one, so `RequiresWrite` applies to it.

@@ -44,6 +44,7 @@ impl SessionRegistry {
                     SessionFact::Sent { .. }
                         | SessionFact::Answered { .. }
                         | SessionFact::Failed { .. }
+                        | SessionFact::Rejected { .. }
                         | SessionFact::UsedNumber
                 )
             );

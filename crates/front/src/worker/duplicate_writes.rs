@@ -1,10 +1,10 @@
 //! Tells the retry of a write from an equal, concurrent write to which a driver has given the same `txnNumber`.
 //!
 //! A store runs one of them and replays its reply. Each write and transaction increments the session's `txnNumber`, so
-//! two writes share a number only if a lower one is unused. A second attempt is therefore
+//! two writes share a number only if a lower one is unused. Unless the other attempts got errors, a later one is therefore
 //! - a retry if the session has used every lower number,
 //! - refused if it has skipped the previous number,
-//! - otherwise acknowledged only if the other attempts have ended with an error or a disconnect, or their front has failed.
+//! - otherwise acknowledged only if the other attempts have ended with a disconnect, or their front has failed.
 
 use super::FrontWorker;
 use super::forwarding::Operation;
@@ -37,19 +37,30 @@ pub struct DuplicateCheck {
 }
 
 impl WriteAttempt {
+    /// Lists the other attempts that the client may take for acknowledged.
+    fn list_other_attempts(self, record: &SessionRecord) -> impl Iterator<Item = u64> {
+        let get_attempt =
+            |fact: &SessionFact| if let SessionFact::Sent { attempt, .. } = *fact { Some(attempt) } else { None };
+        record
+            .facts
+            .iter()
+            .filter_map(get_attempt)
+            .filter(move |&attempt| attempt != self.attempt && !has_fact(record, SessionFact::Rejected { attempt }))
+    }
+
     fn has_other_answer(self, record: &SessionRecord) -> bool {
-        record.facts.iter().any(|fact| {
-            matches!(*fact, SessionFact::Answered { attempt }
-                if attempt != self.attempt && record.facts.binary_search(&SessionFact::Failed { attempt }).is_err())
+        self.list_other_attempts(record).any(|attempt| {
+            has_fact(record, SessionFact::Answered { attempt }) && !has_fact(record, SessionFact::Failed { attempt })
         })
     }
 
     fn have_others_failed(self, record: &SessionRecord) -> bool {
-        !record.facts.iter().any(|fact| {
-            matches!(*fact, SessionFact::Sent { attempt, .. }
-                if attempt != self.attempt && record.facts.binary_search(&SessionFact::Failed { attempt }).is_err())
-        })
+        self.list_other_attempts(record).all(|attempt| has_fact(record, SessionFact::Failed { attempt }))
     }
+}
+
+fn has_fact(record: &SessionRecord, fact: SessionFact) -> bool {
+    record.facts.binary_search(&fact).is_ok()
 }
 
 impl FrontWorker {
@@ -67,19 +78,17 @@ impl FrontWorker {
         if connection.is_closed {
             return self.report_failed_write(request.connection);
         }
-        let is_other_attempt =
-            |fact: &SessionFact| matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != write.attempt);
-        let has_other_attempt = record.id == write.id && record.facts.iter().any(is_other_attempt);
+        let has_other_attempt = record.id == write.id && write.list_other_attempts(record).next().is_some();
         operation.duplicate_check = Some(DuplicateCheck { write, driver_id, has_other_attempt });
     }
 
     /// Called when the connection's latest request has failed, or the connection has closed.
     pub(super) fn report_failed_write(&mut self, connection: ConnectionId) {
-        if let Some(write) = self.connections.get_mut(&connection).and_then(|connection| connection.last_write.take()) {
-            self.continuations.await_time(self.now, move |worker, context| {
-                worker.announce_fact(context, write.id, SessionFact::Failed { attempt: write.attempt });
-            });
-        }
+        let Some(connection) = self.connections.get_mut(&connection) else { return };
+        let Some(WriteAttempt { id, attempt }) = connection.last_write.take() else { return };
+        let fact =
+            if connection.is_closed { SessionFact::Failed { attempt } } else { SessionFact::Rejected { attempt } };
+        self.continuations.await_time(self.now, move |worker, context| worker.announce_fact(context, id, fact));
     }
 
     /// Calls `resume` unless the reply that `operation` has received may be that of an equal, concurrent write.

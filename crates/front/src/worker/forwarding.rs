@@ -253,7 +253,14 @@ impl FrontWorker {
         let name = operation.database_name.to_string();
         let Some(region) = operation.user.auto_create_region.clone().filter(|_| !operation.requires_database) else {
             let message = format!("the database '{name}' does not exist; create it with createDatabase");
-            return self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
+            let failure = Failure::new(ErrorCode::NamespaceNotFound, message);
+            // The registry may not know that an earlier attempt has run in a dropped database.
+            let is_retryable = operation.request.kind == RequestKind::RetryableWrite;
+            return self.fail_operation(
+                context,
+                &operation,
+                if is_retryable { failure.mark_as_unwritten() } else { failure },
+            );
         };
         // A transaction that may write later needs a snapshot of the stored database for its first read.
         let may_write =
