@@ -35,6 +35,16 @@ def test_retry_does_not_run_in_a_later_database(cluster: Cluster, database: Data
     assert target.entries.distinct("count") == [1]
 
 
+def test_superseded_write_does_not_run_in_a_later_database(cluster: Cluster, database: Database) -> None:
+    write = INCREMENT | generate_write_fields()
+    for number in (1, 2):
+        send_command(database, write | {"txnNumber": Int64(number)})
+    database.client.drop_database(database.name)
+    database.client.admin.command("createDatabase", database.name, region="us-east")
+    with expect_error(225):
+        send_command(cluster.connect_client(RETRY_REGION)[database.name], write)
+
+
 def test_sessions_of_a_dropped_database_survive_a_restart(private_cluster: Cluster) -> None:
     database, write = private_cluster.create_database(), INCREMENT | generate_write_fields()
     send_command(database, write)

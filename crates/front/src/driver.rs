@@ -6,10 +6,11 @@ use bson::raw::RawDocument;
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
-const STATELESS_LIBRARY_NAMES: [&str; 12] = [
+const STATELESS_LIBRARY_NAMES: [&str; 13] = [
     "c",
     "async",
     "Motor",
+    "Flask-PyMongo",
     "mongosh",
     "sync",
     "reactive-streams",
@@ -75,6 +76,11 @@ impl DriverProperties {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn take_no_stateless_library_for_a_mapper() {
+        assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|Flask-PyMongo"), None);
+    }
 
     #[test]
     fn fuzz_driver_metadata() {

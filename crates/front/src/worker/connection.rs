@@ -162,7 +162,7 @@ impl FrontWorker {
     }
 
     pub(super) fn release_connection(&mut self, id: ConnectionId) {
-        self.report_failed_write(id);
+        self.report_disconnect(id);
         match self.connections.get_mut(&id) {
             Some(connection) if connection.request.is_some() => {
                 connection.is_closed = true;

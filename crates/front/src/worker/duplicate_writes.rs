@@ -76,19 +76,27 @@ impl FrontWorker {
         let Some(connection) = self.find_connection(&request).filter(|_| request.driver.reuses_numbers) else { return };
         connection.last_write = Some(write);
         if connection.is_closed {
-            return self.report_failed_write(request.connection);
+            return self.report_disconnect(request.connection);
         }
         let has_other_attempt = record.id == write.id && write.list_other_attempts(record).next().is_some();
         operation.duplicate_check = Some(DuplicateCheck { write, driver_id, has_other_attempt });
     }
 
-    /// Called when the connection's latest request has failed, or the connection has closed.
+    /// Called when the connection's latest request is answered with an error.
     pub(super) fn report_failed_write(&mut self, connection: ConnectionId) {
-        let Some(connection) = self.connections.get_mut(&connection) else { return };
-        let Some(WriteAttempt { id, attempt }) = connection.last_write.take() else { return };
-        let fact =
-            if connection.is_closed { SessionFact::Failed { attempt } } else { SessionFact::Rejected { attempt } };
-        self.continuations.await_time(self.now, move |worker, context| worker.announce_fact(context, id, fact));
+        self.report_write_end(connection, |attempt| SessionFact::Rejected { attempt });
+    }
+
+    pub(super) fn report_disconnect(&mut self, connection: ConnectionId) {
+        self.report_write_end(connection, |attempt| SessionFact::Failed { attempt });
+    }
+
+    fn report_write_end(&mut self, connection: ConnectionId, build_fact: fn(u64) -> SessionFact) {
+        if let Some(write) = self.connections.get_mut(&connection).and_then(|connection| connection.last_write.take()) {
+            self.continuations.await_time(self.now, move |worker, context| {
+                worker.announce_fact(context, write.id, build_fact(write.attempt));
+            });
+        }
     }
 
     /// Calls `resume` unless the reply that `operation` has received may be that of an equal, concurrent write.

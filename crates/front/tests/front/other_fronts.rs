@@ -100,12 +100,11 @@ fn await_a_silent_region_only_once() {
 }
 
 #[test]
-fn acknowledge_the_retry_of_a_shed_write_after_an_unused_number() {
+fn acknowledge_the_retry_of_a_rejected_write_after_an_unused_number() {
     let (mut front, connection) = start_front();
     front.run_command(connection, build_handshake("nodejs"));
     front.send_command(connection, add_transaction_number(build_insert(), 2));
-    front.answer_call(DataResponse::Overloaded);
-    front.advance_time(1000);
-    assert_eq!(front.poll_reply(connection).unwrap().get_i32("code").ok(), Some(462));
+    front.answer_call(DataResponse::OutcomeUnknown);
+    assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
     assert_success(&front.forward_command(connection, add_transaction_number(build_insert(), 2), build_closed()));
 }
