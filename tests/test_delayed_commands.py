@@ -13,9 +13,9 @@ from pymongo.errors import NetworkTimeout
 from audit_log import list_audit_records
 from control import PASSWORD, create_user
 from harness import Client, Cluster, generate_name, run_cluster, wait_until
-from test_fault_cases import BrokenPromiseError
 
 REGION = "us-east"
+USER_EXISTS = 51003
 
 
 @pytest.fixture(scope="module")
@@ -77,28 +77,61 @@ def test_delayed_drop_spares_the_next_database_of_that_name(cluster: Cluster) ->
     assert database.entries.distinct("_id") == ["new"]
 
 
-@pytest.mark.xfail(
-    raises=BrokenPromiseError, strict=True, reason="commands of other drivers are ordered from their arrival"
-)
 def test_delayed_drop_of_another_driver_spares_the_next_database(cluster: Cluster) -> None:
     database = cluster.create_database()
     with delay_command(cluster, database.name, "dropDatabase", 1, driver_name=b"Unknown"):
         database.command("dropDatabase")
         database.client.admin.command("createDatabase", database.name, region=REGION)
         database.client.admin.command("applySchema", generate_name(), collections={})
-    if database.name not in database.client.list_database_names():
-        raise BrokenPromiseError(f"the delayed command has dropped database {database.name}")
+    assert database.name in database.client.list_database_names()
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="bulk commands are ordered from their arrival")
-def test_delayed_bulk_creation_does_not_undo_a_later_drop(cluster: Cluster) -> None:
+@pytest.mark.parametrize("driver_name", [b"PyMongo", b"Unknown"])
+def test_delayed_bulk_creation_does_not_undo_a_later_drop(cluster: Cluster, driver_name: bytes) -> None:
     admin, user = cluster.connect_client().admin, generate_name("app")
     users = [{"user": user, "pwd": PASSWORD, "roles": []}]
-    with delay_command(cluster, "admin", "createUsers", users):
+    with delay_command(cluster, "admin", "createUsers", users, driver_name):
         admin.command("createUsers", users)
         admin.command("dropUser", user)
-    if admin.command("usersInfo", user)["users"]:
-        raise BrokenPromiseError(f"the delayed command has created user {user} again")
+    assert not admin.command("usersInfo", user)["users"]
+
+
+def test_repeated_bulk_command_runs_each_item_once(cluster: Cluster) -> None:
+    admin, idle_admin = cluster.connect_client().admin, cluster.connect_client(front_index=0).admin
+    users = [{"user": generate_name("app"), "pwd": PASSWORD, "roles": []} for _ in range(3)]
+    idle_admin.command("ping")
+    admin.command("createUsers", users[1:])
+    admin.command("dropUser", users[1]["user"])
+    for expected_indexes in [2], [0, 1, 2]:
+        reply = idle_admin.command("createUsers", users)
+        assert [(error["index"], error["code"]) for error in reply["errors"]] == [
+            (index, USER_EXISTS) for index in expected_indexes
+        ]
+        assert reply["n"] == len(users) - len(expected_indexes)
+
+
+@pytest.fixture
+def use_unknown_driver(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(pymongo.pool_options._METADATA, "driver", {"name": "Unknown", "version": "1.0"})
+
+
+@pytest.mark.usefixtures("use_unknown_driver")
+def test_other_driver_is_not_refused_after_its_own_commands_on_other_connections(cluster: Cluster) -> None:
+    client, name = cluster.connect_client(), generate_name()
+    for _ in range(10):
+        client.admin.command("createDatabase", name, region=REGION)
+        client[name].command("dropDatabase")
+    assert {record["outcome"] for record in list_audit_records(cluster, database=name)} == {"ok"}
+
+
+@pytest.mark.usefixtures("use_unknown_driver")
+def test_other_driver_with_backpressure_repeats_a_refused_drop(cluster: Cluster) -> None:
+    idle_client = cluster.connect_client(front_index=0)
+    idle_client.admin.command("ping")
+    name = cluster.create_database().name
+    idle_client[name].command("dropDatabase")
+    assert name not in idle_client.list_database_names()
+    assert list_audit_records(cluster, database=name, outcome="FailedToSatisfyReadPreference")
 
 
 def test_delayed_drop_spares_a_user_that_was_updated_since(cluster: Cluster) -> None:

@@ -77,6 +77,7 @@ pub struct GenericFields<'a> {
     pub read_concern: Option<&'a RawDocument>,
     pub write_concern: Option<&'a RawDocument>,
     pub recovery_token: Option<&'a RawDocument>,
+    pub cluster_time: Option<&'a RawDocument>,
     /// Escaped, and of bounded length.
     pub comment: Option<Arc<str>>,
     database: Option<&'a str>,
@@ -195,7 +196,8 @@ impl<'a> GenericFields<'a> {
             b"apiVersion" if get_string()? != "1" => {
                 return Err(CommandError::new(ErrorCode::APIVersionError, "apiVersion must be \"1\""));
             }
-            b"$clusterTime" | b"$readPreference" | b"apiVersion" | b"apiStrict" | b"apiDeprecationErrors" => {}
+            b"$clusterTime" => self.cluster_time = get_document().ok(),
+            b"$readPreference" | b"apiVersion" | b"apiStrict" | b"apiDeprecationErrors" => {}
             _ => return Ok(false),
         }
         Ok(true)

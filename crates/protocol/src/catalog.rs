@@ -125,6 +125,25 @@ pub enum Command {
     AddRegion { name: String, stores: Vec<NodeDescriptor> },
 }
 
+impl Command {
+    /// Returns the name whose state the command sets. The others identify their object by its id, or only add one.
+    pub fn get_ordered_name(&self) -> Option<EntryKey> {
+        Some(match self {
+            Self::CreateDatabase { name, .. }
+            | Self::DropDatabase { name }
+            | Self::MoveDatabase { name, .. }
+            | Self::CancelMove { name } => EntryKey::Route(name.clone()),
+            Self::CommitStagedDatabase { staged_name } => EntryKey::Route(get_original_name(staged_name).to_owned()),
+            Self::ApplySchema { name, .. } => EntryKey::Schema(name.clone()),
+            Self::ChangeUser { name, .. } => EntryKey::User(name.clone()),
+            Self::StageDatabase(_)
+            | Self::RenewStagedDatabase { .. }
+            | Self::AbortStagedDatabase { .. }
+            | Self::AddRegion { .. } => return None,
+        })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagingRequest {
     /// The final name.

@@ -4,7 +4,7 @@
 //! A command whose generation has been deleted is never executed. So no duplicate, however late, takes effect.
 
 use super::Catalog;
-use super::ordering::{Admission, get_ordered_name};
+use super::ordering::Admission;
 use super::state::Blocked;
 use super::waiters::{Condition, Outcome};
 use crate::quorum::find_majority_value;
@@ -61,6 +61,16 @@ fn may_revoke_credential(command: &Command) -> bool {
     matches!(command, Command::ChangeUser { change: UserChange::Update { .. } | UserChange::Drop, .. })
 }
 
+/// Returns whether `result` tells the client that it can write to a database. A catalog that lost the database's name
+/// afterwards would give it to another database, which would hide those writes.
+fn confirms_database_name(command: &Command, result: &Result<Reply, Refusal>) -> bool {
+    matches!(command, Command::CreateDatabase { .. } | Command::CommitStagedDatabase { .. })
+        && match result {
+            Ok(reply) => matches!(reply, Reply::Database(_)),
+            Err(refusal) => refusal.code == ErrorCode::NamespaceExists.get_number(),
+        }
+}
+
 impl Catalog {
     /// `id.generation` must be retained. `age` is how long this delivery has been waiting.
     pub(super) fn execute_command_once(
@@ -99,6 +109,10 @@ impl Catalog {
             // A refusal waits too: a client that repeats `dropUser` takes "not found" as its acknowledgement.
             outcome.conditions.push(Condition::ControlAcknowledged(self.state.get_last_sequence(Feed::Control)));
         }
+        if confirms_database_name(command, &outcome.result) {
+            outcome.conditions.push(Condition::InMajority(self.state.get_last_sequence(Feed::Names)));
+        }
+        self.record_drop_during_scan(&outcome);
         self.state.put_row(table, key, &outcome);
         Ok(outcome)
     }
@@ -122,7 +136,7 @@ impl Catalog {
         if let Command::ChangeUser { actor, name, change } = command {
             self.authorize_user_change(context, actor, name, change)?;
         }
-        let Some(name) = get_ordered_name(command) else { return self.execute_command(context, command) };
+        let Some(name) = command.get_ordered_name() else { return self.execute_command(context, command) };
         match self.ordering.admit_command(&name, order) {
             Admission::Wait => defer_command("an earlier command on the same name is in progress".to_owned()),
             Admission::Conflict => {

@@ -2,6 +2,7 @@
 
 use super::Catalog;
 use super::commands::build_refusal;
+use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::{Step, Task};
 use super::waiters::Outcome;
@@ -12,6 +13,22 @@ use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::service::LeaderContext;
 
 impl Catalog {
+    /// Finds database `id` under `name`, which its shard has stored, or under the name that a recovery has given it.
+    pub(super) fn find_named_database(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        id: DatabaseId,
+    ) -> Result<Option<Database>, Blocked> {
+        for name in [name, &build_recovered_name(name, id)] {
+            let database = self.read_database(context, name)?.filter(|database| database.route.database == id);
+            if database.is_some() {
+                return Ok(database);
+            }
+        }
+        Ok(None)
+    }
+
     /// `name` is the one that the shard has stored, which is not the key of a staged or recovered database's route.
     pub(super) fn locate_database(
         &mut self,
@@ -22,15 +39,19 @@ impl Catalog {
         let task = self.tasks.find_task(id).cloned();
         let other_name = task.as_ref().map(|task| task.name.clone()).or_else(|| self.find_staged_name(id));
         let mut database = None;
-        for name in other_name.into_iter().chain([name.to_owned(), build_recovered_name(name, id)]) {
+        for name in other_name.as_deref().into_iter().chain([name]) {
             if database.is_none() {
-                database = self.read_database(context, &name)?.filter(|database| database.route.database == id);
+                database = self.find_named_database(context, name, id)?;
             }
         }
         let Some(database) = database.filter(|_| !matches!(task, Some(Task { step: Step::Drop, .. }))) else {
             if task.is_none() && !self.state.metadata.history.has_created_database(id) {
                 let message = format!("the catalog has lost the creation of database {name:?}");
                 return Ok(Outcome::from_refusal(build_refusal(ErrorCode::NamespaceNotFound, message)));
+            }
+            // The merge of a lost switch deletes the staged name before it gives the database its final one.
+            if task.is_none() && self.regions.iterate_salvages().next().is_some() {
+                return Err(Blocked::Temporarily("the catalog is merging changes that it had lost".to_owned()));
             }
             return Ok(Outcome::new(Reply::Location(None), []));
         };

@@ -13,7 +13,9 @@ use super::commands::{Failure, defer_command};
 use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::Step;
+use super::waiters::{Condition, Outcome};
 use super::{Catalog, Work};
+use crate::rows::Table;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{Entry, EntryKey, Route};
 use hearthdb_protocol::data::Home;
@@ -31,6 +33,12 @@ use std::time::Duration;
 /// but finishes a running one, which the second pass finds if its database is large.
 const PASS_DELAYS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(240)];
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the key in `Table::Metadata` that marks `database` as dropped while a lost move of it could be unknown. The
+/// value is the epoch to which the drop was sent.
+fn build_drop_key(database: DatabaseId) -> Vec<u8> {
+    [&b"dropped"[..], &database.0.to_be_bytes()].concat()
+}
 
 #[derive(PartialEq, Eq)]
 enum HomeCheck {
@@ -85,6 +93,12 @@ impl LostMoveScan {
         }
     }
 
+    /// If the call fails, the shard is read again from `database` on, which repeats it.
+    fn drop_copy(&mut self, context: &mut dyn LeaderContext, shard: ShardId, database: DatabaseId) {
+        let request = Request::Lifecycle(LifecycleRequest { database, operation: LifecycleOperation::Drop });
+        self.calls.insert(context.start_call(shard, request, CALL_TIMEOUT), (shard, database));
+    }
+
     fn request_page(&mut self, context: &mut dyn LeaderContext, shard: ShardId, database: DatabaseId) {
         let request = match shard.is_data() {
             true => Request::Lifecycle(LifecycleRequest { database, operation: LifecycleOperation::ListUnusedCopies }),
@@ -118,6 +132,16 @@ impl Catalog {
         }
         if self.state.metadata.unscanned_regions.is_empty() {
             scan.home_checks = FxHashMap::default();
+        }
+    }
+
+    /// A source that has lost a move does not redirect a drop, so the scan must repeat that drop at the move's target.
+    pub(super) fn record_drop_during_scan(&mut self, outcome: &Outcome) {
+        if let Some(Condition::TaskFinished(id)) = outcome.conditions.first()
+            && !self.state.metadata.unscanned_regions.is_empty()
+            && let Some(task) = self.tasks.get_task(*id).filter(|task| task.is_dropping())
+        {
+            self.state.put_row(Table::Metadata, &build_drop_key(task.database), &task.home.epoch);
         }
     }
 
@@ -210,6 +234,7 @@ impl Catalog {
                 scan.unresumed_count += copies.len();
                 copies.into_iter().for_each(|copy| self.run_work(context, Work::ResumeMove(shard, copy)));
             }
+            Some(Response::Lifecycle(LifecycleResponse::Done)) => {}
             _ => {
                 scan.unread_shards.insert(shard, database);
                 if shard.is_data() {
@@ -244,11 +269,18 @@ impl Catalog {
             if self.tasks.find_task(id).is_some() {
                 return Err(Blocked::Temporarily(format!("database {name:?} has an operation in progress")));
             }
-            let database = self.read_database(context, name)?.filter(|database| database.route.database == id);
-            match database {
-                Some(database) => self.end_lost_move(shard, copy, database),
-                None if !self.state.metadata.history.has_created_database(id) => {}
-                None => self.delete_unused_copy(shard, copy),
+            match (self.find_named_database(context, name, id)?, kind) {
+                (Some(database), _) => {
+                    self.end_lost_move(shard, &UnusedCopy { database: id, name: database.name.clone(), kind }, database)
+                }
+                // A missing route proves no drop: a directory may still hold a change that the catalog has lost.
+                (None, UnusedCopyKind::Arrived { .. }) => {
+                    if self.state.read_row::<u64>(context, Table::Metadata, &build_drop_key(id))?.is_some() {
+                        self.lost_move_scan.drop_copy(context, shard, id);
+                    }
+                }
+                (None, _) if !self.state.metadata.history.has_created_database(id) => {}
+                (None, _) => self.delete_unused_copy(shard, copy),
             }
         }
         self.lost_move_scan.unresumed_count -= 1;

@@ -10,7 +10,7 @@
 //! - Reserved positions of one name run in order, so a stream of commands cannot starve another command.
 
 use hearthdb_base::Instant;
-use hearthdb_protocol::catalog::{Command, CommandOrder, EntryKey, get_original_name};
+use hearthdb_protocol::catalog::{CommandOrder, EntryKey};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,23 +39,6 @@ pub struct CommandOrdering {
     max_forgotten_position: u64,
     /// When each unused reservation expires.
     reservations: BTreeMap<(EntryKey, u64), Instant>,
-}
-
-/// Returns the name whose state `command` sets. The other commands identify their object by its id, or only add one.
-pub fn get_ordered_name(command: &Command) -> Option<EntryKey> {
-    Some(match command {
-        Command::CreateDatabase { name, .. }
-        | Command::DropDatabase { name }
-        | Command::MoveDatabase { name, .. }
-        | Command::CancelMove { name } => EntryKey::Route(name.clone()),
-        Command::CommitStagedDatabase { staged_name } => EntryKey::Route(get_original_name(staged_name).to_owned()),
-        Command::ApplySchema { name, .. } => EntryKey::Schema(name.clone()),
-        Command::ChangeUser { name, .. } => EntryKey::User(name.clone()),
-        Command::StageDatabase(_)
-        | Command::RenewStagedDatabase { .. }
-        | Command::AbortStagedDatabase { .. }
-        | Command::AddRegion { .. } => return None,
-    })
 }
 
 impl CommandOrdering {

@@ -11,6 +11,7 @@ use hearthdb_protocol::catalog::{
     CatalogRequest, Command, DatabaseDescription, DirectoryRequest, Feed, Reply, Role, RoleGrant, StagedName,
     StagingRequest, UserChange,
 };
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::Request;
 
 /// Keeps the directories of `regions` from receiving `feed`.
@@ -185,9 +186,57 @@ fn a_move_that_only_its_target_knows_is_found() {
     assert_eq!(cluster.check_converged()[0].region, "3");
 }
 
-/// An open bug: see `journal/erasure-exceptions.md`.
 #[test]
-#[should_panic(expected = "the target keeps a dropped database")]
+fn a_database_is_acknowledged_only_once_a_majority_of_the_regions_holds_it() {
+    let mut cluster = Cluster::new(3, 5);
+    cluster.isolated_regions.extend([0, 3]);
+    execute_commands(&mut cluster, 3, [3, 3, 1].map(|region| build_create("journal", region)));
+    assert_eq!(cluster.get_front(3).commands.len(), 3);
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(3000);
+    assert!(cluster.get_front(3).commands.is_empty());
+}
+
+#[test]
+fn a_lost_move_of_a_recovered_database_is_found() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.copy_completion_probability = 1.0;
+    cluster.isolated_regions.extend([0, 3]);
+    execute_commands(&mut cluster, 3, [build_create("journal", 3)]);
+    wipe_catalog(&mut cluster, 3);
+    cluster.run_command(1, build_create("journal", 1)).unwrap();
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(20_000);
+    let recovered_name = list_names(&mut cluster).remove(1);
+    withhold_feed(&mut cluster, Feed::Names, &[1, 2, 3]);
+    execute_commands(&mut cluster, 1, [build_move(&recovered_name, 2, false)]);
+    wipe_catalog(&mut cluster, 1);
+    cluster.run_for_ms(15_000);
+    assert_eq!(cluster.check_converged()[1].region, "2");
+}
+
+#[test]
+fn a_restored_database_is_not_reported_as_dropped_while_its_lost_switch_is_merged() {
+    let mut cluster = Cluster::new(3, 9);
+    let staged = get_description(&mut cluster, 1, build_stage(3));
+    cluster.run_for_ms(1000);
+    cluster.isolated_regions.extend([0, 3]);
+    execute_commands(&mut cluster, 3, [Command::CommitStagedDatabase { staged_name: staged.name }]);
+    wipe_catalog(&mut cluster, 3);
+    // An overridden shard describes the database only after it has located it.
+    cluster.filter_request = Box::new(move |_, request| {
+        if let Request::Catalog(request) = request {
+            *request = CatalogRequest::LocateDatabase { name: "journal".to_owned(), database: staged.route.database };
+        }
+        !matches!(request, Request::Lifecycle(LifecycleRequest { operation: LifecycleOperation::Describe { .. }, .. }))
+    });
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(6000);
+    let reply = cluster.run_command(1, build_drop("replaced by the filter"));
+    assert!(matches!(reply, Ok(Reply::Location(Some(_)))), "{reply:?}");
+}
+
+#[test]
 fn a_drop_reaches_a_move_that_only_its_target_knows() {
     let mut cluster = Cluster::new(3, 6);
     cluster.copy_completion_probability = 1.0;

@@ -13,6 +13,7 @@ use bson::spec::{BinarySubtype, ElementType};
 use bson::{Binary, Timestamp, rawdoc};
 use bytes::Bytes;
 use hearthdb_base::Instant;
+use hearthdb_catalog::DirectoryClient;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::{ConnectionId, Context};
@@ -43,22 +44,47 @@ pub struct ClientRequest {
 
 pub struct ReplyEncoder {
     buffer: Vec<u8>,
-    /// `$clusterTime`, which drivers expect. The value that they send back is ignored.
+    /// `$clusterTime`, which drivers expect. They send the highest one back on all connections.
     time_fields: RawDocumentBuf,
     unix_time_s: u32,
+    catalog_position: u64,
+    /// Tells `catalog_position` from a position of another cluster.
+    history_nonce: u64,
 }
 
 impl ReplyEncoder {
     pub fn new(unix_time_ms: i64) -> Self {
-        let mut encoder = Self { buffer: Vec::new(), time_fields: RawDocumentBuf::new(), unix_time_s: 0 };
+        let mut encoder = Self {
+            buffer: Vec::new(),
+            time_fields: RawDocumentBuf::new(),
+            unix_time_s: 0,
+            catalog_position: 0,
+            history_nonce: 0,
+        };
         encoder.set_cluster_time(unix_time_ms);
         encoder
     }
 
     pub fn set_cluster_time(&mut self, unix_time_ms: i64) {
         self.unix_time_s = (unix_time_ms / 1000) as u32;
-        let time = Timestamp { time: self.unix_time_s, increment: TRANSACTION_TIME_INCREMENT };
-        let signature = rawdoc! { "hash": build_binary([0; 20]), "keyId": 0_i64 };
+        self.encode_time_fields();
+    }
+
+    fn update_catalog_position(&mut self, directory: &DirectoryClient) {
+        if self.catalog_position != directory.get_catalog_position() {
+            self.catalog_position = directory.get_catalog_position();
+            self.history_nonce = directory.iterate_history_nonces().last().unwrap_or(0);
+            self.encode_time_fields();
+        }
+    }
+
+    fn encode_time_fields(&mut self) {
+        // Within one second, a later position makes a higher time.
+        let increment = TRANSACTION_TIME_INCREMENT + (self.catalog_position % (1 << 30)) as u32;
+        let time = Timestamp { time: self.unix_time_s, increment };
+        let mut hash = [0; 20];
+        hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());
+        let signature = rawdoc! { "hash": build_binary(hash), "keyId": 0_i64 };
         self.time_fields = rawdoc! { "$clusterTime": { "clusterTime": time, "signature": signature } };
     }
 
@@ -94,6 +120,13 @@ impl ReplyEncoder {
         });
         context.send_parts_to_client(connection, &parts);
     }
+}
+
+/// Returns the catalog's position in a client's `$clusterTime`, if a front of this cluster has issued that.
+pub fn parse_catalog_position(cluster_time: &RawDocument, directory: &DirectoryClient) -> Option<u64> {
+    let hash = cluster_time.get_document("signature").ok()?.get_binary("hash").ok()?.bytes;
+    let [nonce, position] = hash.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+    directory.iterate_history_nonces().any(|known_nonce| known_nonce == nonce).then_some(position)
 }
 
 pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
@@ -161,6 +194,7 @@ impl FrontWorker {
             && !connection.is_closed
         {
             connection.recent_reply_bytes += document.len();
+            self.reply_encoder.update_catalog_position(&self.directory);
             if let Some(mut time) = connection.answered_request_time.as_ref().and_then(|time| time.lock().ok()) {
                 *time = request.arrival_time;
             }

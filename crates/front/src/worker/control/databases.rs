@@ -157,8 +157,13 @@ fn run_owner_command(
     let is_bulk = command_name.ends_with("Databases");
     let names: Vec<&str> =
         if is_bulk { arguments.get_required(command_name)? } else { vec![arguments.get_required(command_name)?] };
-    let responders = if is_bulk { split_bulk_responder(&names, request.respond)? } else { vec![request.respond] };
+    let responders = if is_bulk {
+        split_bulk_responder(worker, context, request.client, &names, request.respond)?
+    } else {
+        vec![Some(request.respond)]
+    };
     for (name, respond) in names.into_iter().zip(responders) {
+        let Some(respond) = respond else { continue };
         match require_owner(&request.user, name, command_name) {
             Ok(()) => worker.run_catalog_command(context, request.client, build_command(name.into()), respond),
             Err(error) => respond(worker, context, Err(error)),

@@ -1,27 +1,33 @@
 //! Keeps a command that the client's network has delayed from taking effect after a later command on the same name.
 //!
-//! A request is sent after the previous reply on its connection. So the catalog's position at that reply is one from
-//! before the client stopped waiting, however late the request arrives, and the command is submitted with it. If the
-//! name has had a command since, the front answers `ReauthenticationRequired`. A driver that is still waiting then sends
-//! the command again by itself.
+//! A request is sent after the previous reply on its connection, and after the reply whose `$clusterTime` it carries. So
+//! the catalog's position at such a reply is one from before the client stopped waiting, however late the request
+//! arrives, and the command is submitted with it. If the name has had a command since, the front refuses the request. A
+//! client that is still waiting then sends it again, which most drivers do by themselves.
 
+use super::ReplyFields;
+use crate::command::Command;
+use crate::failure::{Failure, RequestKind};
 use crate::wire::ReplyFormat;
 use crate::worker::FrontWorker;
-use crate::worker::reply::ClientRequest;
+use crate::worker::reply::{ClientRequest, parse_catalog_position};
 use bson::raw::RawDocument;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::CommandOrder;
+use hearthdb_protocol::catalog::{self, CommandOrder, EntryKey};
+use rustc_hash::FxHashMap;
 use std::time::Duration;
 
-/// A bulk command cannot be sent again, because some of its items have taken effect.
-const CHECKED_COMMANDS: [&str; 8] = [
+const CHECKED_COMMANDS: [&str; 11] = [
     "createDatabase",
+    "createDatabases",
     "dropDatabase",
     "moveDatabase",
+    "moveDatabases",
     "cancelMove",
     "applySchema",
     "createUser",
+    "createUsers",
     "updateUser",
     "dropUser",
 ];
@@ -29,23 +35,42 @@ const CHECKED_COMMANDS: [&str; 8] = [
 const RESENDING_DRIVERS: [(&str, [u32; 2]); 3] = [("PyMongo", [4, 4]), ("nodejs", [6, 0]), ("hearthdb-client", [0, 0])];
 /// As long as the catalog keeps a reserved position.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A repetition that the network has delayed by less than this is ordered from its arrival.
-const MAX_REPETITION_DELAY: Duration = Duration::from_secs(1);
+/// If a refusal could reach the application, a request that was delayed by less than this is ordered from its arrival.
+const MAX_IGNORED_DELAY: Duration = Duration::from_secs(1);
 const MAX_LOGIN_DURATION: Duration = Duration::from_secs(10);
 
 /// When the current or next request of a connection can have been sent.
 pub struct RequestOrigin {
     /// The catalog had reached this before the previous reply.
     position: u64,
-    /// The position for the repetition of a refused command, and the time of the refusal.
-    reservation: Option<(CommandOrder, Instant)>,
-    /// The serial of the last request that is subject to the check.
-    checked_serial: u64,
+    /// The last request that is subject to the check.
+    checked_request: Option<Box<CheckedRequest>>,
+}
+
+struct CheckedRequest {
+    serial: u64,
+    command_name: &'static str,
+    /// The catalog had reached this before the request was sent.
+    position: u64,
+    /// A conflict goes to the client.
+    may_be_delayed: bool,
+    /// The refusal of the request that this one repeats.
+    previous_refusal: Option<Refusal>,
+    refusal: Option<Refusal>,
+}
+
+#[derive(Default)]
+struct Refusal {
+    reply_time: Instant,
+    /// The position for the repetition on each refused name, and when the front received it.
+    reservations: FxHashMap<EntryKey, (CommandOrder, Instant)>,
+    /// The name and result of each item of a bulk command that its driver will repeat.
+    item_results: Vec<(String, ReplyFields)>,
 }
 
 impl RequestOrigin {
     pub fn new(position: u64) -> Self {
-        Self { position, reservation: None, checked_serial: 0 }
+        Self { position, checked_request: None }
     }
 
     pub fn record_reply(&mut self, position: u64) {
@@ -66,39 +91,125 @@ pub fn resends_after_reauthentication(hello: &RawDocument) -> bool {
         .any(|(known_name, min_version)| name == Some(known_name) && version.clone().ge(min_version))
 }
 
+fn build_refusal_error(request: &ClientRequest) -> CommandError {
+    // Some of the other drivers would report `ReauthenticationRequired` as a failed login.
+    let code = match request.driver.resends_after_reauthentication {
+        true => ErrorCode::ReauthenticationRequired,
+        false => ErrorCode::FailedToSatisfyReadPreference,
+    };
+    let message =
+        "the command was not executed, because it may be older than another command on the same name: send it again";
+    CommandError::new(code, message)
+}
+
 impl FrontWorker {
-    pub(super) fn start_origin_check(&mut self, request: &ClientRequest, command_name: &str) {
-        if let Some(connection) = self.find_connection(request)
-            && connection.driver.resends_after_reauthentication
-            && CHECKED_COMMANDS.contains(&command_name)
-            && connection.request.as_ref().is_some_and(|active| active.header.format != ReplyFormat::Suppressed)
-        {
-            connection.origin.checked_serial = request.serial;
+    pub(super) fn start_origin_check(&mut self, request: &ClientRequest, command: &Command<'_>) {
+        let Some(command_name) = CHECKED_COMMANDS.into_iter().find(|name| *name == command.name) else { return };
+        let client_position =
+            command.generic.cluster_time.and_then(|time| parse_catalog_position(time, &self.directory));
+        let Some(connection) = self.find_connection(request) else { return };
+        if connection.request.as_ref().is_some_and(|active| active.header.format == ReplyFormat::Suppressed) {
+            return;
         }
+        let (origin, reply_time) = (&mut connection.origin, connection.last_progress_time);
+        let previous_request = origin.checked_request.take().filter(|previous| previous.command_name == command_name);
+        let previous_refusal = previous_request.and_then(|previous| previous.refusal);
+        let max_delay = request.arrival_time - reply_time;
+        let may_be_delayed = match &previous_refusal {
+            _ if !request.driver.resends_after_reauthentication => {
+                command_name == "dropDatabase" || max_delay > MAX_IGNORED_DELAY
+            }
+            None => true,
+            // A driver repeats a command only once. Its login shows how long an undelayed request takes to arrive.
+            Some(refusal) => max_delay > (reply_time - refusal.reply_time).min(MAX_LOGIN_DURATION) + MAX_IGNORED_DELAY,
+        };
+        origin.checked_request = Some(Box::new(CheckedRequest {
+            serial: request.serial,
+            command_name,
+            position: origin.position.max(client_position.unwrap_or(0)),
+            may_be_delayed,
+            previous_refusal,
+            refusal: None,
+        }));
+    }
+
+    fn find_checked_request(&mut self, request: &ClientRequest) -> Option<&mut CheckedRequest> {
+        let origin = &mut self.find_connection(request)?.origin;
+        origin.checked_request.as_deref_mut().filter(|checked| checked.serial == request.serial)
     }
 
     /// Returns the order of a command that is subject to the check, and whether a conflict must go to its client.
-    pub(super) fn take_checked_order(&mut self, request: &ClientRequest) -> Option<(CommandOrder, bool)> {
-        let connection =
-            self.find_connection(request).filter(|connection| connection.origin.checked_serial == request.serial)?;
-        let (origin, reply_time) = (&mut connection.origin, connection.last_progress_time);
-        let order = CommandOrder { position: origin.position, is_reserved: false };
-        let Some((reserved_order, refusal_time)) = origin.reservation.take() else { return Some((order, true)) };
-        // A driver repeats a command only once. Its login shows how long an undelayed request takes to arrive.
-        let login_duration = (reply_time - refusal_time).min(MAX_LOGIN_DURATION);
-        let may_be_delayed = request.arrival_time - reply_time > login_duration + MAX_REPETITION_DELAY;
-        let is_reserved = request.arrival_time - refusal_time < RESERVATION_TIMEOUT;
-        Some((if is_reserved { reserved_order } else { order }, may_be_delayed))
+    pub(super) fn take_checked_order(
+        &mut self,
+        request: &ClientRequest,
+        command: &catalog::Command,
+    ) -> Option<(CommandOrder, bool)> {
+        let (now, checked) = (self.now, self.find_checked_request(request)?);
+        let refusal = checked.previous_refusal.as_mut();
+        let order = match refusal.and_then(|refusal| refusal.reservations.remove(&command.get_ordered_name()?)) {
+            Some((order, time)) if now - time < RESERVATION_TIMEOUT => order,
+            _ => CommandOrder { position: checked.position, is_reserved: false },
+        };
+        Some((order, checked.may_be_delayed))
     }
 
-    /// Keeps `order` for the repetition of the command, and returns the error that asks for it.
-    pub(super) fn request_repetition(&mut self, request: &ClientRequest, order: CommandOrder) -> CommandError {
-        let now = self.now;
-        if let Some(connection) = self.find_connection(request) {
-            connection.origin.reservation = Some((order, now));
+    /// Keeps `order` for the repetition of `command`, and returns the error that asks for it.
+    pub(super) fn request_repetition(
+        &mut self,
+        request: &ClientRequest,
+        command: &catalog::Command,
+        order: CommandOrder,
+    ) -> CommandError {
+        let reservation = command.get_ordered_name().map(|name| (name, (order, self.now)));
+        if let Some(checked) = self.find_checked_request(request) {
+            checked.refusal.get_or_insert_default().reservations.extend(reservation);
         }
-        let message = "the command was not executed, because it may be older than another command on the same name: \
-                       send it again";
-        CommandError::new(ErrorCode::ReauthenticationRequired, message)
+        build_refusal_error(request)
+    }
+
+    /// Returns, for each item of a bulk command, its result in the request that this one repeats, unless it was refused.
+    pub(super) fn take_item_results(&mut self, request: &ClientRequest, names: &[String]) -> Vec<Option<ReplyFields>> {
+        let refusal = self.find_checked_request(request).and_then(|checked| checked.previous_refusal.as_mut());
+        let items = refusal.map(|refusal| std::mem::take(&mut refusal.item_results)).unwrap_or_default();
+        if !items.iter().map(|(name, _)| name).eq(names) {
+            return vec![None; names.len()];
+        }
+        let is_final = |result: &ReplyFields| {
+            !result.as_ref().is_err_and(|error| error.code == ErrorCode::ReauthenticationRequired)
+        };
+        items.into_iter().map(|(_, result)| Some(result).filter(is_final)).collect()
+    }
+
+    /// Keeps the results of a bulk command if its driver will repeat it for the sake of the refused items.
+    pub(super) fn save_item_results(&mut self, request: &ClientRequest, names: Vec<String>, results: Vec<ReplyFields>) {
+        if request.driver.resends_after_reauthentication
+            && let Some(CheckedRequest { previous_refusal: None, refusal: Some(refusal), .. }) =
+                self.find_checked_request(request)
+        {
+            refusal.item_results = names.into_iter().zip(results).collect();
+        }
+    }
+
+    /// Returns the reply to a control command that has ended with `result`.
+    pub(super) fn finish_origin_check<T>(
+        &mut self,
+        request: &ClientRequest,
+        result: Result<T, CommandError>,
+    ) -> Result<T, Failure> {
+        let now = self.now;
+        let Some(checked) = self.find_checked_request(request) else { return Ok(result?) };
+        if checked.previous_refusal.take().is_some() && request.driver.resends_after_reauthentication {
+            checked.refusal = None;
+        }
+        let Some(refusal) = &mut checked.refusal else { return Ok(result?) };
+        refusal.reply_time = now;
+        match result {
+            Ok(_) if !refusal.item_results.is_empty() => Err(build_refusal_error(request).into()),
+            // With these labels, a driver that implements backpressure retries any command.
+            Err(error) if !request.driver.resends_after_reauthentication => {
+                Err(Failure { error, ..Failure::for_overload(RequestKind::Write, "") })
+            }
+            result => Ok(result?),
+        }
     }
 }

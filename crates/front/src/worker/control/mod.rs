@@ -24,6 +24,7 @@ use bson::raw::RawArrayBuf;
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
+use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
 use std::sync::Arc;
 
@@ -89,6 +90,11 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
 }
 
 impl FrontWorker {
+    /// Returns the latest topology that the worker has learned from a directory, or else the one of its settings.
+    pub fn get_topology(&self) -> &Topology {
+        self.directory.get_topology()
+    }
+
     /// The caller logs an error, with `prepare_refusal_record`.
     pub(super) fn run_control_command(
         &mut self,
@@ -102,7 +108,8 @@ impl FrontWorker {
         let audit_record = AuditRecord::new(&user, command);
         let respond: Responder = Box::new(move |worker, context, result| {
             audit_record.log_outcome(&result);
-            match worker.recheck_credential(&request).and_then(|()| Ok(result?)) {
+            let result = worker.finish_origin_check(&request, result);
+            match worker.recheck_credential(&request).and(result) {
                 Ok(fields) => worker.send_success(context, &request, fields),
                 Err(failure) => worker.send_failure(context, &request, failure),
             }
@@ -110,7 +117,7 @@ impl FrontWorker {
         if command.name != "dropDatabase" {
             require_admin_database(command.database, command.name)?;
         }
-        self.start_origin_check(&request, command.name);
+        self.start_origin_check(&request, command);
         start_command(self, context, ControlRequest { user, client: request, command, respond })
     }
 
@@ -134,7 +141,7 @@ impl FrontWorker {
         command: catalog::Command,
         receive: Continuation<Result<Reply>>,
     ) {
-        let (order, may_be_delayed) = self.take_checked_order(&client).unzip();
+        let (order, may_be_delayed) = self.take_checked_order(&client, &command).unzip();
         self.submit_in_order(context, client, command, order, may_be_delayed == Some(true), receive);
     }
 
@@ -158,7 +165,7 @@ impl FrontWorker {
         };
         self.continuations.await_ticket(ticket, move |worker, context, result| match result {
             Ok(Reply::Resubmit(order)) if may_be_delayed && !worker.is_command_abandoned(context, &client) => {
-                let error = worker.request_repetition(&client, order);
+                let error = worker.request_repetition(&client, &command, order);
                 receive(worker, context, Err(error));
             }
             Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), false, receive),
@@ -197,22 +204,37 @@ fn build_unexpected_reply_error() -> CommandError {
     CommandError::new(ErrorCode::InternalError, "a node answered a control request with a reply of another type")
 }
 
-/// Returns one responder per name. Together they answer `{n, errors: [{index, name, code, errmsg}]}`.
-fn split_bulk_responder(names: &[&str], respond: Responder) -> Result<Vec<Responder>> {
+/// Returns one responder per name. Together they answer `{n, errors: [{index, name, code, errmsg}]}`. An item that
+/// has ended in the request that `client` repeats has none.
+fn split_bulk_responder(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    client: ClientRequest,
+    names: &[&str],
+    respond: Responder,
+) -> Result<Vec<Option<Responder>>> {
     if !(1..=MAX_BULK_ITEMS).contains(&names.len()) {
         let message = format!("a bulk command takes 1 to {MAX_BULK_ITEMS} items, received {}", names.len());
         return Err(CommandError::new(ErrorCode::InvalidLength, message));
     }
     let names: Vec<String> = names.iter().map(|name| format!("{name:.MAX_NAME_BYTES$}")).collect();
-    Ok(split_continuation(names.len(), move |worker, context, results: Vec<ReplyFields>| {
+    let previous_results = worker.take_item_results(&client, &names);
+    let responders = split_continuation(names.len(), move |worker, context, results: Vec<ReplyFields>| {
         let mut errors = RawArrayBuf::new();
-        for (index, (name, result)) in (0_i32..).zip(names.into_iter().zip(&results)) {
+        for (index, (name, result)) in (0_i32..).zip(names.iter().map(String::as_str).zip(&results)) {
             if let Err(CommandError { code, message, .. }) = result {
                 errors.push(rawdoc! { "index": index, "name": name, "code": code.get_number(), "errmsg": &**message });
             }
         }
-        respond(worker, context, Ok(rawdoc! { "n": results.iter().flatten().count() as i32, "errors": errors }));
-    }))
+        let fields = rawdoc! { "n": results.iter().flatten().count() as i32, "errors": errors };
+        worker.save_item_results(&client, names, results);
+        respond(worker, context, Ok(fields));
+    });
+    Ok(Vec::from_iter(responders.into_iter().zip(previous_results).map(|(respond, result)| {
+        let Some(result) = result else { return Some(respond) };
+        respond(worker, context, result);
+        None
+    })))
 }
 
 fn validate_name(kind: &str, name: &str) -> Result<String> {

@@ -117,7 +117,9 @@ pub fn create_users(worker: &mut FrontWorker, context: &mut dyn Context, request
         |document| NewUser::parse(Arguments::from_document("createUsers", document, &USER_FIELDS)?, "user");
     let users = documents.into_iter().map(parse_user).collect::<Result<Vec<_>>>()?;
     let names: Vec<_> = users.iter().map(|user| user.name).collect();
-    for (user, respond) in users.into_iter().zip(split_bulk_responder(&names, request.respond)?) {
+    let responders = split_bulk_responder(worker, context, request.client, &names, request.respond)?;
+    for (user, respond) in users.into_iter().zip(responders) {
+        let Some(respond) = respond else { continue };
         user.submit_command(worker, context, &request.user, request.client, respond);
     }
     Ok(())
