@@ -1,5 +1,6 @@
 //! The `hearthdb` binary: every node role, the local cluster and the operator's commands.
 
+mod address_cache;
 mod admin;
 mod allocator;
 mod backup;

@@ -13,7 +13,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use std::backtrace::Backtrace;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU8;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 const DEFAULT_CLIENT_PORT: u16 = 27017;
@@ -112,8 +112,8 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     hearthdb_runtime::install_metrics_recorder();
     let membership = config.build_membership(role).map_err(|error| source.locate_error(error))?;
     let listen_address = config.listen.map_or_else(|| get_default_listen_address(&membership.node), Ok)?;
-    let (options, factory) =
-        prepare_node(&config, membership, listen_address, lost_nodes).map_err(|error| source.locate_error(error))?;
+    let (options, factory) = prepare_node(&config, source.file.as_deref(), membership, listen_address, lost_nodes)
+        .map_err(|error| source.locate_error(error))?;
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         node = options.descriptor.name,
@@ -151,6 +151,7 @@ fn install_logging(config: &NodeConfig) -> std::io::Result<()> {
 
 fn prepare_node(
     config: &NodeConfig,
+    config_path: Option<&Path>,
     membership: Membership,
     listen_address: SocketAddr,
     lost_nodes: Vec<String>,
@@ -160,7 +161,7 @@ fn prepare_node(
     }
     let options = build_options(config, &membership, listen_address)?;
     let factory = match membership.node.role {
-        NodeRole::Front => create_front_factory(config, membership),
+        NodeRole::Front => create_front_factory(config, config_path, membership),
         NodeRole::Store | NodeRole::Catalog => {
             config
                 .storage

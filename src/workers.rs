@@ -1,5 +1,6 @@
 //! Builds the state machine of each role from the configuration.
 
+use crate::address_cache::{AddressCache, CachingFrontWorker};
 use crate::allocator::enable_thread_cache;
 use crate::config::{KeyError, Membership, NodeConfig, require_value};
 use hearthdb_catalog::CatalogSettings;
@@ -10,17 +11,30 @@ use hearthdb_runtime::{DataDirectory, WorkerFactory};
 use hearthdb_store::{StoreSettings, StoreWorker};
 use rustix::process::{Resource, getrlimit};
 use std::num::NonZeroU8;
+use std::path::Path;
 use std::sync::Arc;
 
 /// MongoDB's default for SCRAM-SHA-256.
 const ROOT_SCRAM_ITERATION_COUNT: u32 = 15_000;
 
-pub fn create_front_factory(config: &NodeConfig, Membership { node, region, topology }: Membership) -> WorkerFactory {
+pub fn create_front_factory(
+    config: &NodeConfig,
+    config_path: Option<&Path>,
+    Membership { node, region, mut topology }: Membership,
+) -> WorkerFactory {
+    let cache_writer = AddressCache::load_file(config.data_dir.as_deref(), config_path, &topology).map(|cache| {
+        topology.regions = cache.get_regions().to_vec();
+        cache.start_writer()
+    });
     let (limits, options) = (config.limits.clone(), config.front.clone());
     let shared = SharedState::new(FrontSettings { node_name: node.name, region, topology, limits, options });
     Arc::new(move |context| {
         enable_thread_cache();
-        Ok(Box::new(FrontWorker::new(shared.clone(), context)))
+        let worker = FrontWorker::new(shared.clone(), context);
+        Ok(match cache_writer.clone().filter(|_| context.get_address().worker == 0) {
+            Some(writer) => Box::new(CachingFrontWorker { worker, writer, sent_version: 0 }),
+            None => Box::new(worker),
+        })
     })
 }
 

@@ -92,7 +92,7 @@ def test_nodes_restart_at_new_addresses() -> None:
         cluster.create_database()
 
 
-def test_front_that_lists_a_current_store_starts_without_the_catalog() -> None:
+def test_front_that_remembers_or_lists_a_current_store_starts_without_the_catalog() -> None:
     with run_region() as cluster:
         database = cluster.create_database()
         database.entries.insert_one({"_id": 1})
@@ -103,7 +103,14 @@ def test_front_that_lists_a_current_store_starts_without_the_catalog() -> None:
             database.client.admin.command("decommissionStore", founder, region=REGION)
         wait_for_members(cluster, members)
         front = cluster.list_nodes("front")[0]
+        cache_path = Path(front.data_dir) / "stores.json"
+        wait_until(cache_path.exists, "the front has saved the address of a new store")
         cluster.kill_nodes(front.name, *founders, *(node.name for node in cluster.list_nodes("catalog")))
+        cluster.restart_node(front.name)
+        wait_until_ready(cluster, front.name)
+        assert cluster.connect_client(front_index=0)[database.name].entries.distinct("_id") == [1]
+        cluster.kill_nodes(front.name)
+        cache_path.write_text("damaged")
 
         store = f'{{name = "{members[0]}", address = "{cluster.get_node(members[0]).address}"}}'
         command = [str(BINARY_PATH), "front", "--config", str(get_config_path(cluster, front))]
