@@ -344,6 +344,10 @@ impl Database {
                 (DataResponse::Moved(home), Validity::Permanent)
             }
             (_, Residence::Dropped) => (DataResponse::NotHere, Validity::Permanent),
+            // The target of the last move has returned the database, and the copy here was released before.
+            (_, Residence::Moved(home)) if request.epoch == home.epoch + 1 => {
+                (DataResponse::Lost, Validity::CurrentTerm)
+            }
             _ => (build_absence_response(shard), Validity::CurrentTerm),
         };
         if !matches!(request.operation, DataOperation::Release { .. } | DataOperation::KillCursor { .. }) {

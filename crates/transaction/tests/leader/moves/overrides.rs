@@ -166,21 +166,23 @@ fn keep_the_old_copy_if_the_catalog_has_lost_the_source_of_its_return() {
     assert_eq!(read_count(shard, 0), 1);
 }
 
-/// An open bug: see `journal/review-of-allowances.md`.
 #[test]
-#[should_panic(expected = "the redirect leads to a released copy")]
 fn report_the_loss_if_the_override_has_committed_the_return_of_a_completed_move() {
-    let (source, target) = &mut create_shards();
-    let source = Home { shard: source.context.shard, epoch: 1 };
-    run_lifecycle(target, LifecycleOperation::CompleteMove { epoch: 2, source });
+    let (source, lost_target) = &mut create_shards();
+    start_move(source, lost_target, 1);
+    let prepared = transfer_until_prepared(source, lost_target, &mut Vec::new(), |_| {});
+    deliver_response(source, prepared);
+    run_lifecycle(source, LifecycleOperation::Release { source_epoch: 1 });
+    let (target, home) = (&mut create_shards().1, Home { shard: source.context.shard, epoch: 1 });
+    run_lifecycle(target, LifecycleOperation::CompleteMove { epoch: 2, source: home });
     override_quorum(target);
     target.route_epoch = 2;
     let read = send_read(target);
-    if !target.context.calls.is_empty() {
-        answer_catalog_call(target, Some(build_location(target, 2, 1)));
-    }
-    let response = target.get_response(read).unwrap();
-    assert!(!matches!(response, DataResponse::Moved(_)), "the redirect leads to a released copy");
+    let Some(DataResponse::Moved(returned_home)) = target.get_response(read) else { panic!() };
+    assert_eq!(returned_home, Home { epoch: 3, ..home });
+    source.route_epoch = returned_home.epoch;
+    let read = send_read(source);
+    let response = source.get_response(read).unwrap();
     assert!(matches!(response, DataResponse::Lost), "{response:?}");
 }
 
