@@ -43,14 +43,17 @@ def test_timed_out_drop_spares_the_next_database_of_that_name(small_cluster: Clu
     database.command("dropDatabase")
     database.client.admin.command("createDatabase", database.name, region=REGIONS[0])
     database.entries.insert_one({"_id": "new"})
+
+    def list_outcomes() -> list[str]:
+        records = list_audit_records(small_cluster, command="dropDatabase", database=database.name)
+        return sorted(record["outcome"] for record in records)
+
+    wait_until(lambda: "ok" in list_outcomes(), "the second drop is in the audit log")
+    second_outcomes = list_outcomes()
+    assert second_outcomes in (["ok"], ["ReauthenticationRequired", "ok"])
     small_cluster.heal_network()
     small_cluster.resume_node(front.name)
-
-    def count_finished_drops() -> int:
-        records = list_audit_records(small_cluster, command="dropDatabase", database=database.name)
-        return sum(record["outcome"] != "ReauthenticationRequired" for record in records)
-
-    wait_until(lambda: count_finished_drops() == 2, "the other front has finished its command too")
+    wait_until(lambda: len(list_outcomes()) == len(second_outcomes) + 1, "the other front has finished its command too")
     assert database.entries.distinct("_id") == ["new"]
 
 

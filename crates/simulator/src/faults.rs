@@ -109,8 +109,10 @@ pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
     let is_drawn = |fault: &Fault| *fault == extra_fault || simulation.draw_bool(draw_probability(*fault));
     let mut faults = Vec::from_iter(Fault::VARIANTS.iter().copied().filter(is_drawn));
     // Both destroy the same nodes' data.
-    if faults.contains(&Fault::OverrideCatalog) {
-        faults.retain(|fault| *fault != Fault::ReplaceCatalogDisks);
+    let catalog_faults = [Fault::OverrideCatalog, Fault::ReplaceCatalogDisks];
+    if catalog_faults.iter().all(|fault| faults.contains(fault)) {
+        let omitted_fault = simulation.choose_value(&catalog_faults);
+        faults.retain(|fault| *fault != omitted_fault);
     }
     faults
 }

@@ -15,6 +15,8 @@ use std::rc::Rc;
 
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const CONFLICTING_OPERATION: i32 = 117;
+/// A front may refuse the repetition of a command only if it has been delayed for longer than this.
+const MAX_IGNORED_DELAY: u64 = SECOND;
 const LOST_NAME_TIMEOUT: u64 = 15 * SECOND;
 /// A copy of one of these that arrives after a later command on its name must have no effect.
 const ORDERED_COMMANDS: [&str; 4] = ["createDatabase", "dropDatabase", "moveDatabase", "find"];
@@ -66,9 +68,10 @@ impl NameClient {
         }
     }
 
-    /// A front can order the command of a driver that does not resend it only from its arrival.
+    /// Except for a drop, the command of a driver that does not resend it may be ordered from its arrival.
     fn is_ordered(&self, command: &Document) -> bool {
-        self.drivers[0].resends_commands && ORDERED_COMMANDS.iter().any(|name| command.contains_key(name))
+        command.contains_key("dropDatabase")
+            || (self.drivers[0].resends_commands && ORDERED_COMMANDS.iter().any(|name| command.contains_key(name)))
     }
 
     fn is_exposed_to_override(&self) -> bool {
@@ -113,8 +116,14 @@ impl NameClient {
             driver.socket_timeout = SECOND;
         }
         let mut result = driver.run_command(database, &command).await;
-        if result.as_ref().is_err_and(|failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED)) {
+        let is_refusal = |failure: &Failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED);
+        if driver.resends_commands && result.as_ref().is_err_and(is_refusal) {
+            let refusal_time = self.simulation.get_time();
             result = driver.run_command(database, &command).await;
+            // Any other second refusal fails the step.
+            if result.as_ref().is_err_and(is_refusal) && self.simulation.get_time() > refusal_time + MAX_IGNORED_DELAY {
+                result = Err(Failure::NotSent);
+            }
         }
         driver.socket_timeout = socket_timeout;
         self.unknown_count += u64::from(result.as_ref().is_err_and(Failure::is_indeterminate));
@@ -135,9 +144,8 @@ impl NameClient {
                 Err(failure) => failure,
             };
             let is_retried = failure.get_code().is_some_and(|code| retried_codes.contains(&code));
-            let is_repeatable = failure.is_transient()
-                || failure.get_code() == Some(REAUTHENTICATION_REQUIRED)
-                || (matches!(failure, Failure::NoReply) && self.is_ordered(&command));
+            let is_repeatable =
+                failure.is_transient() || (matches!(failure, Failure::NoReply) && self.is_ordered(&command));
             if !is_repeatable && (!is_retried || self.is_exposed_to_override()) {
                 return Err(failure.into());
             }
