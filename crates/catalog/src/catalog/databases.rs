@@ -67,6 +67,7 @@ impl Catalog {
         if self.read_route(context, name)?.is_some() {
             let database = self.read_existing_database(context, name)?;
             self.confirm_home(context, &database)?;
+            self.require_stored_database(&database)?;
             return self.repeat_create(context, name, database.route, region, schema);
         }
         let route = self.allocate_route(context, region, schema)?;

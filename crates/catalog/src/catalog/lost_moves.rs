@@ -9,7 +9,7 @@
 //!
 //! Until the scan has ended, a command whose reply rests on a database's home first confirms that home with its shard.
 
-use super::commands::{Failure, defer_command};
+use super::commands::{Failure, build_refusal, defer_command, refuse_command};
 use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::Step;
@@ -17,7 +17,8 @@ use super::waiters::{Condition, Outcome};
 use super::{Catalog, Work};
 use crate::rows::Table;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{Entry, EntryKey, Route};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::{Entry, EntryKey, Query, Refusal, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{
     LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
@@ -43,7 +44,7 @@ fn build_drop_key(database: DatabaseId) -> Vec<u8> {
 #[derive(PartialEq, Eq)]
 enum HomeCheck {
     Running,
-    Confirmed,
+    Confirmed { has_database: bool },
 }
 
 #[derive(Default)]
@@ -60,7 +61,9 @@ pub struct LostMoveScan {
     failed_shards: BTreeSet<ShardId>,
     /// Shards without a leader, all of whose stores the operator has decommissioned.
     abandoned_shards: BTreeSet<ShardId>,
-    /// The calls that only update `abandoned_shards`, at most one for each region.
+    /// Silent shards that their region no longer lists, because it has given them up before they formed.
+    unlisted_shards: BTreeSet<ShardId>,
+    /// The calls that only update those two sets, at most one for each region.
     status_calls: BTreeMap<RegionId, CallId>,
     home_checks: FxHashMap<DatabaseId, HomeCheck>,
     /// The name and the route of the database whose home each call confirms.
@@ -81,7 +84,11 @@ impl LostMoveScan {
     fn update_abandoned_shards(&mut self, status: &RegionStatus) {
         let stores = status.stores.iter().filter(|store| store.state == StoreState::Decommissioning);
         let names = BTreeSet::from_iter(stores.map(|store| &store.node));
+        if let Some(region) = status.shards.first().map(|shard| shard.id.region) {
+            self.unlisted_shards.extend(self.failed_shards.iter().filter(|shard| shard.region == region));
+        }
         for shard in &status.shards {
+            self.unlisted_shards.remove(&shard.id);
             if shard.leader.is_none()
                 && !shard.replicas.is_empty()
                 && shard.replicas.iter().all(|replica| names.contains(&replica.node))
@@ -165,7 +172,7 @@ impl Catalog {
         let Database { name, route, .. } = database;
         let (region, task) = (route.home.shard.region, self.tasks.find_task(route.database));
         if !self.state.metadata.unscanned_regions.contains(&region)
-            || self.lost_move_scan.home_checks.get(&route.database) == Some(&HomeCheck::Confirmed)
+            || matches!(self.lost_move_scan.home_checks.get(&route.database), Some(HomeCheck::Confirmed { .. }))
             // The source's answer to a running move names any later home.
             || task.is_some_and(|task| task.get_move().is_some())
         {
@@ -185,6 +192,39 @@ impl Catalog {
         defer_command(format!("the catalog has lost commits, and is confirming the home of database {name:?}"))
     }
 
+    /// Fails if `confirm_home` has found that the database's shard does not have it.
+    pub(super) fn require_stored_database(&self, Database { name, route, .. }: &Database) -> Result<(), Failure> {
+        if self.lost_move_scan.home_checks.get(&route.database) != Some(&HomeCheck::Confirmed { has_database: false }) {
+            return Ok(());
+        }
+        let message = format!("database {name:?} has no data after a loss of commits: drop it, and create it again");
+        refuse_command(ErrorCode::OperationFailed, message)
+    }
+
+    /// Returns a refusal if `query` asks for the home of one database, and that cannot be confirmed.
+    pub(super) fn confirm_described_home(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        query: &Query,
+    ) -> Result<Option<Refusal>, Blocked> {
+        let is_scanning = !self.state.metadata.unscanned_regions.is_empty();
+        let (Query::DescribeDatabase { name }, true) = (query, is_scanning) else { return Ok(None) };
+        let Some(database) = self.read_database(context, name)? else { return Ok(None) };
+        match self.confirm_home(context, &database) {
+            Ok(()) => Ok(None),
+            Err(Failure::Blocked(blocked)) => Err(blocked),
+            Err(Failure::Refused(refusal)) => Ok(Some(refusal)),
+            Err(Failure::Unreachable(region)) => {
+                let message = format!(
+                    "the catalog has lost commits, and cannot confirm the home of database {name:?}: region {:?} is \
+                     unreachable",
+                    self.get_region_name(region)
+                );
+                Ok(Some(build_refusal(ErrorCode::FailedToSatisfyReadPreference, message)))
+            }
+        }
+    }
+
     fn finish_home_check(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -195,8 +235,9 @@ impl Catalog {
         let scan = &mut self.lost_move_scan;
         scan.home_checks.remove(&route.database);
         match response {
-            Some(Response::Lifecycle(LifecycleResponse::Done | LifecycleResponse::NotHere)) => {
-                scan.home_checks.insert(route.database, HomeCheck::Confirmed);
+            Some(Response::Lifecycle(response @ (LifecycleResponse::Done | LifecycleResponse::NotHere))) => {
+                let has_database = matches!(response, LifecycleResponse::Done);
+                scan.home_checks.insert(route.database, HomeCheck::Confirmed { has_database });
             }
             Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => {
                 scan.unresumed_count += 1;
@@ -234,7 +275,9 @@ impl Catalog {
                 scan.unresumed_count += copies.len();
                 copies.into_iter().for_each(|copy| self.run_work(context, Work::ResumeMove(shard, copy)));
             }
-            Some(Response::Lifecycle(LifecycleResponse::Done)) => {}
+            // The response to `drop_copy`.
+            Some(Response::Lifecycle(_)) => {}
+            _ if scan.unlisted_shards.contains(&shard) => {}
             _ => {
                 scan.unread_shards.insert(shard, database);
                 if shard.is_data() {

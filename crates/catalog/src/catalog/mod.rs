@@ -187,10 +187,13 @@ impl Catalog {
             }
             CatalogRequest::LocateDatabase { name, database } => self.locate_database(context, name, *database)?,
             CatalogRequest::ReportSchema(report) => self.record_schema_report(context, report)?,
-            CatalogRequest::Query(query) => {
-                self.answer_query(context, caller, query.clone());
-                return Ok(());
-            }
+            CatalogRequest::Query(query) => match self.confirm_described_home(context, query)? {
+                Some(refusal) => waiters::Outcome::from_refusal(refusal),
+                None => {
+                    self.answer_query(context, caller, query.clone());
+                    return Ok(());
+                }
+            },
         };
         let is_command = matches!(request, CatalogRequest::Command { .. });
         self.reply_when_applied(context, Waiter { caller, arrival_time, is_command, outcome });

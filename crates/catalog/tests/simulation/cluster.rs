@@ -53,6 +53,8 @@ pub struct Cluster {
     /// The probability that a message is lost, and that a request is delivered again up to 200 s later.
     pub fault_probability: f64,
     pub copy_completion_probability: f64,
+    /// The number of shards that each region's placement lists.
+    pub listed_shard_count: u32,
     /// Sees every delivered request, and drops it by returning false.
     pub filter_request: Box<RequestFilter>,
     shards: BTreeMap<ShardId, (Shard, Option<Box<dyn ShardService>>)>,
@@ -82,6 +84,7 @@ impl Cluster {
             isolated_regions: BTreeSet::new(),
             fault_probability: 0.0,
             copy_completion_probability: 0.6,
+            listed_shard_count: 5,
             filter_request: Box::new(|_, _| true),
             shards: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -268,8 +271,11 @@ impl Cluster {
                     requests_per_second: 0,
                     waiting_for: None,
                 };
-                let status =
-                    RegionStatus { replica_count: 1, stores: Vec::new(), shards: (0..5).map(describe_shard).collect() };
+                let status = RegionStatus {
+                    replica_count: 1,
+                    stores: Vec::new(),
+                    shards: (0..self.listed_shard_count).map(describe_shard).collect(),
+                };
                 Response::Placement(PlacementResponse::Described(Box::new(status)))
             }
             Request::Placement(_) => {

@@ -7,8 +7,9 @@ use crate::requests::{
     get_password,
 };
 use hearthdb_base::{RegionId, ShardId};
+use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
-    CatalogRequest, Command, DatabaseDescription, DirectoryRequest, Feed, Reply, Role, RoleGrant, StagedName,
+    CatalogRequest, Command, DatabaseDescription, DirectoryRequest, Feed, Query, Reply, Role, RoleGrant, StagedName,
     StagingRequest, UserChange,
 };
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
@@ -195,6 +196,50 @@ fn a_database_is_acknowledged_only_once_a_majority_of_the_regions_holds_it() {
     cluster.isolated_regions.clear();
     cluster.run_for_ms(3000);
     assert!(cluster.get_front(3).commands.is_empty());
+}
+
+#[test]
+fn a_description_names_the_target_of_a_lost_move_before_the_scan() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.copy_completion_probability = 1.0;
+    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+    withhold_feed(&mut cluster, Feed::Names, &[1, 2, 3]);
+    execute_commands(&mut cluster, 1, [build_move("journal", 3, false)]);
+    wipe_catalog(&mut cluster, 1);
+    let reply = cluster.run_query(Query::DescribeDatabase { name: "journal".to_owned() });
+    assert!(matches!(&reply, Reply::Database(database) if database.region == "3"), "{reply:?}");
+}
+
+#[test]
+fn a_repeated_creation_fails_if_the_catalog_has_lost_the_first_midway() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.data_shards.accepts_stale_homes = true;
+    cluster.filter_request = Box::new(|_, request| !matches!(request, Request::Lifecycle(_)));
+    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+    wipe_catalog(&mut cluster, 1);
+    assert_eq!(cluster.run_command(1, build_create("journal", 1)).unwrap_err().code, ErrorCode::OperationFailed);
+    for command in [build_drop("journal"), build_create("journal", 1)] {
+        cluster.run_command(1, command).unwrap();
+    }
+    assert_eq!(list_names(&mut cluster), ["journal"]);
+}
+
+#[test]
+fn the_scan_does_not_wait_for_a_shard_that_its_region_has_given_up() {
+    let mut cluster = Cluster::new(2, 8);
+    let database = get_description(&mut cluster, 1, build_create("journal", 1)).route.database;
+    wipe_catalog(&mut cluster, 1);
+    cluster.filter_request = Box::new(move |shard, request| {
+        if let Request::Catalog(request) = request {
+            *request = CatalogRequest::LocateDatabase { name: "journal".to_owned(), database };
+        }
+        (shard.region, shard.index) != (RegionId(2), 4)
+    });
+    for (listed_shard_count, is_confirmed) in [(5, false), (4, true)] {
+        cluster.listed_shard_count = listed_shard_count;
+        cluster.run_for_ms(30_000);
+        assert_eq!(cluster.run_command(1, build_drop("replaced by the filter")).is_ok(), is_confirmed);
+    }
 }
 
 #[test]
