@@ -15,7 +15,8 @@ use bson::raw::RawDocument;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, CommandOrder, EntryKey};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 const CHECKED_COMMANDS: [&str; 11] = [
@@ -49,7 +50,8 @@ pub struct RequestOrigin {
 
 struct CheckedRequest {
     serial: u64,
-    command_name: &'static str,
+    /// Covers the command without its generic fields, which a repetition may change.
+    command_hash: u64,
     /// The catalog had reached this before the request was sent.
     position: u64,
     /// A conflict goes to the client.
@@ -57,6 +59,8 @@ struct CheckedRequest {
     /// The refusal of the request that this one repeats.
     previous_refusal: Option<Refusal>,
     refusal: Option<Refusal>,
+    /// The request completes a bulk command, and its driver will not repeat it again.
+    is_bulk_repetition: bool,
 }
 
 #[derive(Default)]
@@ -64,8 +68,8 @@ struct Refusal {
     reply_time: Instant,
     /// The position for the repetition on each refused name, and when the front received it.
     reservations: FxHashMap<EntryKey, (CommandOrder, Instant)>,
-    /// The name and result of each item of a bulk command that its driver will repeat.
-    item_results: Vec<(String, ReplyFields)>,
+    /// The result of each item of a bulk command that its driver will repeat.
+    item_results: Vec<ReplyFields>,
 }
 
 impl RequestOrigin {
@@ -104,7 +108,10 @@ fn build_refusal_error(request: &ClientRequest) -> CommandError {
 
 impl FrontWorker {
     pub(super) fn start_origin_check(&mut self, request: &ClientRequest, command: &Command<'_>) {
-        let Some(command_name) = CHECKED_COMMANDS.into_iter().find(|name| *name == command.name) else { return };
+        if !CHECKED_COMMANDS.contains(&command.name) {
+            return;
+        }
+        let command_hash = FxBuildHasher.hash_one((command.database, command.body.as_bytes()));
         let client_position =
             command.generic.cluster_time.and_then(|time| parse_catalog_position(time, &self.directory));
         let Some(connection) = self.find_connection(request) else { return };
@@ -112,12 +119,12 @@ impl FrontWorker {
             return;
         }
         let (origin, reply_time) = (&mut connection.origin, connection.last_progress_time);
-        let previous_request = origin.checked_request.take().filter(|previous| previous.command_name == command_name);
+        let previous_request = origin.checked_request.take().filter(|previous| previous.command_hash == command_hash);
         let previous_refusal = previous_request.and_then(|previous| previous.refusal);
         let max_delay = request.arrival_time - reply_time;
         let may_be_delayed = match &previous_refusal {
             _ if !request.driver.resends_after_reauthentication => {
-                command_name == "dropDatabase" || max_delay > MAX_IGNORED_DELAY
+                command.name == "dropDatabase" || max_delay > MAX_IGNORED_DELAY
             }
             None => true,
             // A driver repeats a command only once. Its login shows how long an undelayed request takes to arrive.
@@ -125,11 +132,12 @@ impl FrontWorker {
         };
         origin.checked_request = Some(Box::new(CheckedRequest {
             serial: request.serial,
-            command_name,
+            command_hash,
             position: origin.position.max(client_position.unwrap_or(0)),
             may_be_delayed,
             previous_refusal,
             refusal: None,
+            is_bulk_repetition: false,
         }));
     }
 
@@ -168,25 +176,31 @@ impl FrontWorker {
     }
 
     /// Returns, for each item of a bulk command, its result in the request that this one repeats, unless it was refused.
-    pub(super) fn take_item_results(&mut self, request: &ClientRequest, names: &[String]) -> Vec<Option<ReplyFields>> {
-        let refusal = self.find_checked_request(request).and_then(|checked| checked.previous_refusal.as_mut());
-        let items = refusal.map(|refusal| std::mem::take(&mut refusal.item_results)).unwrap_or_default();
-        if !items.iter().map(|(name, _)| name).eq(names) {
-            return vec![None; names.len()];
+    pub(super) fn take_item_results(&mut self, request: &ClientRequest, item_count: usize) -> Vec<Option<ReplyFields>> {
+        let mut results = Vec::new();
+        if let Some(CheckedRequest { previous_refusal: Some(refusal), is_bulk_repetition, .. }) =
+            self.find_checked_request(request)
+            && request.arrival_time - refusal.reply_time < MAX_LOGIN_DURATION
+        {
+            results = std::mem::take(&mut refusal.item_results);
+            *is_bulk_repetition = !results.is_empty();
+        }
+        if results.len() != item_count {
+            return vec![None; item_count];
         }
         let is_final = |result: &ReplyFields| {
             !result.as_ref().is_err_and(|error| error.code == ErrorCode::ReauthenticationRequired)
         };
-        items.into_iter().map(|(_, result)| Some(result).filter(is_final)).collect()
+        results.into_iter().map(|result| Some(result).filter(is_final)).collect()
     }
 
     /// Keeps the results of a bulk command if its driver will repeat it for the sake of the refused items.
-    pub(super) fn save_item_results(&mut self, request: &ClientRequest, names: Vec<String>, results: Vec<ReplyFields>) {
+    pub(super) fn save_item_results(&mut self, request: &ClientRequest, results: Vec<ReplyFields>) {
         if request.driver.resends_after_reauthentication
-            && let Some(CheckedRequest { previous_refusal: None, refusal: Some(refusal), .. }) =
+            && let Some(CheckedRequest { is_bulk_repetition: false, refusal: Some(refusal), .. }) =
                 self.find_checked_request(request)
         {
-            refusal.item_results = names.into_iter().zip(results).collect();
+            refusal.item_results = results;
         }
     }
 
@@ -198,9 +212,7 @@ impl FrontWorker {
     ) -> Result<T, Failure> {
         let now = self.now;
         let Some(checked) = self.find_checked_request(request) else { return Ok(result?) };
-        if checked.previous_refusal.take().is_some() && request.driver.resends_after_reauthentication {
-            checked.refusal = None;
-        }
+        checked.previous_refusal = None;
         let Some(refusal) = &mut checked.refusal else { return Ok(result?) };
         refusal.reply_time = now;
         match result {

@@ -108,8 +108,7 @@ impl FrontWorker {
         let audit_record = AuditRecord::new(&user, command);
         let respond: Responder = Box::new(move |worker, context, result| {
             audit_record.log_outcome(&result);
-            let result = worker.finish_origin_check(&request, result);
-            match worker.recheck_credential(&request).and(result) {
+            match worker.recheck_credential(&request).and_then(|()| worker.finish_origin_check(&request, result)) {
                 Ok(fields) => worker.send_success(context, &request, fields),
                 Err(failure) => worker.send_failure(context, &request, failure),
             }
@@ -218,16 +217,16 @@ fn split_bulk_responder(
         return Err(CommandError::new(ErrorCode::InvalidLength, message));
     }
     let names: Vec<String> = names.iter().map(|name| format!("{name:.MAX_NAME_BYTES$}")).collect();
-    let previous_results = worker.take_item_results(&client, &names);
+    let previous_results = worker.take_item_results(&client, names.len());
     let responders = split_continuation(names.len(), move |worker, context, results: Vec<ReplyFields>| {
         let mut errors = RawArrayBuf::new();
-        for (index, (name, result)) in (0_i32..).zip(names.iter().map(String::as_str).zip(&results)) {
+        for (index, (name, result)) in (0_i32..).zip(names.into_iter().zip(&results)) {
             if let Err(CommandError { code, message, .. }) = result {
                 errors.push(rawdoc! { "index": index, "name": name, "code": code.get_number(), "errmsg": &**message });
             }
         }
         let fields = rawdoc! { "n": results.iter().flatten().count() as i32, "errors": errors };
-        worker.save_item_results(&client, names, results);
+        worker.save_item_results(&client, results);
         respond(worker, context, Ok(fields));
     });
     Ok(Vec::from_iter(responders.into_iter().zip(previous_results).map(|(respond, result)| {
