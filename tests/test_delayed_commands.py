@@ -5,6 +5,7 @@ import socket
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pymongo
 import pytest
@@ -13,6 +14,7 @@ from pymongo.errors import NetworkTimeout
 from audit_log import list_audit_records
 from control import PASSWORD, create_user
 from harness import Client, Cluster, generate_name, run_cluster, wait_until
+from test_fault_cases import BrokenPromiseError
 
 REGION = "us-east"
 USER_EXISTS = 51003
@@ -37,7 +39,13 @@ def relay_bytes(
 
 @contextlib.contextmanager
 def delay_command(
-    cluster: Cluster, database_name: str, command_name: str, value: object, driver_name: bytes = b"PyMongo"
+    cluster: Cluster,
+    database_name: str,
+    command_name: str,
+    value: object,
+    driver_name: bytes = b"PyMongo",
+    timeout_ms: int = 2000,
+    **fields: Any,
 ) -> Iterator[None]:
     """Sends a command that times out, and delivers it to the front at the end of the block."""
     user, release = create_user(cluster.connect_client(), "root", "admin"), threading.Event()
@@ -57,10 +65,10 @@ def delay_command(
 
         threading.Thread(target=accept_connections, daemon=True).start()
         client: Client = pymongo.MongoClient(
-            *listener.getsockname(), username=user, password=PASSWORD, socketTimeoutMS=2000
+            *listener.getsockname(), username=user, password=PASSWORD, socketTimeoutMS=timeout_ms
         )
         with client, pytest.raises(NetworkTimeout):
-            client[database_name].command(command_name, value)
+            client[database_name].command(command_name, value, **fields)
         yield
         release.set()
         wait_until(lambda: list_audit_records(cluster, user=user), "the front has answered the delayed command")
@@ -77,9 +85,10 @@ def test_delayed_drop_spares_the_next_database_of_that_name(cluster: Cluster) ->
     assert database.entries.distinct("_id") == ["new"]
 
 
-def test_delayed_drop_of_another_driver_spares_the_next_database(cluster: Cluster) -> None:
+@pytest.mark.parametrize("timeout_ms", [200, 2000])
+def test_delayed_drop_of_another_driver_spares_the_next_database(cluster: Cluster, timeout_ms: int) -> None:
     database = cluster.create_database()
-    with delay_command(cluster, database.name, "dropDatabase", 1, driver_name=b"Unknown"):
+    with delay_command(cluster, database.name, "dropDatabase", 1, b"Unknown", timeout_ms):
         database.command("dropDatabase")
         database.client.admin.command("createDatabase", database.name, region=REGION)
         database.client.admin.command("applySchema", generate_name(), collections={})
@@ -94,6 +103,15 @@ def test_delayed_bulk_creation_does_not_undo_a_later_drop(cluster: Cluster, driv
         admin.command("createUsers", users)
         admin.command("dropUser", user)
     assert not admin.command("usersInfo", user)["users"]
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False, reason="a delay of less than 1 s is ignored")
+def test_briefly_delayed_creation_of_another_driver_does_not_undo_a_later_drop(cluster: Cluster) -> None:
+    database = cluster.create_database()
+    with delay_command(cluster, "admin", "createDatabase", database.name, b"Unknown", 200, region=REGION):
+        database.command("dropDatabase")
+    if database.name in database.client.list_database_names():
+        raise BrokenPromiseError(f"the delayed command has created database {database.name} again")
 
 
 def test_repeated_bulk_command_runs_each_item_once(cluster: Cluster) -> None:

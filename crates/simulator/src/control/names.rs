@@ -15,8 +15,6 @@ use std::rc::Rc;
 
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const CONFLICTING_OPERATION: i32 = 117;
-/// A front may refuse the repetition of a command only if it has been delayed for longer than this.
-const MAX_IGNORED_DELAY: u64 = SECOND;
 const LOST_NAME_TIMEOUT: u64 = 15 * SECOND;
 /// A copy of one of these that arrives after a later command on its name must have no effect.
 const ORDERED_COMMANDS: [&str; 4] = ["createDatabase", "dropDatabase", "moveDatabase", "find"];
@@ -118,12 +116,7 @@ impl NameClient {
         let mut result = driver.run_command(database, &command).await;
         let is_refusal = |failure: &Failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED);
         if driver.resends_commands && result.as_ref().is_err_and(is_refusal) {
-            let refusal_time = self.simulation.get_time();
             result = driver.run_command(database, &command).await;
-            // Any other second refusal fails the step.
-            if result.as_ref().is_err_and(is_refusal) && self.simulation.get_time() > refusal_time + MAX_IGNORED_DELAY {
-                result = Err(Failure::NotSent);
-            }
         }
         driver.socket_timeout = socket_timeout;
         self.unknown_count += u64::from(result.as_ref().is_err_and(Failure::is_indeterminate));

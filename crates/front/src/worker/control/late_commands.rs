@@ -19,19 +19,11 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-const CHECKED_COMMANDS: [&str; 11] = [
-    "createDatabase",
-    "createDatabases",
-    "dropDatabase",
-    "moveDatabase",
-    "moveDatabases",
-    "cancelMove",
-    "applySchema",
-    "createUser",
-    "createUsers",
-    "updateUser",
-    "dropUser",
-];
+/// These are checked however short their delay may have been.
+const STRICT_COMMANDS: [&str; 5] = ["dropDatabase", "createUser", "createUsers", "updateUser", "dropUser"];
+/// Applications send these from several clients at once, so `MAX_IGNORED_DELAY` applies to them.
+const CONCURRENT_COMMANDS: [&str; 6] =
+    ["createDatabase", "createDatabases", "moveDatabase", "moveDatabases", "cancelMove", "applySchema"];
 /// The drivers that repeat a command after `ReauthenticationRequired` with SCRAM, and their first versions that do.
 const RESENDING_DRIVERS: [(&str, [u32; 2]); 3] = [("PyMongo", [4, 4]), ("nodejs", [6, 0]), ("hearthdb-client", [0, 0])];
 /// As long as the catalog keeps a reserved position.
@@ -59,8 +51,8 @@ struct CheckedRequest {
     /// The refusal of the request that this one repeats.
     previous_refusal: Option<Refusal>,
     refusal: Option<Refusal>,
-    /// The request completes a bulk command, and its driver will not repeat it again.
-    is_bulk_repetition: bool,
+    /// The driver answers `ReauthenticationRequired` with a repetition on the same connection. It does so only once.
+    will_be_repeated: bool,
 }
 
 #[derive(Default)]
@@ -95,9 +87,9 @@ pub fn resends_after_reauthentication(hello: &RawDocument) -> bool {
         .any(|(known_name, min_version)| name == Some(known_name) && version.clone().ge(min_version))
 }
 
-fn build_refusal_error(request: &ClientRequest) -> CommandError {
-    // Some of the other drivers would report `ReauthenticationRequired` as a failed login.
-    let code = match request.driver.resends_after_reauthentication {
+fn build_refusal_error(will_be_repeated: bool) -> CommandError {
+    // Some drivers would report `ReauthenticationRequired` as a failed login.
+    let code = match will_be_repeated {
         true => ErrorCode::ReauthenticationRequired,
         false => ErrorCode::FailedToSatisfyReadPreference,
     };
@@ -108,7 +100,8 @@ fn build_refusal_error(request: &ClientRequest) -> CommandError {
 
 impl FrontWorker {
     pub(super) fn start_origin_check(&mut self, request: &ClientRequest, command: &Command<'_>) {
-        if !CHECKED_COMMANDS.contains(&command.name) {
+        let is_strict = STRICT_COMMANDS.contains(&command.name);
+        if !is_strict && !CONCURRENT_COMMANDS.contains(&command.name) {
             return;
         }
         let command_hash = FxBuildHasher.hash_one((command.database, command.body.as_bytes()));
@@ -123,10 +116,8 @@ impl FrontWorker {
         let previous_refusal = previous_request.and_then(|previous| previous.refusal);
         let max_delay = request.arrival_time - reply_time;
         let may_be_delayed = match &previous_refusal {
-            _ if !request.driver.resends_after_reauthentication => {
-                command.name == "dropDatabase" || max_delay > MAX_IGNORED_DELAY
-            }
-            None => true,
+            _ if is_strict => true,
+            None => request.driver.resends_after_reauthentication || max_delay > MAX_IGNORED_DELAY,
             // A driver repeats a command only once. Its login shows how long an undelayed request takes to arrive.
             Some(refusal) => max_delay > (reply_time - refusal.reply_time).min(MAX_LOGIN_DURATION) + MAX_IGNORED_DELAY,
         };
@@ -135,9 +126,9 @@ impl FrontWorker {
             command_hash,
             position: origin.position.max(client_position.unwrap_or(0)),
             may_be_delayed,
+            will_be_repeated: request.driver.resends_after_reauthentication && previous_refusal.is_none(),
             previous_refusal,
             refusal: None,
-            is_bulk_repetition: false,
         }));
     }
 
@@ -169,21 +160,18 @@ impl FrontWorker {
         order: CommandOrder,
     ) -> CommandError {
         let reservation = command.get_ordered_name().map(|name| (name, (order, self.now)));
-        if let Some(checked) = self.find_checked_request(request) {
-            checked.refusal.get_or_insert_default().reservations.extend(reservation);
-        }
-        build_refusal_error(request)
+        let Some(checked) = self.find_checked_request(request) else { return build_refusal_error(false) };
+        checked.refusal.get_or_insert_default().reservations.extend(reservation);
+        build_refusal_error(checked.will_be_repeated)
     }
 
     /// Returns, for each item of a bulk command, its result in the request that this one repeats, unless it was refused.
     pub(super) fn take_item_results(&mut self, request: &ClientRequest, item_count: usize) -> Vec<Option<ReplyFields>> {
         let mut results = Vec::new();
-        if let Some(CheckedRequest { previous_refusal: Some(refusal), is_bulk_repetition, .. }) =
-            self.find_checked_request(request)
+        if let Some(CheckedRequest { previous_refusal: Some(refusal), .. }) = self.find_checked_request(request)
             && request.arrival_time - refusal.reply_time < MAX_LOGIN_DURATION
         {
             results = std::mem::take(&mut refusal.item_results);
-            *is_bulk_repetition = !results.is_empty();
         }
         if results.len() != item_count {
             return vec![None; item_count];
@@ -196,9 +184,8 @@ impl FrontWorker {
 
     /// Keeps the results of a bulk command if its driver will repeat it for the sake of the refused items.
     pub(super) fn save_item_results(&mut self, request: &ClientRequest, results: Vec<ReplyFields>) {
-        if request.driver.resends_after_reauthentication
-            && let Some(CheckedRequest { is_bulk_repetition: false, refusal: Some(refusal), .. }) =
-                self.find_checked_request(request)
+        if let Some(CheckedRequest { will_be_repeated: true, refusal: Some(refusal), .. }) =
+            self.find_checked_request(request)
         {
             refusal.item_results = results;
         }
@@ -216,9 +203,9 @@ impl FrontWorker {
         let Some(refusal) = &mut checked.refusal else { return Ok(result?) };
         refusal.reply_time = now;
         match result {
-            Ok(_) if !refusal.item_results.is_empty() => Err(build_refusal_error(request).into()),
+            Ok(_) if !refusal.item_results.is_empty() => Err(build_refusal_error(true).into()),
             // With these labels, a driver that implements backpressure retries any command.
-            Err(error) if !request.driver.resends_after_reauthentication => {
+            Err(error) if !checked.will_be_repeated => {
                 Err(Failure { error, ..Failure::for_overload(RequestKind::Write, "") })
             }
             result => Ok(result?),
