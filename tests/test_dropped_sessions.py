@@ -78,16 +78,13 @@ def test_retry_on_a_missing_name_makes_the_driver_report_the_first_error(cluster
     assert (failure.value.code, failure.value.has_error_label("NoWritesPerformed")) == (26, True)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="created again"),
-    reason="known issue: a retry creates an empty database",
-)
 def test_retry_does_not_create_its_dropped_database(cluster: Cluster, database: Database) -> None:
-    client = cluster.connect_client(RETRY_REGION, username=create_automatic_user(cluster), password=PASSWORD)
-    write = INCREMENT | generate_write_fields()
-    send_command(database, write)
+    user, write = create_automatic_user(cluster), INCREMENT | generate_write_fields()
+    first, second = (
+        cluster.connect_client(region, username=user, password=PASSWORD) for region in ("us-east", RETRY_REGION)
+    )
+    send_command(first[database.name], write)
     database.client.drop_database(database.name)
-    with pytest.raises(OperationFailure, match="dropped or replaced"):
-        send_command(client[database.name], write)
-    assert database.name not in database.client.list_database_names(), "the database was created again"
+    with expect_error(6, "dropped or replaced"):
+        send_command(second[database.name], write)
+    assert database.name not in database.client.list_database_names()

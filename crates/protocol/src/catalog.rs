@@ -8,7 +8,7 @@ pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
 pub use users::{Actor, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId};
 
-use crate::data::Home;
+use crate::data::{Home, TransactionId};
 use crate::lifecycle::{DatabaseStatus, MoveId};
 use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
@@ -123,6 +123,9 @@ pub enum Command {
     ChangeUser { actor: Actor, name: String, change: UserChange },
     /// Replies `Done`. The region gets the next `RegionId`.
     AddRegion { name: String, stores: Vec<NodeDescriptor> },
+    /// The automatic `CreateDatabase` of the retryable `write`. Fails with `TransactionTooOld` if a dropped database of
+    /// that name has run it, or a later write of its session.
+    CreateDatabaseForWrite { name: String, region: String, write: TransactionId },
 }
 
 impl Command {
@@ -130,6 +133,7 @@ impl Command {
     pub fn get_ordered_name(&self) -> Option<EntryKey> {
         Some(match self {
             Self::CreateDatabase { name, .. }
+            | Self::CreateDatabaseForWrite { name, .. }
             | Self::DropDatabase { name }
             | Self::MoveDatabase { name, .. }
             | Self::CancelMove { name } => EntryKey::Route(name.clone()),

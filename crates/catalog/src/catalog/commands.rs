@@ -64,11 +64,13 @@ fn may_revoke_credential(command: &Command) -> bool {
 /// Returns whether `result` tells the client that it can write to a database. A catalog that lost the database's name
 /// afterwards would give it to another database, which would hide those writes.
 fn confirms_database_name(command: &Command, result: &Result<Reply, Refusal>) -> bool {
-    matches!(command, Command::CreateDatabase { .. } | Command::CommitStagedDatabase { .. })
-        && match result {
-            Ok(reply) => matches!(reply, Reply::Database(_)),
-            Err(refusal) => refusal.code == ErrorCode::NamespaceExists.get_number(),
-        }
+    matches!(
+        command,
+        Command::CreateDatabase { .. } | Command::CreateDatabaseForWrite { .. } | Command::CommitStagedDatabase { .. }
+    ) && match result {
+        Ok(reply) => matches!(reply, Reply::Database(_)),
+        Err(refusal) => refusal.code == ErrorCode::NamespaceExists.get_number(),
+    }
 }
 
 impl Catalog {
@@ -165,6 +167,10 @@ impl Catalog {
         match command {
             Command::CreateDatabase { name, region, schema } => {
                 self.create_database(context, name, self.find_region(region)?, schema.as_deref())
+            }
+            Command::CreateDatabaseForWrite { name, region, write } => {
+                self.check_write_is_new(context, name, *write)?;
+                self.create_database(context, name, self.find_region(region)?, None)
             }
             Command::DropDatabase { name } => self.drop_database(context, name),
             Command::MoveDatabase { name, to_region, should_wait } => {

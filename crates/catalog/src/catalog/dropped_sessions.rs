@@ -2,9 +2,11 @@
 //! write to its predecessor does not run again.
 
 use super::Catalog;
+use super::commands::{Failure, refuse_command};
 use super::state::Blocked;
 use crate::rows::{Row, Table, define_struct_layout};
 use hearthdb_base::DatabaseId;
+use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::Feed;
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::lifecycle::{DroppedSessions, MAX_DROPPED_SESSION_COUNT};
@@ -58,6 +60,20 @@ impl Catalog {
             }
             (newer, older) => newer.or(older),
         })
+    }
+
+    pub(super) fn check_write_is_new(
+        &self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        write: TransactionId,
+    ) -> Result<(), Failure> {
+        let sessions = self.read_drop_record(context, name)?.map(|record| record.sessions).unwrap_or_default();
+        if sessions.iter().any(|id| id.session == write.session && id.number >= write.number) {
+            let message = format!("txnNumber {} precedes the drop of database {name:?}", write.number);
+            return refuse_command(ErrorCode::TransactionTooOld, message);
+        }
+        Ok(())
     }
 
     /// Writes nothing if it fails.

@@ -249,7 +249,7 @@ impl FrontWorker {
         self.fail_operation(context, operation, failure);
     }
 
-    fn handle_missing_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
+    fn handle_missing_database(&mut self, context: &mut dyn Context, mut operation: Box<Operation>) {
         let name = operation.database_name.to_string();
         let Some(region) = operation.user.auto_create_region.clone().filter(|_| !operation.requires_database) else {
             let message = format!("the database '{name}' does not exist; create it with createDatabase");
@@ -271,9 +271,19 @@ impl FrontWorker {
         if let Err(failure) = self.recheck_credential(&operation.request) {
             return self.fail_operation(context, &operation, failure);
         }
-        let (client, command) = (operation.request, catalog::Command::CreateDatabase { name, region, schema: None });
+        let command = match operation.action {
+            DataOperation::Write { id, has_driver_id: true, .. } => {
+                catalog::Command::CreateDatabaseForWrite { name, region, write: id }
+            }
+            _ => catalog::Command::CreateDatabase { name, region, schema: None },
+        };
+        let client = operation.request;
         let receive: Continuation<Result<Reply, CommandError>> = Box::new(|worker, context, result| match result {
             Ok(Reply::Database(description)) => worker.accept_route(context, operation, description.route),
+            Err(error) if error.code == ErrorCode::TransactionTooOld => {
+                operation.may_have_applied = true;
+                worker.fail_on_dropped_database(context, &operation);
+            }
             Err(error) if error.code != ErrorCode::NamespaceExists => {
                 worker.fail_undelivered_operation(context, &operation, &error.message);
             }
