@@ -13,8 +13,17 @@
 - **Second fix.** A model-run check lost writes with `maxIdleTimeMS` 500, whose disconnect counted as a failure, or as a
   crash if the connection had carried another request. A disconnect now counts only within 250 ms of the second attempt,
   which otherwise gets 6 (`tests/test_reruns.py`).
-- **Not covered.** An equal command that arrives over 2 s after the first one's reply is taken for a retry, and so is one
-  whose sibling's connection is closed as idle by then. A real retry looks the same, with a half-open connection in the
-  first case.
+- **Third fix.** A model-run check lost an equal write that arrived 3.5 s late. Both drivers increment `txnNumber` for
+  each write, so two share a number only if a lower one stays unused, and the registry now tracks that. Without an unused
+  number, a second attempt is a retry and is answered at once, which also ends the cost above. If the previous number is
+  unused, it gets 6. Only after an older gap does the disconnect decide, and an open connection then always gives 6.
+  Attempts that got an error do not count. Tests: `test_late_equal_write_is_not_acknowledged` and the one before it.
+- **Its cost.** One more message to each voter per write or transaction of these drivers, and a second record per session.
+  A real retry gets 6 if it follows an empty transaction, a failed write, a change of region or the loss of the record.
+- **Not covered.** Equal writes after an older gap, if the first one's connection closes or its front fails: a real retry
+  in a session that once ran an empty transaction sends the same. Refusing both would end the retries of that session,
+  and of every session after a rolling restart. By reading, also equal writes through fronts of two regions.
+- **Kept.** A model-run test of clients found that Rust, Ruby and Perl rebuild a command for its retry, which then gets 6.
+  Rust generates a new `_id` and reports it as inserted, so replaying the reply would return an id that is not stored.
 - **Failed attempt.** Refusing the other command with 117 misreported an applied write whose argument object had changed
   before its retry. A window of 200 ms was shorter than a remote client's login.

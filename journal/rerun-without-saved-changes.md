@@ -5,7 +5,7 @@
   the transaction was missing from the commit.
 - **Cause.** A mapper marks a change as saved when its statement succeeds. The conflict came later, at the commit, so
   the rerun of the callback did not send the change.
-- **Fix.** If the handshake names a library around the driver, the front puts hashes of the inserts, and of the
+- **Fix.** If the handshake names an object mapper, the front puts hashes of the inserts, and of the
   deletions and updated paths by `_id`, into the session registry before it acknowledges them. A rerun, on any front,
   must repeat them or fails with 112 and no label. It is recognized by the `operationTime` that its session object sends
   back. The retry label is also omitted if the writes are unknown or over 256, or if the rerun might send no statement
@@ -48,3 +48,13 @@
     reconnected, and is still open at the abort.
 - **Failed attempt.** Registering the writes only at the abort missed those of another front. Checking every next
   transaction of an `lsid` refused unrelated ones, because drivers pool it. A model-run check of the fix found both.
+- **Second failed attempt.** A build omitted the label if the attempt had written, by `_id`, a document that none of its
+  replies contained. `retries.conditional_save` and `overrides.save_hook_during_move` then passed. But Mongoose sends the
+  same command for `save()` and `updateOne({_id})`, so `retries.increment_during_move` failed, and so did 104 of the 200
+  correct transactions of `sessions.retry_with_new_session`.
+- **Errors that stay,** each because a program that loses a write sends the same commands:
+  - `sessions.insert_many_during_move`: `bulkSave` of new documents from outside. A capture shows the same `insert`, and a
+    rerun without any command.
+  - `sessions.work_queue`: a callback that saves an outside copy of the first entry, and claims the next open entry only
+    if that is another one.
+  - `retries.next_transaction_of_session`: a manual retry that saves its document if it `isModified()`, and else inserts.

@@ -12,7 +12,20 @@
 - **Cost.** Two more local round trips per transaction, and two more to the home region for a remote database. The Rust
   clients, which borrow a session exclusively, pay neither. Up to 64 MiB on each store.
 - **Failed attempt.** Registering only in the front's own region missed a load balancer that spans regions.
-- **Not covered.** Fronts of two regions that each receive a first statement for a database of their own region, and a
-  statement that fails on a front of another region before it reaches a store. Detecting those would make every
-  transaction wait for every region. The registry also forgets a session after about 200,000 newer ones, or when a
-  majority of its stores restarts.
+- **Second fix.** Model-run checks split a transaction over two regions: with a local database in each, with a statement
+  that the second front refused, and with a move between two first statements. A session's first transaction in a region
+  now registers in all regions before it runs, and later ones rely on that until another region sends such a notice. A
+  front that refuses a statement of a transaction which it has not started registers that in all regions.
+- **Third fix.** A model-run check of histories lost one of two first statements when all stores restarted between them.
+  A store now reports since when its record is complete. For a start, only stores count whose memory predates the
+  connection's previous reply by 1 s, and for a commit only those that still have the start. Without such a majority the
+  error is 251. A slow first statement registers again before its reply.
+- **Their cost.** That first transaction waits for the farthest region, and for up to 1 s when a region has just fallen
+  silent. A restart of most stores, or an eviction, can abort the next transaction on an idle connection once.
+  Synchronous PyMongo, which marks one statement as the first, pays neither. A refused statement with a higher
+  `txnNumber` aborts the session's open transaction.
+- **Not covered.** Fronts of two regions that cannot reach each other. The committing region receives the same messages
+  as for a local transaction, which must commit while another region is cut off
+  (`test_transaction_through_a_cut_off_region_commits_nothing`, an expected failure). By reading, also a restart of all
+  stores between the two statements if the later one reaches another region, if it is over 60 s late, or if the earlier
+  one's reply takes over 750 ms to reach the client.

@@ -11,9 +11,13 @@
 - **Failed attempt.** Counting every resend as unanswered failed first writes whose cached route and leader were both
   stale, and so did cancelling a call to the old home early. A store now says when it has refused a request on arrival,
   and a write waits 3 s for the old home.
-- **Second fix.** A model-run check repeated it through a front of another region. A write now registers in a remote
-  home region too, which costs a round trip there (`tests/test_reruns.py`). The same check evicted a write's record
-  with 16,000 transactions of a mapper, so writes have their own table of 32 MiB.
-- **Not covered.** A retry whose front and home are both in other regions than those of the first attempt: finding it
-  would make every write wait for every region. A remote registry that takes over 500 ms is skipped, because the
-  database may have left it. The registry may also have forgotten the session.
+- **Second fix.** Model-run checks repeated it through a front of another region, after an eviction, after restarts of
+  the stores, and with a paused front's first attempt that a later write had superseded. The registry is only in memory,
+  so the guard is now durable. A drop reports the latest `txnNumber` of each session. The catalog keeps them by name for
+  35 to 70 minutes, and the next database of the name gets them as outcome records before it serves. The catalog also
+  refuses the automatic creation by such a retry. Tests: `tests/test_dropped_sessions.py`,
+  `refuse_every_write_of_a_dropped_database_in_its_successors`.
+- **Its cost.** About 18 bytes per session in the catalog, and a round trip and a commit more while a switch refuses
+  requests. A switch fails with 112 if a database of its name was created, written and dropped after the staging.
+- **Not covered,** except by the registry: sessions beyond a name's latest 30,000, and a drop that the catalog or the
+  shard has lost with a majority of its disks.

@@ -5,22 +5,10 @@ use bson::raw::RawDocument;
 /// The clients whose API borrows a session exclusively for each request.
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
-/// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
-const STATELESS_LIBRARY_NAMES: [&str; 13] = [
-    "c",
-    "async",
-    "Motor",
-    "Flask-PyMongo",
-    "mongosh",
-    "sync",
-    "reactive-streams",
-    "legacy",
-    "kotlin",
-    "kotlin-sync",
-    "scala",
-    "spring-boot",
-    "spring-data",
-];
+/// A driver's name is followed by those of the libraries around it. One that contains any of these, in any case, tracks
+/// the changes of documents.
+const MAPPER_NAMES: [&str; 10] =
+    ["mongoose", "beanie", "bunnet", "odmantic", "mongoengine", "mongoid", "mikroorm", "doctrine", "laravel", "efcore"];
 
 /// With this as its `driverInfo`, an application declares that its callbacks load every document that they save.
 pub const STATELESS_CALLBACKS_NAME: &str = "stateless-callbacks";
@@ -37,7 +25,10 @@ impl ObjectMapper {
         if name.split('|').any(|library| library == STATELESS_CALLBACKS_NAME) {
             return None;
         }
-        let library = name.split('|').skip(1).find(|library| !STATELESS_LIBRARY_NAMES.contains(library))?;
+        let library = name.split('|').skip(1).find(|library| {
+            let library = library.to_ascii_lowercase();
+            MAPPER_NAMES.iter().any(|mapper_name| library.contains(mapper_name))
+        })?;
         Some(if library == "Mongoose" { Self::Mongoose } else { Self::Other })
     }
 }
@@ -53,8 +44,6 @@ pub struct DriverProperties {
     pub mapper: Option<ObjectMapper>,
     /// Concurrent writes of one session can have the same `txnNumber`.
     pub reuses_numbers: bool,
-    /// A commit fails with the error of its retry and that error's labels, even `NoWritesPerformed`.
-    pub reports_commit_retry_error: bool,
 }
 
 impl DriverProperties {
@@ -65,7 +54,6 @@ impl DriverProperties {
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
-            reports_commit_retry_error: name.split('|').any(|part| part == "nodejs"),
             has_single_first_statement: name.split('|').next() == Some("PyMongo") && !reuses_numbers,
             reuses_numbers,
             mapper: ObjectMapper::from_driver_name(name),
@@ -80,6 +68,7 @@ mod tests {
     #[test]
     fn take_no_stateless_library_for_a_mapper() {
         assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|Flask-PyMongo"), None);
+        assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|async|Beanie"), Some(ObjectMapper::Other));
     }
 
     #[test]

@@ -80,11 +80,6 @@ impl Failure {
         if self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
     }
 
-    /// Labels a refused login, which may precede the retry of an applied write or commit.
-    pub fn mark_as_refused_login(self, driver: crate::driver::DriverProperties) -> Self {
-        if driver.reports_commit_retry_error { self } else { self.mark_as_unwritten() }
-    }
-
     /// The request cannot be served now, and has had no durable effect.
     pub fn for_outage(kind: RequestKind, cause: &str) -> Self {
         let refusal = Self::new(ErrorCode::FailedToSatisfyReadPreference, cause);

@@ -74,6 +74,8 @@ pub enum Message {
     SessionRegistered {
         call: CallId,
         record: SessionRecord,
+        /// `record` has every fact that the store has received within this time.
+        memory_age_ms: u64,
     },
 }
 

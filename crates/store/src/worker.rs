@@ -78,7 +78,7 @@ impl StoreWorker {
         let now = context.get_time();
         Ok(Self {
             leaders: Leaders::new(&host.settings),
-            session_registry: SessionRegistry::default(),
+            session_registry: SessionRegistry::new(now),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
             placement_client: PlacementClient::new(disk, now),
@@ -131,8 +131,9 @@ impl StoreWorker {
                 context.send_message(from, &Message::MapReply { region, delta });
             }
             Message::RegisterSession { call, record } => {
-                let record = self.session_registry.add_record(record);
-                context.send_message(from, &Message::SessionRegistered { call, record });
+                let (record, memory_age) = self.session_registry.add_record(record, context.get_time());
+                let memory_age_ms = memory_age.as_millis() as u64;
+                context.send_message(from, &Message::SessionRegistered { call, record, memory_age_ms });
             }
             Message::Store(message) => self.handle_store_message(context, from, message),
             answer => drop(host.router.handle_message(context, from, answer)),

@@ -1,33 +1,37 @@
 //! A store's part of the registry that `hearthdb_protocol::session_registry` describes. It exists only in memory.
 
+use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
+use std::time::Duration;
 
-/// Above this a table forgets its least recently used sessions. It holds about 200,000 ordinary ones.
+/// Above this a table forgets its least recently used sessions. It holds about 150,000 ordinary ones.
 const MAX_REGISTRY_BYTES: usize = 32 << 20;
 /// The key, the record, and the overhead of the table and the allocator.
-const ENTRY_BYTES: usize = 128;
+const ENTRY_BYTES: usize = 144;
 /// Bounds a client that repeats one `txnNumber` indefinitely.
 const MAX_FACT_COUNT: usize = 4096;
 
 /// The large records of object mappers' transactions do not evict those of retryable writes.
-#[derive(Default)]
 pub struct SessionRegistry {
     transactions: RecordTable,
     writes: RecordTable,
 }
 
 struct RecordTable {
-    records: LruCache<SessionKey, SessionRecord, FxBuildHasher>,
+    records: LruCache<SessionKey, Entry, FxBuildHasher>,
     memory_bytes: usize,
+    /// No record that was used after this time has been lost.
+    complete_since: Instant,
 }
 
-impl Default for RecordTable {
-    fn default() -> Self {
-        Self { records: LruCache::unbounded_with_hasher(FxBuildHasher), memory_bytes: 0 }
-    }
+struct Entry {
+    record: SessionRecord,
+    /// The table's `complete_since` when it added the entry.
+    complete_since: Instant,
+    last_use_time: Instant,
 }
 
 fn compute_memory_bytes(record: &SessionRecord) -> usize {
@@ -35,8 +39,12 @@ fn compute_memory_bytes(record: &SessionRecord) -> usize {
 }
 
 impl SessionRegistry {
-    /// Returns the session's record after `record` is merged into it.
-    pub fn add_record(&mut self, record: SessionRecord) -> SessionRecord {
+    pub fn new(now: Instant) -> Self {
+        Self { transactions: RecordTable::new(now), writes: RecordTable::new(now) }
+    }
+
+    /// Returns the session's record after `record` is merged into it, and for how long no fact of it has been lost.
+    pub fn add_record(&mut self, record: SessionRecord, now: Instant) -> (SessionRecord, Duration) {
         let is_write = self.writes.records.contains(&record.id.session)
             || matches!(
                 record.facts.first(),
@@ -48,25 +56,32 @@ impl SessionRegistry {
                         | SessionFact::UsedNumber
                 )
             );
-        if is_write { &mut self.writes } else { &mut self.transactions }.add_record(record)
+        if is_write { &mut self.writes } else { &mut self.transactions }.add_record(record, now)
     }
 }
 
 impl RecordTable {
-    fn add_record(&mut self, mut record: SessionRecord) -> SessionRecord {
-        if let Some(known_record) = self.records.pop(&record.id.session) {
-            self.memory_bytes -= compute_memory_bytes(&known_record);
-            record.merge_record(known_record);
+    fn new(now: Instant) -> Self {
+        Self { records: LruCache::unbounded_with_hasher(FxBuildHasher), memory_bytes: 0, complete_since: now }
+    }
+
+    fn add_record(&mut self, mut record: SessionRecord, now: Instant) -> (SessionRecord, Duration) {
+        let mut complete_since = self.complete_since;
+        if let Some(known_entry) = self.records.pop(&record.id.session) {
+            self.memory_bytes -= compute_memory_bytes(&known_entry.record);
+            record.merge_record(known_entry.record);
+            complete_since = known_entry.complete_since;
         }
         record.facts.truncate(MAX_FACT_COUNT);
         self.memory_bytes += compute_memory_bytes(&record);
-        self.records.put(record.id.session, record.clone());
+        self.records.put(record.id.session, Entry { record: record.clone(), complete_since, last_use_time: now });
         while self.memory_bytes > MAX_REGISTRY_BYTES
-            && let Some((_, evicted_record)) = self.records.pop_lru()
+            && let Some((_, evicted_entry)) = self.records.pop_lru()
         {
-            self.memory_bytes -= compute_memory_bytes(&evicted_record);
+            self.memory_bytes -= compute_memory_bytes(&evicted_entry.record);
+            self.complete_since = evicted_entry.last_use_time;
         }
-        record
+        (record, now - complete_since)
     }
 }
 
@@ -80,35 +95,55 @@ mod tests {
         SessionRecord { id, facts: vec![SessionFact::Started { owner }] }
     }
 
+    fn add_record(registry: &mut SessionRegistry, record: SessionRecord) -> SessionRecord {
+        registry.add_record(record, Instant::default()).0
+    }
+
+    #[test]
+    fn report_the_time_since_a_record_may_have_been_lost() {
+        let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let mut registry = SessionRegistry::new(get_time(10));
+        let mut get_age_s =
+            |session, seconds| registry.add_record(build_record(session, 1, 1), get_time(seconds)).1.as_secs();
+        for session in 1..=(MAX_REGISTRY_BYTES / ENTRY_BYTES) as u128 {
+            assert_eq!(get_age_s(0, 20), 10);
+            get_age_s(session, 20);
+        }
+        assert_eq!([get_age_s(0, 25), get_age_s(1, 25)], [15, 5]);
+    }
+
     #[test]
     fn keep_the_facts_of_the_highest_number() {
-        let mut registry = SessionRegistry::default();
+        let mut registry = SessionRegistry::new(Instant::default());
         for (number, owner, expected) in
             [(5, 1, (5, 1)), (5, 1, (5, 1)), (5, 2, (5, 2)), (4, 3, (5, 2)), (6, 3, (6, 1))]
         {
-            let record = registry.add_record(build_record(0, number, owner));
+            let record = add_record(&mut registry, build_record(0, number, owner));
             assert_eq!((record.id.number, record.facts.len()), expected);
         }
     }
 
     #[test]
     fn keep_a_write_beside_large_transactions() {
-        let mut registry = SessionRegistry::default();
+        let mut registry = SessionRegistry::new(Instant::default());
         let facts = vec![SessionFact::Sent { attempt: 1, database: hearthdb_base::DatabaseId(1) }];
-        registry.add_record(SessionRecord { facts: facts.clone(), ..build_record(0, 1, 1) });
+        add_record(&mut registry, SessionRecord { facts: facts.clone(), ..build_record(0, 1, 1) });
         for session in 1..=10_000 {
             let facts = (0..256).map(|hash| SessionFact::Wrote { hash, count: 1 }).collect();
-            registry.add_record(SessionRecord { facts, ..build_record(session, 1, 1) });
+            add_record(&mut registry, SessionRecord { facts, ..build_record(session, 1, 1) });
         }
-        assert_eq!(registry.add_record(SessionRecord { facts: Vec::new(), ..build_record(0, 1, 1) }).facts, facts);
+        assert_eq!(
+            add_record(&mut registry, SessionRecord { facts: Vec::new(), ..build_record(0, 1, 1) }).facts,
+            facts
+        );
     }
 
     #[test]
     fn forget_the_oldest_sessions_at_the_memory_limit() {
-        let mut registry = SessionRegistry::default();
+        let mut registry = SessionRegistry::new(Instant::default());
         let session_count = (MAX_REGISTRY_BYTES / ENTRY_BYTES) as u128;
-        (0..=session_count).for_each(|session| drop(registry.add_record(build_record(session, 1, 1))));
-        assert_eq!(registry.add_record(build_record(0, 1, 2)).facts.len(), 1);
-        assert_eq!(registry.add_record(build_record(session_count, 1, 2)).facts.len(), 2);
+        (0..=session_count).for_each(|session| drop(add_record(&mut registry, build_record(session, 1, 1))));
+        assert_eq!(add_record(&mut registry, build_record(0, 1, 2)).facts.len(), 1);
+        assert_eq!(add_record(&mut registry, build_record(session_count, 1, 2)).facts.len(), 2);
     }
 }

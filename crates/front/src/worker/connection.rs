@@ -73,6 +73,8 @@ pub struct Connection {
     pub unsent_reply: Option<UnsentReply>,
     pub login_charge: Option<Charge>,
     pub open_time: Instant,
+    /// The client has sent its current request after this time.
+    pub last_reply_time: Instant,
     /// When the latest answered request arrived. Tracked from the first statement of an object mapper's transaction.
     pub answered_request_time: Option<Arc<Mutex<Instant>>>,
     /// When the last request ended, or the first bytes of the next one arrived.
@@ -141,6 +143,7 @@ impl FrontWorker {
             unsent_reply: None,
             login_charge: None,
             open_time: self.now,
+            last_reply_time: self.now,
             answered_request_time: None,
             last_progress_time: self.now,
             last_resume_time: self.now,
@@ -264,6 +267,7 @@ impl FrontWorker {
     pub(super) fn finish_request(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.request.as_ref().is_some_and(|active| active.header.format != ReplyFormat::Suppressed) {
+            connection.last_reply_time = self.now;
             connection.origin.record_reply(self.directory.get_catalog_position());
         }
         if let Some(request) = connection.request.take() {

@@ -278,11 +278,9 @@ impl FrontWorker {
     ) {
         let refusal_record = self.prepare_refusal_record(&request, &command);
         let role = command.role;
-        let is_login = matches!(command.name, "saslStart" | "saslContinue");
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
             refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
             let failure = match (request.kind, failure.error.code) {
-                _ if is_login => failure.mark_as_refused_login(request.driver),
                 (RequestKind::RetryableWrite, ErrorCode::Unauthorized) => failure.mark_as_unwritten(),
                 _ => failure,
             };

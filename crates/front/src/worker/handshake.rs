@@ -125,7 +125,7 @@ impl FrontWorker {
                 worker.send_success(context, &request, reply);
             }
             Ok(None) => {
-                let failure = Failure::from(build_authentication_error()).mark_as_refused_login(request.driver);
+                let failure = Failure::from(build_authentication_error());
                 worker.send_failure(context, &request, failure)
             }
             // The driver reports this error as that of its request, which may be the retry of an applied write.

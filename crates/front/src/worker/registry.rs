@@ -17,8 +17,24 @@ use std::time::Duration;
 const FIRST_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(250);
 const DIRECTORY_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
-/// Once a store has answered without the required fact, the others have until this age of the registration.
-const REQUIRED_FACT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a store must still remember to count toward a majority.
+#[derive(Clone, Copy)]
+pub enum RequiredMemory {
+    Nothing,
+    /// A store that lacks this fact may have lost later ones too.
+    Fact(SessionFact),
+    /// Every fact from this long before the registration.
+    Period(Duration),
+}
+
+#[derive(Clone, Copy)]
+pub enum RegistryError {
+    /// No majority has answered by the deadline.
+    Silent,
+    /// No majority has the `RequiredMemory`.
+    Incomplete,
+}
 
 struct Registration {
     /// The registry is that of this shard's region.
@@ -26,14 +42,13 @@ struct Registration {
     /// The registered facts, and those of `responders`.
     record: SessionRecord,
     responders: NodeList,
-    /// A store that lacks this fact may have lost later ones too, so it counts toward no majority.
-    required_fact: Option<SessionFact>,
-    /// The stores that have answered without `required_fact`. They are not in `responders`.
+    required_memory: RequiredMemory,
+    /// The stores that have answered without `required_memory`. They are not in `responders`.
     incomplete_responders: NodeList,
     start_time: Instant,
     resend_time: Instant,
     deadline: Instant,
-    resume: Continuation<Option<SessionRecord>>,
+    resume: Continuation<Result<SessionRecord, RegistryError>>,
 }
 
 #[derive(Default)]
@@ -73,25 +88,32 @@ impl FrontWorker {
         deadline: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
     ) {
-        self.register_after_fact(context, shard, record, None, deadline, resume);
+        self.register_with_memory(
+            context,
+            shard,
+            record,
+            RequiredMemory::Nothing,
+            deadline,
+            |worker, context, result| resume(worker, context, result.ok()),
+        );
     }
 
-    /// Like `register_in_region`, but `resume` gets `None` unless a majority still has `required_fact`.
-    pub(super) fn register_after_fact(
+    /// Like `register_in_region`, but only the stores with `required_memory` count.
+    pub(super) fn register_with_memory(
         &mut self,
         context: &mut dyn Context,
         shard: ShardId,
         record: SessionRecord,
-        required_fact: Option<SessionFact>,
+        required_memory: RequiredMemory,
         deadline: Instant,
-        resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Result<SessionRecord, RegistryError>) + 'static,
     ) {
         let call = CallId(context.generate_random());
         let registration = Registration {
             shard,
             record,
             responders: NodeList::new(),
-            required_fact,
+            required_memory,
             incomplete_responders: NodeList::new(),
             start_time: self.now,
             resend_time: self.now,
@@ -107,31 +129,39 @@ impl FrontWorker {
         store: NodeId,
         call: CallId,
         record: SessionRecord,
+        memory_age_ms: u64,
     ) {
         let Some(mut registration) = self.registry.registrations.remove(&call) else { return };
-        if registration.required_fact.is_none_or(|fact| record.facts.contains(&fact)) {
+        let is_complete = match registration.required_memory {
+            RequiredMemory::Nothing => true,
+            RequiredMemory::Fact(fact) => record.facts.contains(&fact),
+            RequiredMemory::Period(period) => {
+                Duration::from_millis(memory_age_ms) >= period + (self.now - registration.start_time)
+            }
+        };
+        if is_complete {
             registration.responders.push(store);
         } else {
             registration.incomplete_responders.push(store);
         }
         registration.record.merge_record(record);
         if self.check_majority(context, &registration) {
-            return (registration.resume)(self, context, Some(registration.record));
+            return (registration.resume)(self, context, Ok(registration.record));
         }
-        if self.is_required_fact_lost(context, &registration) {
-            return (registration.resume)(self, context, None);
+        if self.is_required_memory_lost(context, &registration) {
+            return (registration.resume)(self, context, Err(RegistryError::Incomplete));
         }
         self.registry.registrations.insert(call, registration);
     }
 
-    /// Returns whether the directory's voters that can still answer are too few to confirm `required_fact`.
-    fn is_required_fact_lost(&mut self, context: &mut dyn Context, registration: &Registration) -> bool {
+    /// Returns whether the directory's voters that can still answer are too few to confirm `required_memory`.
+    fn is_required_memory_lost(&mut self, context: &mut dyn Context, registration: &Registration) -> bool {
         if registration.incomplete_responders.is_empty() {
             return false;
         }
         let voters = self.list_directory_voters(context, registration.shard.region);
         let incomplete_count = voters.iter().filter(|node| registration.incomplete_responders.contains(node)).count();
-        2 * incomplete_count >= voters.len() || self.now - registration.start_time >= REQUIRED_FACT_TIMEOUT
+        2 * incomplete_count >= voters.len()
     }
 
     /// Returns whether a majority has answered. That of the directory ends the use of the other groups.
@@ -149,9 +179,13 @@ impl FrontWorker {
         let is_due = |_: &CallId, registration: &mut Registration| registration.resend_time <= self.now;
         for (call, registration) in self.registry.registrations.extract_if(.., is_due).collect::<Vec<_>>() {
             if self.now - registration.start_time >= DIRECTORY_MAJORITY_TIMEOUT {
+                if !registration.incomplete_responders.is_empty() {
+                    (registration.resume)(self, context, Err(RegistryError::Incomplete));
+                    continue;
+                }
                 self.registry.silent_regions.insert(registration.shard.region);
                 if self.check_majority(context, &registration) {
-                    (registration.resume)(self, context, Some(registration.record));
+                    (registration.resume)(self, context, Ok(registration.record));
                     continue;
                 }
             }
@@ -168,7 +202,7 @@ impl FrontWorker {
             .iter()
             .filter(|region| is_local || region.id == registration.shard.region);
         if self.now >= registration.deadline || !regions.any(|region| self.router.is_region_reachable(region.id)) {
-            return (registration.resume)(self, context, None);
+            return (registration.resume)(self, context, Err(RegistryError::Silent));
         }
         let message = Message::RegisterSession { call, record: registration.record.clone() };
         let mut nodes =

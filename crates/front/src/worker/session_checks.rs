@@ -9,6 +9,7 @@ use super::FrontWorker;
 use super::continuation::split_continuation;
 use super::duplicate_writes::WriteAttempt;
 use super::forwarding::Operation;
+use super::registry::{RegistryError, RequiredMemory};
 use super::reply::ClientRequest;
 use crate::command::{Command, SessionNumber};
 use crate::driver::ObjectMapper;
@@ -27,6 +28,12 @@ use std::time::Duration;
 const MAX_SPLIT_COUNT: u8 = 5;
 /// An error reply waits this long for the registration of its transaction's abort.
 const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A first statement that takes longer registers its start again before its reply, because a restart may have erased it.
+const START_RENEWAL_AGE: Duration = Duration::from_millis(250);
+/// Bounds the time from the last registration of a start until the client has the statement's reply.
+const MAX_START_REPLY_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the time from the client's sending of a first statement until its registration.
+const MAX_STATEMENT_DELAY: Duration = Duration::from_secs(60);
 const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
 
 /// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
@@ -115,9 +122,17 @@ impl FrontWorker {
         };
         let should_notify = shard.region == self.shared.settings.region && !driver.has_single_first_statement;
         let deadline = self.get_deadline(&operation);
-        self.register_in_region(context, shard, start.clone(), deadline, move |worker, context, record| {
-            let Some(record) = record else {
-                return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
+        let memory = self.compute_required_memory(&operation.request);
+        self.register_with_memory(context, shard, start.clone(), memory, deadline, move |worker, context, result| {
+            let record = match result {
+                Ok(record) => record,
+                Err(RegistryError::Silent) => return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE),
+                Err(RegistryError::Incomplete) => {
+                    let message = "the transaction was aborted: the stores have restarted or evicted its session, and do not \
+                                   know whether another front has started it too";
+                    let failure = Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, message);
+                    return resume(worker, context, operation, Err(failure));
+                }
             };
             match judge_record(worker, &record) {
                 Ok(()) if should_notify => {
@@ -129,6 +144,24 @@ impl FrontWorker {
                 result => resume(worker, context, operation, result),
             }
         });
+    }
+
+    /// A client marks a statement as the first only until it has a reply, so another front's start of the transaction
+    /// was registered shortly before the previous reply on the connection of `request`, or later.
+    fn compute_required_memory(&mut self, request: &ClientRequest) -> RequiredMemory {
+        let now = self.now;
+        match self.find_connection(request).filter(|_| !request.driver.has_single_first_statement) {
+            Some(connection) => RequiredMemory::Period(
+                (now - connection.last_reply_time).min(MAX_STATEMENT_DELAY) + MAX_START_REPLY_DELAY,
+            ),
+            None => RequiredMemory::Nothing,
+        }
+    }
+
+    /// Returns whether the first statement `request`, which has run at `home`, must register there before its reply.
+    pub(super) fn needs_home_registration(&self, request: &ClientRequest, home: ShardId) -> bool {
+        home.region != self.shared.settings.region
+            || (!request.driver.has_single_first_statement && self.now - request.arrival_time > START_RENEWAL_AGE)
     }
 
     /// Registers the writes of an object mapper's successful statement. Aborts the transaction if another front has
@@ -195,8 +228,8 @@ impl FrontWorker {
         let own_region = self.shared.settings.region;
         let remote_home = home.filter(|shard| shard.region != own_region);
         let shards = Vec::from_iter(remote_home.into_iter().chain([ShardId::for_directory(own_region)]));
-        let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Option<SessionRecord>>| {
-            if records.iter().any(|record| record.as_ref().is_none_or(|record| !is_sole_owner(id, owner, record))) {
+        let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Result<SessionRecord, _>>| {
+            if records.iter().any(|record| !record.as_ref().is_ok_and(|record| is_sole_owner(id, owner, record))) {
                 worker.sessions.abort_transaction(user.id, number);
             }
             command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
@@ -204,7 +237,7 @@ impl FrontWorker {
         for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
             let (start, deadline) = (SessionFact::Started { owner }, self.get_request_deadline(&request));
-            self.register_after_fact(context, shard, record, Some(start), deadline, part);
+            self.register_with_memory(context, shard, record, RequiredMemory::Fact(start), deadline, part);
         }
         Ok(())
     }

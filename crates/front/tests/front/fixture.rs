@@ -125,6 +125,8 @@ pub struct Fixture {
     pub change_entry: fn(Entry) -> Option<Entry>,
     /// Jobs wait while this is set.
     pub are_jobs_paused: bool,
+    /// What every registry reports.
+    pub memory_age_ms: u64,
     /// The registry of each store.
     session_records: Rc<RefCell<BTreeMap<(NodeId, SessionKey), SessionRecord>>>,
     term: u64,
@@ -203,6 +205,7 @@ impl Fixture {
             catalog: FakeCatalog::default(),
             change_entry: Some,
             are_jobs_paused: false,
+            memory_age_ms: u64::MAX,
             session_records: Rc::default(),
             term: 1,
             connection_count: 0,
@@ -343,7 +346,11 @@ impl Fixture {
                 let mut records = self.session_records.borrow_mut();
                 let known_record = records.entry((store.node, record.id.session)).or_insert_with(|| record.clone());
                 known_record.merge_record(record);
-                Some(Message::SessionRegistered { call, record: known_record.clone() })
+                Some(Message::SessionRegistered {
+                    call,
+                    record: known_record.clone(),
+                    memory_age_ms: self.memory_age_ms,
+                })
             }
             Message::Probe(probe) => {
                 let answer = Some(ProbeAnswer {

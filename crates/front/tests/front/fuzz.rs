@@ -94,7 +94,7 @@ fn fuzz_scram_messages() {
             let nonce = challenge.split(|byte| *byte == b',').next().unwrap();
             let payload = build_binary(&[b"c=biws,", nonce, lines.next().unwrap_or_default()].concat());
             let command = doc! { "saslContinue": 1, "conversationId": 1, "payload": payload, "$db": "admin" };
-            assert_failure(&run_command(command), 18, &["NoWritesPerformed"]);
+            assert_failure(&run_command(command), 18, &[]);
         }
         close_connection(&mut front, connection);
         reply.contains_key("payload")

@@ -108,3 +108,25 @@ fn acknowledge_the_retry_of_a_rejected_write_after_an_unused_number() {
     assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
     assert_success(&front.forward_command(connection, add_transaction_number(build_insert(), 2), build_closed()));
 }
+
+#[test]
+fn refuse_a_first_statement_that_may_be_older_than_the_registry() {
+    let (mut front, connection) = start_front();
+    front.advance_time(3000);
+    front.memory_age_ms = 2000;
+    assert_failure(&front.run_command(connection, begin_transaction(build_insert(), 1)), 251, TRANSIENT);
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 2), build_open(true)));
+}
+
+#[test]
+fn register_a_slow_first_statement_again_before_its_reply() {
+    let (mut front, connection) = start_front();
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_user("alice");
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.clear_registries();
+    front.advance_time(300);
+    front.answer_call(build_open(true));
+    assert_success(&front.poll_reply(connection).unwrap());
+    assert_failure(&other_front.run_command(other_connection, begin_transaction(build_insert(), 1)), 251, TRANSIENT);
+}

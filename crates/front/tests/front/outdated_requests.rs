@@ -134,11 +134,11 @@ fn drop_the_queued_job_of_a_timed_out_request() {
 }
 
 #[test]
-fn label_a_refused_login_unless_the_driver_reports_it_for_a_commit() {
+fn never_label_a_refused_login() {
     let (mut front, _) = start_front();
-    for (driver_name, expected_labels) in [("PyMongo", &["NoWritesPerformed"][..]), ("nodejs|Mongoose", &[])] {
+    for driver_name in ["PyMongo", "nodejs|Mongoose"] {
         let connection = front.open_connection();
         front.run_command(connection, build_handshake(driver_name));
-        assert_failure(&front.run_command(connection, build_sasl_start(b"n,,n=dropped,r=nonce")), 18, expected_labels);
+        assert_failure(&front.run_command(connection, build_sasl_start(b"n,,n=dropped,r=nonce")), 18, &[]);
     }
 }
