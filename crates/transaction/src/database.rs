@@ -290,7 +290,9 @@ impl Database {
         }
         match &task.kind {
             TaskKind::Data(caller, request) => self.handle_data(shard, *caller, request, &mut task.progress),
-            TaskKind::Lifecycle(caller, operation) => self.handle_lifecycle(shard, *caller, operation),
+            TaskKind::Lifecycle(caller, operation) => {
+                self.handle_lifecycle(shard, *caller, operation, &mut task.progress)
+            }
             TaskKind::Transfer(caller, request) => self.handle_transfer(shard, *caller, request),
             TaskKind::Maintain(step) => match &mut self.copy {
                 Some(copy) => copy.run_maintenance(shard, *step, &mut task.progress),
@@ -344,6 +346,10 @@ impl Database {
                 (DataResponse::Moved(home), Validity::Permanent)
             }
             (_, Residence::Dropped) => (DataResponse::NotHere, Validity::Permanent),
+            // The target of the last move has returned the database, and the copy here was released before.
+            (_, Residence::Moved(home)) if request.epoch == home.epoch + 1 => {
+                (DataResponse::Lost, Validity::CurrentTerm)
+            }
             _ => (build_absence_response(shard), Validity::CurrentTerm),
         };
         if !matches!(request.operation, DataOperation::Release { .. } | DataOperation::KillCursor { .. }) {

@@ -7,6 +7,7 @@
 
 mod commands;
 mod databases;
+mod dropped_sessions;
 #[cfg(test)]
 mod format_tests;
 mod loader;
@@ -187,10 +188,13 @@ impl Catalog {
             }
             CatalogRequest::LocateDatabase { name, database } => self.locate_database(context, name, *database)?,
             CatalogRequest::ReportSchema(report) => self.record_schema_report(context, report)?,
-            CatalogRequest::Query(query) => {
-                self.answer_query(context, caller, query.clone());
-                return Ok(());
-            }
+            CatalogRequest::Query(query) => match self.confirm_described_home(context, query)? {
+                Some(refusal) => waiters::Outcome::from_refusal(refusal),
+                None => {
+                    self.answer_query(context, caller, query.clone());
+                    return Ok(());
+                }
+            },
         };
         let is_command = matches!(request, CatalogRequest::Command { .. });
         self.reply_when_applied(context, Waiter { caller, arrival_time, is_command, outcome });
@@ -330,6 +334,7 @@ impl Catalog {
             self.next_generation_time = now + GENERATION_DURATION;
             self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
             self.state.metadata.generation += 1;
+            self.expire_drop_records();
         }
         record_metrics(&self.get_status(now));
     }

@@ -66,9 +66,10 @@ impl NameClient {
         }
     }
 
-    /// A front can order the command of a driver that does not resend it only from its arrival.
+    /// Except for a drop, the command of a driver that does not resend it may be ordered from its arrival.
     fn is_ordered(&self, command: &Document) -> bool {
-        self.drivers[0].resends_commands && ORDERED_COMMANDS.iter().any(|name| command.contains_key(name))
+        command.contains_key("dropDatabase")
+            || (self.drivers[0].resends_commands && ORDERED_COMMANDS.iter().any(|name| command.contains_key(name)))
     }
 
     fn is_exposed_to_override(&self) -> bool {
@@ -113,7 +114,8 @@ impl NameClient {
             driver.socket_timeout = SECOND;
         }
         let mut result = driver.run_command(database, &command).await;
-        if result.as_ref().is_err_and(|failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED)) {
+        let is_refusal = |failure: &Failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED);
+        if driver.resends_commands && result.as_ref().is_err_and(is_refusal) {
             result = driver.run_command(database, &command).await;
         }
         driver.socket_timeout = socket_timeout;
@@ -135,9 +137,8 @@ impl NameClient {
                 Err(failure) => failure,
             };
             let is_retried = failure.get_code().is_some_and(|code| retried_codes.contains(&code));
-            let is_repeatable = failure.is_transient()
-                || failure.get_code() == Some(REAUTHENTICATION_REQUIRED)
-                || (matches!(failure, Failure::NoReply) && self.is_ordered(&command));
+            let is_repeatable =
+                failure.is_transient() || (matches!(failure, Failure::NoReply) && self.is_ordered(&command));
             if !is_repeatable && (!is_retried || self.is_exposed_to_override()) {
                 return Err(failure.into());
             }
