@@ -8,18 +8,30 @@ dropped and created the name, and the first drop then arrived.
 **Fix.** A request is sent after the previous reply on its connection, so the front orders it from the catalog's
 position at that reply. If the name has had a command since, the front answers 391, `ReauthenticationRequired`. PyMongo
 and the Node.js driver then log in again and resend the command by themselves, which proves that the client still waits.
-The command line resends it too. This covers all single commands on databases, users and schemas. `$clusterTime` adds
-nothing: PyMongo takes it only from replies to commands, so an idle client's is as old as a delayed request's.
+The command line resends it too.
 
 The first fix also refused a repetition that conflicted again, and a model-run test saw error 391 reach applications during
 catalog restarts and on slow links. A repetition is now ordered from its arrival, unless it arrives over 1 s later than its
 login suggests.
 
-**Tests.** `tests/test_delayed_commands.py`.
+**Second fix.** Bulk commands and other drivers had been left out, and still lost the database.
+
+- A bulk command with a refused item answers 391, and the connection keeps the other items' results for the repetition.
+- Other drivers get 133 with the labels of an overload, which drivers with backpressure retry. 391 does not suit them. By
+  their source, Go refuses it for SCRAM and Rust needs an explicit mechanism; Java and C# resend, but were not run.
+- `$clusterTime` carries the position, so a client is not refused for its own command on another connection.
+- Drops and user commands are checked however short the delay. A refused repetition gets 133, so no application sees 391.
+- The catalog does not order commands on regions. One that follows an idle second is always repeated.
+
+One attempt took any next command of the same kind for the repetition. The simulator, which no longer repeats after a second
+391, caught that.
+
+**Tests.** `tests/test_delayed_commands.py`. The simulator times out the drops of all its clients.
 
 **Cost.** A command that follows another connection's command on its name, or a catalog election, costs a login and a
-second round trip to the catalog. Command monitoring and the audit log show the refused attempt.
+second round trip to the catalog. Command monitoring and the audit log show the refused attempt. With a driver that neither
+resends nor has backpressure, a correct program gets 133 if another client's command, or an election, followed its last reply.
 
-**Remains.** Other drivers, PyMongo before 4.4, Node.js drivers before 6.0 and bulk commands are ordered from their
-arrival. A delayed request has the same bytes as that of an idle client, so without a resend by the driver a refusal
-would fail correct programs. Only PyMongo 4.21 and Node.js driver 7.10 were run.
+**Remains.** A create, move or `applySchema` that would get 133 is ordered from its arrival if that is within 1 s of the
+connection's previous reply. A delayed request has the same bytes as a concurrent one, and applications send these
+concurrently. One test is expected to fail. Other drivers' commands on regions are not checked.

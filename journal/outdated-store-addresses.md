@@ -14,6 +14,9 @@ record never replaces a live store's address.
 
 **Cost.** A connection to a peer whose recorded address drops packets takes 1 s longer.
 
-**Remains.** A front that starts while the catalog and every store in its configuration are down knows no running node,
-and has no disk. No change to the code can help it; its configuration may list the current stores, which the tests
-cover. Two live stores of one name in different regions are not refused.
+**Second fix.** A front that restarted while the catalog and every configured store were down knew no running node. It now
+saves the stores of each new topology in a file, and adds them to its configuration's at the next start. A damaged file, or one
+for another configuration, is ignored. `operations.front_restart_after_store_replacement` passes unchanged.
+
+**Remains.** A front without that file, such as a new one, needs the current stores in its configuration. Two live stores of
+one name in different regions are not refused.

@@ -11,21 +11,16 @@ A model that had written none of them reviewed each allowance that followed a fa
 | A single write in the lost period counts as unknown | No fix: its outcome record is lost with it, so another delivery looks like the first. It must still appear at most once. |
 | A database that moved in during that period may lose everything | Kept. Only the lost nodes held it. To prevent that, a move could not release its source while any target replica is down. |
 | Error 13 counts as "not sent" after a catalog loss | Narrowed to revoked connections. A front cannot tell which of its logins the new history revokes. The checker still requires that nothing was written. |
-| Erasure is unchecked in seeds that lose commits | Removed. It hid [an open bug](erasure-exceptions.md). |
-| The erasure deadline is 15 s, and starts after the faults and the last slow job | **Not justified.** It hides [open exceptions](erasure-exceptions.md). |
+| Erasure is unchecked in seeds that lose commits | Removed. It hid [a bug](drop-after-a-lost-move.md). |
+| The erasure deadline is 15 s, and starts after the faults and the last slow job | Narrowed. Half of the checks now spend the deadline without a quorum and with entries that cannot commit, which fails 8 of 150 seeds without [the fix](erasure-exceptions.md). The late start stays: the load lasts only about one deadline, a replica that was down or cut off erases once it has caught up, and no program finishes before its disk does. It still hides a disk without any free space. |
 | Deletes are unchecked with a short retention of outcomes, or after an unknown outcome | Justified: a late insert may rightly bring the document back. |
-| A name is given up if its front does not reply | Removed for creates, drops, moves and reads of clients that [resend commands](commands-delayed-by-the-network.md), which now also time out after 1 s. For other clients it hides that open bug. It stays for writes, which may land late, and for the steps of a restore. |
+| A name is given up if its front does not reply | Removed for creates, drops, moves and reads of clients that [resend commands](commands-delayed-by-the-network.md), which now also time out after 1 s. For other clients it is removed only for drops. It stays for writes, which may land late, and for the steps of a restore. |
 
 2,000 seeds passed with these checks. Of 2,500 more, one failed: after `--lost-nodes`, shards with one lost voter of five
 and four recovering ones never regained a quorum. Its cause was not traced.
 
 About 1,050 seeds with only `OverrideStores,OverrideCatalog,Pause` gave five failures: three by the two fixed bugs, one by
-the erasure bug, and this one.
-
-**Open: a lost database times out instead of failing with 96.** A deposed leader logs the return of a move that its
-successor has completed, and an override commits that entry. Requests are then redirected to the released copy. Undoing
-the return in the ownership check failed, because the record has no name and is never checked.
-`report_the_loss_if_the_override_has_committed_the_return_of_a_completed_move` is expected to fail.
+[the erasure bug](drop-after-a-lost-move.md), and [a timeout instead of error 96](returned-database-without-a-copy.md).
 
 ## The promise check
 

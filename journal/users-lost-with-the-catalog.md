@@ -14,6 +14,11 @@ minority; they now only have it executed.
 
 **Cost.** `createUser` takes one more round trip between regions.
 
-**Remains.** The same wait for `createDatabase` was built and removed: a database accepts writes before its creation
-returns, so the wait protects no data. A database that only an unreachable region knows can still lose its name to
-another, and is then listed as `NAME*ID`.
+**Second fix.** An acknowledged database could still lose its name in the same way. The application created it again, and
+its writes were hidden in `NAME*ID`, which its roles do not cover. `createDatabase` now waits for a majority too, which
+costs the same round trip. `a_database_is_acknowledged_only_once_a_majority_of_the_regions_holds_it` shows it. Three tests
+awaited a create or a switch in a minority; they now only have it executed.
+
+**Remains.** A database accepts writes before its creation returns, and those can end in `NAME*ID`. Roles on `NAME` do not
+cover it on purpose: the name may have a new owner. Creating the database only after a majority holds its route would
+close this, and was not tried. One test is expected to fail.

@@ -61,6 +61,8 @@ def test_timed_out_change_of_a_region_is_not_made_late(small_cluster: Cluster) -
     admin, remote_admin = (small_cluster.connect_client(region).admin for region in (REGIONS[0], REGIONS[2]))
     shard_count = len(remote_admin.command("describeRegion", REGIONS[0])["shards"])
     small_cluster.isolate_target(small_cluster.list_nodes("front", REGIONS[2])[0].name)
+    # After an idle second, the front would first ask for a repetition.
+    remote_admin.command("ping")
     with pytest.raises(ExecutionTimeout):
         remote_admin.command("configureRegion", REGIONS[0], minShards=shard_count + 5, maxTimeMS=50)
     admin.command("configureRegion", REGIONS[0], minShards=1)

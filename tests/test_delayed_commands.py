@@ -114,6 +114,15 @@ def test_briefly_delayed_creation_of_another_driver_does_not_undo_a_later_drop(c
         raise BrokenPromiseError(f"the delayed command has created database {database.name} again")
 
 
+def test_delayed_change_of_a_region_is_not_made(cluster: Cluster) -> None:
+    admin = cluster.connect_client(front_index=0).admin
+    admin.command("ping")
+    with delay_command(cluster, "admin", "configureRegion", REGION, minShards=2):
+        admin.command("configureRegion", REGION, minShards=1)
+    records = list_audit_records(cluster, command="configureRegion", outcome="ok")
+    assert [record["user"] for record in records] == ["root"]
+
+
 def test_repeated_bulk_command_runs_each_item_once(cluster: Cluster) -> None:
     admin, idle_admin = cluster.connect_client().admin, cluster.connect_client(front_index=0).admin
     users = [{"user": generate_name("app"), "pwd": PASSWORD, "roles": []} for _ in range(3)]

@@ -242,6 +242,21 @@ fn the_scan_does_not_wait_for_a_shard_that_its_region_has_given_up() {
     }
 }
 
+/// An open bug: see `journal/users-lost-with-the-catalog.md`.
+#[test]
+#[should_panic(expected = "a database that has served has lost its name")]
+fn a_database_that_has_served_before_its_acknowledgement_keeps_its_name() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.isolated_regions.extend([0, 3]);
+    execute_commands(&mut cluster, 3, [build_create("journal", 3)]);
+    let Some(route) = cluster.resolve_route(3, "journal").unwrap() else { return };
+    wipe_catalog(&mut cluster, 3);
+    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(20_000);
+    assert_eq!(cluster.check_converged()[0].route, route, "a database that has served has lost its name");
+}
+
 #[test]
 fn a_lost_move_of_a_recovered_database_is_found() {
     let mut cluster = Cluster::new(3, 6);

@@ -24,6 +24,8 @@ const STRICT_COMMANDS: [&str; 5] = ["dropDatabase", "createUser", "createUsers",
 /// Applications send these from several clients at once, so `MAX_IGNORED_DELAY` applies to them.
 const CONCURRENT_COMMANDS: [&str; 6] =
     ["createDatabase", "createDatabases", "moveDatabase", "moveDatabases", "cancelMove", "applySchema"];
+/// The catalog does not order these, so a driver that resends commands must repeat any that may have been delayed.
+const REGION_COMMANDS: [&str; 2] = ["configureRegion", "decommissionStore"];
 /// The drivers that repeat a command after `ReauthenticationRequired` with SCRAM, and their first versions that do.
 const RESENDING_DRIVERS: [(&str, [u32; 2]); 3] = [("PyMongo", [4, 4]), ("nodejs", [6, 0]), ("hearthdb-client", [0, 0])];
 /// As long as the catalog keeps a reserved position.
@@ -99,17 +101,23 @@ fn build_refusal_error(will_be_repeated: bool) -> CommandError {
 }
 
 impl FrontWorker {
-    pub(super) fn start_origin_check(&mut self, request: &ClientRequest, command: &Command<'_>) {
+    pub(super) fn start_origin_check(
+        &mut self,
+        request: &ClientRequest,
+        command: &Command<'_>,
+    ) -> Result<(), CommandError> {
         let is_strict = STRICT_COMMANDS.contains(&command.name);
-        if !is_strict && !CONCURRENT_COMMANDS.contains(&command.name) {
-            return;
+        let is_region_command =
+            REGION_COMMANDS.contains(&command.name) && request.driver.resends_after_reauthentication;
+        if !(is_strict || is_region_command || CONCURRENT_COMMANDS.contains(&command.name)) {
+            return Ok(());
         }
         let command_hash = FxBuildHasher.hash_one((command.database, command.body.as_bytes()));
         let client_position =
             command.generic.cluster_time.and_then(|time| parse_catalog_position(time, &self.directory));
-        let Some(connection) = self.find_connection(request) else { return };
+        let Some(connection) = self.find_connection(request) else { return Ok(()) };
         if connection.request.as_ref().is_some_and(|active| active.header.format == ReplyFormat::Suppressed) {
-            return;
+            return Ok(());
         }
         let (origin, reply_time) = (&mut connection.origin, connection.last_progress_time);
         let previous_request = origin.checked_request.take().filter(|previous| previous.command_hash == command_hash);
@@ -121,15 +129,18 @@ impl FrontWorker {
             // A driver repeats a command only once. Its login shows how long an undelayed request takes to arrive.
             Some(refusal) => max_delay > (reply_time - refusal.reply_time).min(MAX_LOGIN_DURATION) + MAX_IGNORED_DELAY,
         };
+        let will_be_repeated = request.driver.resends_after_reauthentication && previous_refusal.is_none();
+        let is_refused = is_region_command && may_be_delayed && max_delay > MAX_IGNORED_DELAY;
         origin.checked_request = Some(Box::new(CheckedRequest {
             serial: request.serial,
             command_hash,
             position: origin.position.max(client_position.unwrap_or(0)),
             may_be_delayed,
-            will_be_repeated: request.driver.resends_after_reauthentication && previous_refusal.is_none(),
+            will_be_repeated,
             previous_refusal,
-            refusal: None,
+            refusal: is_refused.then(Refusal::default),
         }));
+        if is_refused { Err(build_refusal_error(will_be_repeated)) } else { Ok(()) }
     }
 
     fn find_checked_request(&mut self, request: &ClientRequest) -> Option<&mut CheckedRequest> {

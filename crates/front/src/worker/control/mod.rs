@@ -116,7 +116,10 @@ impl FrontWorker {
         if command.name != "dropDatabase" {
             require_admin_database(command.database, command.name)?;
         }
-        self.start_origin_check(&request, command);
+        if let Err(error) = self.start_origin_check(&request, command) {
+            respond(self, context, Err(error));
+            return Ok(());
+        }
         start_command(self, context, ControlRequest { user, client: request, command, respond })
     }
 
