@@ -2,13 +2,17 @@
 
 use super::{Group, Injector, remove_limits};
 use crate::control::{create_root_driver, read_resting_region};
+use crate::driver::RECOVERY_TIMEOUT;
+use crate::executor::Simulation;
 use crate::history::Loss;
 use crate::network::{MILLISECOND, NodeIndex, SECOND};
+use crate::node::Node;
 use crate::replicas::list_replicas;
 use crate::world::World;
 use hearthdb_base::ShardId;
 use hearthdb_replication::GroupStatus;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 /// Returns the highest known commit index of each shard that has a replica on one of `nodes`.
 fn list_commit_indexes(world: &mut World, nodes: &[NodeIndex]) -> BTreeMap<ShardId, u64> {
@@ -33,6 +37,20 @@ fn have_survivors_synced(world: &mut World, survivors: &[NodeIndex], commit_inde
                 && followers.all(|follower| follower.match_index >= *commit_index)
         })
     })
+}
+
+/// After the faults, `survivors` must become ready without the lost nodes, which return only once all tasks have ended.
+async fn check_survivors(simulation: Rc<Simulation>, survivors: Vec<NodeIndex>, end_time: u64) {
+    simulation.sleep_for(end_time.saturating_sub(simulation.get_time())).await;
+    let find_problem = || {
+        let world = simulation.get_world();
+        let mut nodes = survivors.iter().map(|node| &world.nodes[*node]).filter(|node| node.is_in_use());
+        nodes.find_map(Node::explain_unreadiness)
+    };
+    while let Some(problem) = find_problem() {
+        assert!(simulation.get_time() < end_time + RECOVERY_TIMEOUT, "no recovery without the lost nodes: {problem}");
+        simulation.sleep_for(200 * MILLISECOND).await;
+    }
 }
 
 impl Injector {
@@ -60,7 +78,7 @@ impl Injector {
         simulation.get_world().declare_lost_nodes(lost_nodes, &survivors);
         simulation.history.borrow_mut().losses[loss_index].end_time = simulation.get_time();
         self.unblock_links(&links);
-        for survivor in survivors {
+        for &survivor in &survivors {
             simulation.sleep_up_to(300 * MILLISECOND).await;
             let mut world = simulation.get_world();
             if world.nodes[survivor].process.is_some() {
@@ -68,6 +86,7 @@ impl Injector {
                 world.start_process(survivor);
             }
         }
+        simulation.spawn_task(check_survivors(simulation.clone(), survivors, self.end_time));
         true
     }
 
