@@ -5,21 +5,10 @@ use bson::raw::RawDocument;
 /// The clients whose API borrows a session exclusively for each request.
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
-/// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
-const STATELESS_LIBRARY_NAMES: [&str; 12] = [
-    "c",
-    "async",
-    "Motor",
-    "mongosh",
-    "sync",
-    "reactive-streams",
-    "legacy",
-    "kotlin",
-    "kotlin-sync",
-    "scala",
-    "spring-boot",
-    "spring-data",
-];
+/// A driver's name is followed by those of the libraries around it. One that contains any of these, in any case, tracks
+/// the changes of documents.
+const MAPPER_NAMES: [&str; 10] =
+    ["mongoose", "beanie", "bunnet", "odmantic", "mongoengine", "mongoid", "mikroorm", "doctrine", "laravel", "efcore"];
 
 /// With this as its `driverInfo`, an application declares that its callbacks load every document that they save.
 pub const STATELESS_CALLBACKS_NAME: &str = "stateless-callbacks";
@@ -36,7 +25,10 @@ impl ObjectMapper {
         if name.split('|').any(|library| library == STATELESS_CALLBACKS_NAME) {
             return None;
         }
-        let library = name.split('|').skip(1).find(|library| !STATELESS_LIBRARY_NAMES.contains(library))?;
+        let library = name.split('|').skip(1).find(|library| {
+            let library = library.to_ascii_lowercase();
+            MAPPER_NAMES.iter().any(|mapper_name| library.contains(mapper_name))
+        })?;
         Some(if library == "Mongoose" { Self::Mongoose } else { Self::Other })
     }
 }
@@ -45,24 +37,25 @@ impl ObjectMapper {
 pub struct DriverProperties {
     /// A session never has two requests in flight, so a transaction's first statement has no siblings.
     pub is_sequential: bool,
+    /// Only one statement of a transaction has `startTransaction`, although a load balancer may divert later ones.
+    pub has_single_first_statement: bool,
     pub resends_after_reauthentication: bool,
     /// The rerun of a transaction may omit writes, as `DocumentWrites` explains.
     pub mapper: Option<ObjectMapper>,
     /// Concurrent writes of one session can have the same `txnNumber`.
     pub reuses_numbers: bool,
-    /// A commit fails with the error of its retry and that error's labels, even `NoWritesPerformed`.
-    pub reports_commit_retry_error: bool,
 }
 
 impl DriverProperties {
     /// Returns `None` unless `hello` is a connection's first one, which has the driver's metadata.
     pub fn from_handshake(hello: &RawDocument) -> Option<Self> {
         let name = hello.get_document("client").ok()?.get_document("driver").ok()?.get_str("name").ok()?;
+        let reuses_numbers = name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor"));
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
-            reports_commit_retry_error: name.split('|').any(|part| part == "nodejs"),
-            reuses_numbers: name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor")),
+            has_single_first_statement: name.split('|').next() == Some("PyMongo") && !reuses_numbers,
+            reuses_numbers,
             mapper: ObjectMapper::from_driver_name(name),
         })
     }
@@ -71,6 +64,12 @@ impl DriverProperties {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn take_no_stateless_library_for_a_mapper() {
+        assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|Flask-PyMongo"), None);
+        assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|async|Beanie"), Some(ObjectMapper::Other));
+    }
 
     #[test]
     fn fuzz_driver_metadata() {
