@@ -206,6 +206,23 @@ impl Tasks {
         self.tasks.values().map(|running| &running.task)
     }
 
+    /// Returns the call and the shard of each step that deletes or cancels something, and was sent over `min_age` ago.
+    pub fn list_unanswered_deletions(
+        &self,
+        now: Instant,
+        min_age: Duration,
+    ) -> impl Iterator<Item = (CallId, ShardId)> {
+        let is_listed = move |running: &&RunningTask| {
+            now >= running.earliest_send_time + min_age
+                && !matches!(running.task.step, Step::Create | Step::Move { .. } | Step::Activate { .. })
+                && running.task.get_inheriting_route().is_none()
+        };
+        self.tasks
+            .values()
+            .filter(is_listed)
+            .filter_map(|running| Some((running.call?, running.task.build_request().0)))
+    }
+
     pub fn get_task_count(&self) -> usize {
         self.tasks.len()
     }

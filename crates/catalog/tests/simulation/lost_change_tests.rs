@@ -258,6 +258,20 @@ fn a_database_that_has_served_before_its_acknowledgement_keeps_its_name() {
 }
 
 #[test]
+fn a_database_is_dropped_without_its_shard_only_if_the_region_no_longer_has_that() {
+    let mut cluster = Cluster::new(1, 8);
+    let names = ["a", "b", "c"];
+    let mut is_on_last_shard =
+        |name: &&str| get_description(&mut cluster, 1, build_create(name, 1)).route.home.shard.index == 4;
+    let name = names.into_iter().find(&mut is_on_last_shard).unwrap();
+    cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+    assert_eq!(cluster.run_command(1, build_drop(name)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    cluster.listed_shard_count = 4;
+    cluster.run_for_ms(5000);
+    assert!(cluster.list_databases(name, 10).is_empty());
+}
+
+#[test]
 fn a_lost_move_of_a_recovered_database_is_found() {
     let mut cluster = Cluster::new(3, 6);
     cluster.copy_completion_probability = 1.0;
