@@ -134,3 +134,80 @@ def test_second_founding_does_not_wait_for_the_timeout_of_lost_stores() -> None:
             run_hearthdb("cluster", "restart", founder, "--dir", cluster.directory, "--lost-nodes", ",".join(members))
         wait_until_ready(cluster, founders[0])
         assert count_foundings(cluster, founders[0]) == 2
+
+
+def test_empty_founder_ignores_lost_nodes_with_which_it_has_run_before() -> None:
+    with run_region(store_count=1) as cluster:
+        [founder], peers = list_stores(cluster), [add_store(cluster) for _ in range(2)]
+        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+        restart_command = ("cluster", "restart", founder, "--dir", cluster.directory, "--lost-nodes", ",".join(peers))
+        wait_for_members(cluster, [founder, *peers])
+        run_hearthdb(*restart_command)
+        wait_until_ready(cluster, founder)
+        time.sleep(STORE_LIST_DELAY_S)
+        cluster.close_clients()
+        cluster.kill_nodes(founder, *peers, *catalog_nodes)
+        shutil.rmtree(cluster.get_node(founder).data_dir)
+        restart_nodes(cluster, *catalog_nodes)
+
+        def is_waiting_for_peers() -> bool:
+            assert count_foundings(cluster, founder) == 1
+            reason = get_unreadiness(cluster, founder) or ""
+            return peers[0] in reason and not any(node in reason for node in catalog_nodes)
+
+        run_hearthdb(*restart_command)
+        wait_until(is_waiting_for_peers, "the founder ignores the flag")
+        assert "--lost-nodes is ignored" in (get_unreadiness(cluster, founder) or "")
+
+        cluster.kill_nodes(founder)
+        cluster.restart_node(founder)
+        wait_until(is_waiting_for_peers, "the founder has run without the flag")
+        cluster.kill_nodes(founder)
+        run_hearthdb(*restart_command)
+        wait_until(lambda: count_foundings(cluster, founder) == 2, "the founder accepts the new declaration")
+
+
+@pytest.mark.parametrize("is_founder_replaced", [False, True])
+def test_both_copies_of_a_region_that_was_created_twice_keep_their_data(
+    is_founder_replaced: bool, tmp_path: Path
+) -> None:
+    """The data directories of the founder and the catalog are missing for one start, like unmounted volumes."""
+    with run_region(store_count=1) as cluster:
+        [founder], [front] = list_stores(cluster), [node.name for node in cluster.list_nodes("front")]
+        configured_nodes = [founder, *(node.name for node in cluster.list_nodes("catalog"))]
+        first_database = cluster.create_database()
+        first_entries = [write_entry(first_database)]
+        if is_founder_replaced:
+            _, members = replace_founders(cluster, first_database)
+            Path(cluster.get_node(founder).data_dir).mkdir()
+        else:
+            members = [add_store(cluster) for _ in range(2)]
+            wait_for_members(cluster, [founder, *members])
+            time.sleep(STORE_LIST_DELAY_S)
+            cluster.kill_nodes(founder, *members)
+        cluster.kill_nodes(front, *configured_nodes[1:])
+        for name in configured_nodes:
+            shutil.move(cluster.get_node(name).data_dir, tmp_path / name)
+        restart_nodes(cluster, front, *configured_nodes)
+        wait_until_ready(cluster, front)
+        second_database = cluster.create_database()
+        second_entries = [write_entry(second_database)]
+
+        cluster.kill_nodes(front)
+        restart_nodes(cluster, *members)
+        time.sleep(STORE_LIST_DELAY_S)
+        assert "deleting the replica's data" not in read_log(cluster, founder).rpartition(FOUNDING_MESSAGE)[2]
+        if not is_founder_replaced:
+            wait_until(lambda: "has been created twice" in read_log(cluster, founder), "the founder reports it")
+        cluster.kill_nodes(*members)
+        cluster.restart_node(front)
+        wait_until_ready(cluster, front)
+        check_entries(second_database, second_entries)
+
+        cluster.kill_nodes(front, *configured_nodes)
+        for name in configured_nodes:
+            shutil.rmtree(cluster.get_node(name).data_dir)
+            shutil.move(tmp_path / name, cluster.get_node(name).data_dir)
+        restart_nodes(cluster, front, *configured_nodes, *members)
+        wait_until_ready(cluster, front)
+        check_entries(first_database, first_entries)

@@ -49,6 +49,8 @@ pub(crate) enum JobOwner {
     SnapshotExport { transfer_id: u64 },
     ViewCache,
     LossDeclaration,
+    StoreRegistry,
+    FoundingGuard,
 }
 
 pub(crate) struct Replica {
@@ -62,6 +64,8 @@ pub(crate) struct Host {
     pub address: Address,
     /// 0 on a catalog node.
     pub region: RegionId,
+    /// The `RegionMap::founding_id` to which the replicas belong.
+    pub founding_id: Option<u64>,
     pub engine: Box<dyn Engine>,
     pub replication: Replication,
     pub router: Router<CallOwner>,
@@ -117,6 +121,7 @@ impl Host {
             settings,
             address: context.get_address(),
             region,
+            founding_id: None,
             engine,
             replication,
             router,
@@ -273,6 +278,13 @@ impl Host {
     /// Sends `message` to the worker of `node` that hosts the same shards as this one.
     pub fn send_to_peer(&self, context: &mut dyn Context, node: NodeId, message: StoreMessage) {
         context.send_message(Address { node, ..self.address }, &Message::Store(message));
+    }
+
+    pub fn send_to_catalog_nodes(&self, context: &mut dyn Context, message: StoreMessage) {
+        let message = Message::Store(message);
+        for node in &self.router.get_topology().catalog_nodes {
+            context.send_message(Address { node: node.get_id(), worker: ShardId::CATALOG.worker }, &message);
+        }
     }
 
     pub fn send_not_leader(&self, context: &mut dyn Context, shard: ShardId, caller: Caller) {

@@ -7,7 +7,7 @@ use super::progress::Mode;
 use super::{EntryLog, Group};
 use crate::ReplicationEvent;
 use crate::host::Host;
-use crate::log::FrameNumber;
+use crate::log::{FrameNumber, Record};
 use crate::restore::StoredGroup;
 use hearthdb_base::NodeId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -22,6 +22,7 @@ impl Group {
     pub fn restore_from_log(host: &mut Host, mut stored: StoredGroup) -> Option<Self> {
         let was_discarded = stored.restore_discarded_entries();
         let (is_complete, applied_index) = (stored.is_complete(), stored.checkpoint.position.index);
+        let discarded_position = stored.find_discarded_position();
         let (state_frame, state) = stored.state?;
         let mut group = Self::new(host, state.shard);
         (group.term, group.has_voted, group.removal) = (state.term, state.has_voted, state.removal);
@@ -37,6 +38,7 @@ impl Group {
             }
         } else {
             group.entries = EntryLog::new(SnapshotMetadata { membership: state.base.membership, ..Default::default() });
+            group.discarded_position = discarded_position;
             group.has_discarded_entries = stored.entries.get_last_index() > stored.entries.get_base_index();
             if state.has_data {
                 tracing::warn!(
@@ -76,8 +78,10 @@ impl Group {
         self.is_commit_announced = false;
     }
 
-    /// Keeps the term and the vote, and the membership so that the replica can ask whether it was removed.
+    /// Keeps the term, the vote and the last position, and the membership so that the replica can ask whether it was removed.
     pub fn discard_data(&mut self, host: &mut Host) {
+        let last_position = Some(self.entries.get_last_position()).filter(|position| position.index > 0);
+        self.discarded_position = last_position.or(self.discarded_position).filter(|_| self.removal.is_none());
         self.become_follower(host, None);
         let membership = self.entries.get_membership().clone();
         self.entries = EntryLog::new(SnapshotMetadata { membership, ..Default::default() });
@@ -120,7 +124,7 @@ impl Group {
         }
         self.entries = EntryLog::new(metadata);
         self.reset_indexes(position.index);
-        self.removal = None;
+        (self.removal, self.discarded_position) = (None, None);
         if !self.has_data() {
             self.start_recovery(host);
         }
@@ -145,6 +149,31 @@ impl Group {
             host.events.push_back(ReplicationEvent::CheckpointNeeded { shard: self.shard });
         }
         is_due
+    }
+
+    /// Writes the unapplied entries again if one is stored up to `frame`, because no checkpoint can release them. They
+    /// replace their originals in one frame, so a crash leaves either all of the copies or all of the originals.
+    pub fn rewrite_unapplied_entries(&mut self, host: &mut Host, frame: FrameNumber) {
+        let (first_index, last_index) = (self.applied_index + 1, self.entries.get_last_index());
+        if self.entries.get_frame(first_index).is_none_or(|first_frame| first_frame > frame) {
+            return;
+        }
+        let (size_bytes, entry_count) =
+            (self.entries.count_bytes(self.applied_index, last_index), last_index - self.applied_index);
+        // A frame that needs new blocks could block the log of a full disk. Several large ones would stall any log.
+        let can_extend_segment = !host.is_space_low
+            && !host.log.is_disk_full()
+            && host.log.get_pending_bytes() < host.config.max_segment_bytes;
+        if !can_extend_segment && !host.log.has_capacity_for(size_bytes, entry_count + 1) {
+            return;
+        }
+        for index in first_index..=last_index {
+            let entry = self.entries.get_cached_entry(index).expect("unapplied entries are cached").clone();
+            let record = Record::Entry { shard: self.shard, index, commit_index: self.commit_index.min(index), entry };
+            let new_frame = self.write_record(host, record);
+            self.entries.set_frame(index, new_frame);
+        }
+        self.write_state(host);
     }
 
     pub fn is_checkpointed(&self, frame: FrameNumber) -> bool {
