@@ -1,4 +1,4 @@
-//! Ends the steps that delete something from a shard that no longer exists.
+//! Ends the steps that create or delete something on a shard that no longer exists.
 //!
 //! A region that is created again after the loss of all its disks can have fewer shards than before. Nothing answers for
 //! the others, so their databases could never be dropped or replaced.
@@ -6,7 +6,8 @@
 //! # Invariants
 //! - A step ends only by a status that was requested after the step was sent. An earlier one may lack a new shard.
 
-use super::{Catalog, Work};
+use super::tasks::{Completion, Step, Task, TaskId};
+use super::{Catalog, GENERATION_DURATION, Work};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_protocol::lifecycle::LifecycleResponse;
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -25,6 +26,8 @@ pub struct MissingShardChecks {
     next_check_time: Instant,
     /// For each call to a placement shard, the call and the shard of each step that waits for that region.
     calls: FxHashMap<CallId, Vec<(CallId, ShardId)>>,
+    /// When each creation was first found to be on a missing shard.
+    failure_times: FxHashMap<TaskId, Instant>,
 }
 
 impl MissingShardChecks {
@@ -46,8 +49,9 @@ impl Catalog {
             return;
         }
         checks.next_check_time = now + CHECK_INTERVAL;
+        checks.failure_times.retain(|id, _| self.tasks.get_task(*id).is_some());
         let mut steps_by_region = BTreeMap::<RegionId, Vec<_>>::new();
-        for (call, shard) in self.tasks.list_unanswered_deletions(now, CHECK_INTERVAL) {
+        for (call, shard) in self.tasks.list_unanswered_steps(now, CHECK_INTERVAL) {
             steps_by_region.entry(shard.region).or_default().push((call, shard));
         }
         for (region, steps) in steps_by_region {
@@ -68,7 +72,16 @@ impl Catalog {
         {
             let listed_shards = BTreeSet::from_iter(status.shards.iter().map(|shard| shard.id));
             for (call, _) in steps.into_iter().filter(|(_, shard)| !listed_shards.contains(shard)) {
-                self.run_work(context, Work::StepResponse { call, response: LifecycleResponse::NotHere });
+                let Some(task @ Task { step: Step::Create, .. }) = self.tasks.find_caller(call).cloned() else {
+                    self.run_work(context, Work::StepResponse { call, response: LifecycleResponse::NotHere });
+                    continue;
+                };
+                // A front that still sent the command would take the task's end for a success.
+                let now = context.get_time();
+                if now - *self.missing_shard_checks.failure_times.entry(task.id).or_insert(now) >= GENERATION_DURATION {
+                    self.tasks
+                        .put_task(&mut self.state, Task { step: Step::Drop, completion: Completion::Drop, ..task });
+                }
             }
         }
     }

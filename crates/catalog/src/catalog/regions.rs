@@ -220,9 +220,10 @@ impl Regions {
                 self.majority_names_sequence = self.majority_names_sequence.max(sequence.unwrap_or(0));
                 Some((region, Vec::new()))
             }
-            Response::Placement(PlacementResponse::OpenShards { shards, stores }) if !shards.is_empty() => {
+            Response::Placement(PlacementResponse::OpenShards { shards, stores }) => {
+                // A region that is being created again has none of its former shards.
                 link.open_shards = shards;
-                Some((region, stores))
+                (!link.open_shards.is_empty()).then_some((region, stores))
             }
             _ => None,
         }

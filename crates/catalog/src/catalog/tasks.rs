@@ -206,15 +206,11 @@ impl Tasks {
         self.tasks.values().map(|running| &running.task)
     }
 
-    /// Returns the call and the shard of each step that deletes or cancels something, and was sent over `min_age` ago.
-    pub fn list_unanswered_deletions(
-        &self,
-        now: Instant,
-        min_age: Duration,
-    ) -> impl Iterator<Item = (CallId, ShardId)> {
+    /// Returns the call and the shard of each step that was sent over `min_age` ago, unless it advances a move.
+    pub fn list_unanswered_steps(&self, now: Instant, min_age: Duration) -> impl Iterator<Item = (CallId, ShardId)> {
         let is_listed = move |running: &&RunningTask| {
             now >= running.earliest_send_time + min_age
-                && !matches!(running.task.step, Step::Create | Step::Move { .. } | Step::Activate { .. })
+                && !matches!(running.task.step, Step::Move { .. } | Step::Activate { .. })
                 && running.task.get_inheriting_route().is_none()
         };
         self.tasks
