@@ -242,6 +242,46 @@ fn the_scan_does_not_wait_for_a_shard_that_its_region_has_given_up() {
     }
 }
 
+/// An open bug: see `journal/users-lost-with-the-catalog.md`.
+#[test]
+#[should_panic(expected = "a database that has served has lost its name")]
+fn a_database_that_has_served_before_its_acknowledgement_keeps_its_name() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.isolated_regions.extend([0, 3]);
+    execute_commands(&mut cluster, 3, [build_create("journal", 3)]);
+    let Some(route) = cluster.resolve_route(3, "journal").unwrap() else { return };
+    wipe_catalog(&mut cluster, 3);
+    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(20_000);
+    assert_eq!(cluster.check_converged()[0].route, route, "a database that has served has lost its name");
+}
+
+#[test]
+fn a_database_is_dropped_without_its_shard_only_if_the_region_no_longer_has_that() {
+    let mut cluster = Cluster::new(1, 8);
+    let names = ["a", "b", "c"];
+    let mut is_on_last_shard =
+        |name: &&str| get_description(&mut cluster, 1, build_create(name, 1)).route.home.shard.index == 4;
+    let name = names.into_iter().find(&mut is_on_last_shard).unwrap();
+    cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+    assert_eq!(cluster.run_command(1, build_drop(name)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    cluster.listed_shard_count = 4;
+    cluster.run_for_ms(5000);
+    assert!(cluster.list_databases(name, 10).is_empty());
+}
+
+#[test]
+fn a_creation_on_a_shard_that_the_region_no_longer_has_fails_and_frees_its_name() {
+    let mut cluster = Cluster::new(1, 8);
+    (cluster.filter_request, cluster.listed_shard_count) = (Box::new(|shard, _| shard.index != 4), 4);
+    let mut names = vec!["a", "b", "c"];
+    names.retain(|name| cluster.run_command(1, build_create(name, 1)).is_ok());
+    assert_eq!(names.len(), 2);
+    cluster.run_for_ms(40_000);
+    assert_eq!(Vec::from_iter(cluster.list_databases("", 10).into_iter().map(|database| database.name)), names);
+}
+
 #[test]
 fn a_lost_move_of_a_recovered_database_is_found() {
     let mut cluster = Cluster::new(3, 6);
