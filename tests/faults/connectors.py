@@ -1,0 +1,148 @@
+"""Checks Motor, libraries around PyMongo, and the retries of other drivers. The `motor_*` cases need Motor 3.7."""
+
+import asyncio
+import importlib
+import sys
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from bson import Int64, ObjectId
+from pymongo import AsyncMongoClient, MongoClient
+from pymongo.client_session import ClientSession
+from pymongo.driver_info import DriverInfo
+from pymongo.errors import OperationFailure
+
+from harness import REGIONS, Cluster, Failure, Verdict, capture_status, define_case, require_condition, run_cases
+
+
+def run_concurrent_increments(cluster: Cluster, create_client: Callable[[str], Any]) -> Verdict:
+    cluster.create_database().habits.insert_one({"_id": "run", "streak": 0})
+    error_counts: Counter[int | None] = Counter()
+
+    async def run_session(client: Any) -> None:
+        habits = client.user_a.habits
+
+        async def increment_streak(session: Any) -> None:
+            habit = await habits.find_one({"_id": "run"}, session=session)
+            await habits.update_one({"_id": "run"}, {"$set": {"streak": habit["streak"] + 1}}, session=session)
+
+        session = client.start_session()
+        async with session if isinstance(client, AsyncMongoClient) else await session as session:
+            for _ in range(100):
+                try:
+                    await session.with_transaction(increment_streak)
+                except OperationFailure as error:
+                    error_counts[error.code] += 1
+
+    async def run_sessions() -> None:
+        client = create_client(cluster.get_uri())
+        await asyncio.gather(run_session(client), run_session(client))
+        if awaitable := client.close():
+            await awaitable
+
+    asyncio.run(run_sessions())
+    return not error_counts, f"{error_counts.total()} of 200 transactions failed, by code: {dict(error_counts)}"
+
+
+@define_case("connectors")
+def check_motor_conflict(cluster: Cluster) -> Verdict:
+    """Motor's with_transaction hides the conflicts of two sessions that read and then write one document."""
+    return run_concurrent_increments(cluster, importlib.import_module("motor.motor_asyncio").AsyncIOMotorClient)
+
+
+@define_case("connectors")
+def check_motor_conflict_control(cluster: Cluster) -> Verdict:
+    """The same with PyMongo's AsyncMongoClient."""
+    return run_concurrent_increments(cluster, AsyncMongoClient)
+
+
+def create_wrapped_client(cluster: Cluster) -> MongoClient:
+    """Return a client with the handshake of Flask-PyMongo 3, which keeps no state of documents."""
+    return cluster.create_client(driver=DriverInfo("Flask-PyMongo", "3.0.1"))
+
+
+def run_job_claims(cluster: Cluster, client: MongoClient) -> Verdict:
+    cluster.create_database().jobs.insert_many([{"_id": index, "status": "pending"} for index in range(200)])
+    jobs = client.user_a.jobs
+
+    def claim_job(session: ClientSession) -> None:
+        job = jobs.find_one({"status": "pending"}, session=session)
+        jobs.update_one({"_id": job["_id"]}, {"$set": {"status": "claimed"}}, session=session)
+
+    def run_transaction(_: int) -> str | Failure:
+        with client.start_session() as session:
+            return capture_status(session.with_transaction, claim_job)
+
+    with ThreadPoolExecutor(2) as executor:
+        failures = [status for status in executor.map(run_transaction, range(200)) if status != "ok"]
+    return not failures, f"{len(failures)} of 200 transactions failed: {failures[:1]}"
+
+
+@define_case("connectors")
+def check_stateless_library_conflict(cluster: Cluster) -> Verdict:
+    """Two threads claim all jobs in with_transaction, although the handshake names a library that is no mapper."""
+    return run_job_claims(cluster, create_wrapped_client(cluster))
+
+
+@define_case("connectors")
+def check_stateless_library_conflict_control(cluster: Cluster) -> Verdict:
+    """The same without the library's name."""
+    return run_job_claims(cluster, cluster.create_client())
+
+
+def run_insert_during_move(cluster: Cluster, client: MongoClient) -> Verdict:
+    entries = cluster.create_database().entries
+
+    def insert_entry(session: ClientSession) -> None:
+        client.user_a.entries.insert_one({}, session=session)
+        cluster.client.admin.command("moveDatabase", "user_a", toRegion=REGIONS[1])
+
+    with client.start_session() as session:
+        status = capture_status(session.with_transaction, insert_entry)
+    stored_count = entries.count_documents({})
+    return (status, stored_count) == ("ok", 1), f"{status=}, {stored_count=}"
+
+
+@define_case("connectors", region_count=2)
+def check_stateless_library_move(cluster: Cluster) -> Verdict:
+    """with_transaction hides a move, although the handshake names a library that is no mapper."""
+    return run_insert_during_move(cluster, create_wrapped_client(cluster))
+
+
+@define_case("connectors", region_count=2)
+def check_stateless_library_move_control(cluster: Cluster) -> Verdict:
+    """The same without the library's name."""
+    return run_insert_during_move(cluster, cluster.create_client())
+
+
+def run_insert_attempts(cluster: Cluster, driver_name: str, documents: list[dict[str, Any]]) -> Verdict:
+    """Send each of `documents` as an attempt of one retryable insert, on a connection of `driver_name`."""
+    entries = cluster.create_database().entries
+    client = cluster.create_client(maxPoolSize=1)
+    client.admin.command("hello", client={"driver": {"name": driver_name, "version": "1"}, "os": {"type": "Linux"}})
+    with client.start_session() as session:
+        commands = [{"insert": "entries", "documents": [document], "txnNumber": Int64(1)} for document in documents]
+        first_status, retry_status = (
+            capture_status(client.user_a.command, command, session=session) for command in commands
+        )
+    require_condition(first_status == "ok", f"the first attempt succeeds, but {first_status=}")
+    stored_count = entries.count_documents({})
+    return (retry_status, stored_count) == ("ok", 1), f"{retry_status=}, {stored_count=}"
+
+
+@define_case("connectors")
+def check_retry_with_regenerated_id(cluster: Cluster) -> Verdict:
+    """The retry of an applied insert succeeds, although the Rust driver generates the _id again for each attempt."""
+    return run_insert_attempts(cluster, "mongo-rust-driver", [{"_id": ObjectId(), "text": "a"} for _ in range(2)])
+
+
+@define_case("connectors")
+def check_retry_with_regenerated_id_control(cluster: Cluster) -> Verdict:
+    """The same if the application supplies the _id."""
+    return run_insert_attempts(cluster, "mongo-rust-driver", [{"_id": ObjectId(), "text": "a"}] * 2)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
