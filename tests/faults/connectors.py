@@ -1,4 +1,4 @@
-"""Checks Motor, libraries around PyMongo, and the retries of other drivers. The `motor_*` cases need Motor 3.7."""
+"""Checks Motor, libraries around PyMongo, and the retries of drivers. The `motor_*` cases need Motor 3.7."""
 
 import asyncio
 import importlib
@@ -8,13 +8,26 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import pymongo
 from bson import Int64, ObjectId
-from pymongo import AsyncMongoClient, MongoClient
+from pymongo import DeleteOne, InsertOne, MongoClient
 from pymongo.client_session import ClientSession
 from pymongo.driver_info import DriverInfo
-from pymongo.errors import OperationFailure
+from pymongo.errors import OperationFailure, PyMongoError
 
-from harness import REGIONS, Cluster, Failure, Verdict, capture_status, define_case, require_condition, run_cases
+from drivers import build_uri, start_proxy, start_second_front
+from drivers_proxy import DROP_REPLY, FORWARD
+from harness import (
+    REGIONS,
+    Cluster,
+    Failure,
+    Verdict,
+    capture_status,
+    define_case,
+    require_condition,
+    run_cases,
+    wait_until,
+)
 
 
 def run_concurrent_increments(cluster: Cluster, create_client: Callable[[str], Any]) -> Verdict:
@@ -29,7 +42,7 @@ def run_concurrent_increments(cluster: Cluster, create_client: Callable[[str], A
             await habits.update_one({"_id": "run"}, {"$set": {"streak": habit["streak"] + 1}}, session=session)
 
         session = client.start_session()
-        async with session if isinstance(client, AsyncMongoClient) else await session as session:
+        async with session if isinstance(client, pymongo.AsyncMongoClient) else await session as session:
             for _ in range(100):
                 try:
                     await session.with_transaction(increment_streak)
@@ -55,7 +68,7 @@ def check_motor_conflict(cluster: Cluster) -> Verdict:
 @define_case("connectors")
 def check_motor_conflict_control(cluster: Cluster) -> Verdict:
     """The same with PyMongo's AsyncMongoClient."""
-    return run_concurrent_increments(cluster, AsyncMongoClient)
+    return run_concurrent_increments(cluster, pymongo.AsyncMongoClient)
 
 
 def create_wrapped_client(cluster: Cluster) -> MongoClient:
@@ -142,6 +155,66 @@ def check_retry_with_regenerated_id(cluster: Cluster) -> Verdict:
 def check_retry_with_regenerated_id_control(cluster: Cluster) -> Verdict:
     """The same if the application supplies the _id."""
     return run_insert_attempts(cluster, "mongo-rust-driver", [{"_id": ObjectId(), "text": "a"}] * 2)
+
+
+def run_mixed_bulk_writes(cluster: Cluster, stops_front: bool) -> Verdict:
+    """Each client has discovered both fronts, and opens its first pooled connection for the bulk write."""
+    entries = cluster.create_database().entries
+    uri = build_uri(cluster, start_second_front(cluster))
+    clients = [cluster.cleanup.enter_context(MongoClient(uri, localThresholdMS=1000)) for _ in range(20)]
+    require_condition(wait_until(lambda: all(len(client.nodes) == 2 for client in clients), 10), "2 fronts are known")
+    if stops_front:
+        cluster.processes[-1].terminate()
+        cluster.processes[-1].wait(30)
+    stored_counts = []
+    for index, client in enumerate(clients):
+        requests = [DeleteOne({"client": index}), InsertOne({"client": index})]
+        if capture_status(client.user_a.entries.bulk_write, requests) == "ok":
+            stored_counts.append(entries.count_documents({"client": index}))
+    return all(stored_counts), f"{sum(stored_counts)} of {len(stored_counts)} acknowledged inserts are stored"
+
+
+@define_case("connectors")
+def check_mixed_bulk_write_after_front_stop(cluster: Cluster) -> Verdict:
+    """A successful bulk_write has run all its requests, although its first connection attempt was refused."""
+    return run_mixed_bulk_writes(cluster, stops_front=True)
+
+
+@define_case("connectors")
+def check_mixed_bulk_write_after_front_stop_control(cluster: Cluster) -> Verdict:
+    """The same if both fronts keep running."""
+    return run_mixed_bulk_writes(cluster, stops_front=False)
+
+
+def run_commit_with_lost_reply(cluster: Cluster, changes_password: bool) -> Verdict:
+    entries = cluster.create_database().entries
+    cluster.create_user("app", "readWrite", "user_*")
+    actions = iter([DROP_REPLY])
+    port = start_proxy(
+        cluster,
+        [cluster.options.base_port],
+        select_action=lambda command: next(actions, FORWARD) if "commitTransaction" in command else FORWARD,
+        before_close=lambda: changes_password and cluster.client.admin.command("updateUser", "app", pwd="new-password"),
+    )
+    with MongoClient("127.0.0.1", port, username="app", password=PASSWORD) as client, client.start_session() as session:
+        try:
+            session.with_transaction(lambda session: client.user_a.entries.insert_one({}, session=session))
+        except PyMongoError as error:
+            require_condition(entries.count_documents({}) == 1, f"the commit is applied, but {error=}")
+            return not error.has_error_label("NoWritesPerformed"), f"PyMongo {pymongo.version}: {error}"[:240]
+    return entries.count_documents({}) == 1, "the commit was acknowledged"
+
+
+@define_case("connectors")
+def check_commit_retry_with_refused_login(cluster: Cluster) -> Verdict:
+    """An applied commit is not reported with NoWritesPerformed. Run it with PyMongo 4.8 too."""
+    return run_commit_with_lost_reply(cluster, changes_password=True)
+
+
+@define_case("connectors")
+def check_commit_retry_with_refused_login_control(cluster: Cluster) -> Verdict:
+    """The same if the password stays valid."""
+    return run_commit_with_lost_reply(cluster, changes_password=False)
 
 
 if __name__ == "__main__":
