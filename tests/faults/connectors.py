@@ -18,6 +18,7 @@ from pymongo.errors import OperationFailure, PyMongoError
 from drivers import build_uri, start_proxy, start_second_front
 from drivers_proxy import DROP_REPLY, FORWARD
 from harness import (
+    PASSWORD,
     REGIONS,
     Cluster,
     Failure,
