@@ -208,7 +208,7 @@ def run_commit_with_lost_reply(cluster: Cluster, changes_password: bool) -> Verd
 
 @define_case("connectors")
 def check_commit_retry_with_refused_login(cluster: Cluster) -> Verdict:
-    """An applied commit is not reported with NoWritesPerformed. Run it with PyMongo 4.8 too."""
+    """An applied commit is not reported with NoWritesPerformed."""
     return run_commit_with_lost_reply(cluster, changes_password=True)
 
 
@@ -216,6 +216,25 @@ def check_commit_retry_with_refused_login(cluster: Cluster) -> Verdict:
 def check_commit_retry_with_refused_login_control(cluster: Cluster) -> Verdict:
     """The same if the password stays valid."""
     return run_commit_with_lost_reply(cluster, changes_password=False)
+
+
+def run_equal_replacement(cluster: Cluster, replacement: dict[str, int], expected_count: int) -> Verdict:
+    habits = cluster.create_database().habits
+    habits.insert_one({"_id": 1, "streak": 10})
+    modified_count = habits.replace_one({"_id": 1}, replacement).modified_count
+    return modified_count == expected_count, f"{modified_count=}"
+
+
+@define_case("connectors")
+def check_equal_replacement_without_id(cluster: Cluster) -> Verdict:
+    """As in MongoDB 7, a replacement that omits _id and is otherwise equal has a modified_count of 1."""
+    return run_equal_replacement(cluster, {"streak": 10}, expected_count=1)
+
+
+@define_case("connectors")
+def check_equal_replacement_without_id_control(cluster: Cluster) -> Verdict:
+    """With the _id, modified_count is 0."""
+    return run_equal_replacement(cluster, {"_id": 1, "streak": 10}, expected_count=0)
 
 
 if __name__ == "__main__":
