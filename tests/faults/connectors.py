@@ -1,11 +1,14 @@
-"""Checks Motor, libraries around PyMongo, and the retries of drivers. The `motor_*` cases need Motor 3.7."""
+"""Checks Motor, libraries around PyMongo, drivers' retries and Pulsewell. The `motor_*` cases need Motor 3.7."""
 
 import asyncio
 import importlib
+import runpy
 import sys
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date
+from pathlib import Path
 from typing import Any
 
 import pymongo
@@ -235,6 +238,57 @@ def check_equal_replacement_without_id(cluster: Cluster) -> Verdict:
 def check_equal_replacement_without_id_control(cluster: Cluster) -> Verdict:
     """With the _id, modified_count is 0."""
     return run_equal_replacement(cluster, {"_id": 1, "streak": 10}, expected_count=0)
+
+
+def create_pulsewell(cluster: Cluster) -> Any:
+    path = Path(__file__).resolve().parents[2] / "examples" / "pulsewell" / "pulsewell.py"
+    application = runpy.run_path(str(path))["Pulsewell"](cluster.client)
+    application.apply_schemas()
+    return application
+
+
+def run_joins_and_deletions(cluster: Cluster, thread_count: int) -> Verdict:
+    application = create_pulsewell(cluster)
+    application.create_family("a", REGIONS[0])
+    for user_id in map(str, range(30)):
+        application.create_account(user_id, "Ada", REGIONS[0])
+        with ThreadPoolExecutor(thread_count) as executor:
+            deletion = executor.submit(application.delete_account, user_id)
+            executor.submit(capture_status, application.join_family, user_id, "a").result()
+            deletion.result()
+    member_count = len(application.get_family_database("a").journal.distinct("members"))
+    return member_count == 0, f"{member_count} of 30 deleted users are members"
+
+
+@define_case("connectors")
+def check_pulsewell_join_during_deletion(cluster: Cluster) -> Verdict:
+    """delete_account misses no family, although join_family runs concurrently."""
+    return run_joins_and_deletions(cluster, thread_count=2)
+
+
+@define_case("connectors")
+def check_pulsewell_join_during_deletion_control(cluster: Cluster) -> Verdict:
+    """The same if join_family runs afterwards."""
+    return run_joins_and_deletions(cluster, thread_count=1)
+
+
+def run_check_ins(cluster: Cluster, days: list[int]) -> Verdict:
+    application = create_pulsewell(cluster)
+    application.create_account("a", "Ada", REGIONS[0])
+    streaks = [application.record_check_in("a", "swim", date(2026, 1, day)) for day in days]
+    return streaks[-1] == len(days), f"{streaks=}"
+
+
+@define_case("connectors")
+def check_pulsewell_late_check_in(cluster: Cluster) -> Verdict:
+    """The fourth consecutive day has a streak of 4, although day 2 was recorded after day 3."""
+    return run_check_ins(cluster, [1, 3, 2, 4])
+
+
+@define_case("connectors")
+def check_pulsewell_late_check_in_control(cluster: Cluster) -> Verdict:
+    """The same with the days in order."""
+    return run_check_ins(cluster, [1, 2, 3, 4])
 
 
 if __name__ == "__main__":
