@@ -1,0 +1,439 @@
+"""Runs a mixed load under overlapping random faults, and checks its record. Needs `cc` and `unshare` on PATH.
+
+HEARTHDB_LOAD_SECONDS sets the duration of the faults (default: 90). If HEARTHDB_RECORD_DIRECTORY is set, the requests,
+the faults and the nodes' logs of each run are copied there.
+"""
+
+import asyncio
+import contextlib
+import errno
+import multiprocessing
+import os
+import pickle
+import random
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from pymongo import MongoClient
+
+from durability_support import Node, build_fault_shim, mount_small_disk, wait_until_ready
+from harness import Cluster, Verdict, define_case, require_condition, run_cases, wait_until
+from history import connect_to_port, list_front_ports, read_root_password, start_second_front
+from history_wire import Connection, build_transaction_fields, create_session_id, get_code
+from mixed_faults_checker import Checker
+from mixed_faults_load import LoadSettings, is_transient, run_load
+from mixed_faults_rules import create_rule_clients
+from regions_network import PROXY_PORT_OFFSET, ProxiedNetwork
+
+WORKLOADS = ("lists", "tables", "definitions", "moves", "names", "users", "ttls", "rules")
+PROCESS_FAULTS = ("kill_node", "kill_node", "stop_node", "pause_node", "kill_group", "pause_group")
+NETWORK_FAULTS = ("cut_node", "cut_random_links", "cut_region", "cut_region_pairs", "reset_connections")
+DISK_FAULTS = ("stall_disk", "fail_disk", "fill_disks", "replace_disk", "limit_descriptors")
+ALL_FAULTS = PROCESS_FAULTS + NETWORK_FAULTS + DISK_FAULTS
+DISK_MIB = 400
+CLUSTER_ARGUMENTS = (
+    *("--rtt-ms", "10-40"),
+    *("--set", "storage.min_free_disk_bytes=67108864"),
+    *("--set", "storage.erasure_deadline_seconds=15"),
+    *("--set", "front.scram_iteration_count=4096"),
+)
+SECOND_FRONT_PORT_OFFSET = 960
+
+
+class FaultInjector(ProxiedNetwork):
+    """Adds a second front to each region. Only a fixed minority of each group of replicas ever loses data."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.lock, self.reserved_names = threading.Lock(), set()
+        self.cuts: list[set[tuple[str, str]]] = []
+        self.unexpected_exits: list[str] = []
+        self.front_arguments: dict[str, list[str]] = {}
+        self.record_directory = cluster.temporary_directory / "record"
+        self.record_directory.mkdir()
+        self.replicas = {
+            node["name"]: Node(cluster, node["name"]) for node in cluster.list_nodes() if node["role"] != "front"
+        }
+        cluster.kill_nodes()
+        for name, node in self.replicas.items():
+            node.move_to_disk(mount_small_disk(cluster, name, DISK_MIB))
+        super().__init__(cluster)
+        self.is_cut = lambda sender, receiver: any((sender, receiver) in links for links in self.cuts)
+        self.front_ports: dict[str, list[int]] = {}
+        self.groups: dict[str, list[str]] = {}
+        for name, node in list(self.nodes.items()):
+            if node["role"] == "front":
+                self.add_front(node)
+            else:
+                self.groups.setdefault(node["region"] if node["role"] == "store" else "catalog", []).append(name)
+        self.minority_names = [
+            name for group in self.groups.values() for name in random.sample(group, (len(group) - 1) // 2)
+        ]
+
+    def add_front(self, node: dict) -> None:
+        name = f"{node['region']}-front-1"
+        port = self.cluster.options.base_port + SECOND_FRONT_PORT_OFFSET + 2 * len(self.front_ports)
+        self.front_ports[node["region"]] = [int(node["address"].split(":")[1]), port]
+        self.nodes[name] = node
+        self.front_arguments[name] = [
+            *("--name", name, "--threads", "2"),
+            *("--listen", f"127.0.0.1:{port}", "--metrics-listen", f"127.0.0.1:{port + 1}"),
+        ]
+        self.start_node(name)
+
+    def start_node(self, name: str) -> None:
+        node, environment = self.nodes[name], dict(os.environ)
+        config_path = self.cluster.directory / "config" / f"{node['name']}.toml"
+        command = [self.cluster.options.binary, node["role"], "--config", config_path]
+        command += self.front_arguments.get(name, [])
+        for peer, port in self.peer_ports.items():
+            command += ["--set", f'peer_addresses.{peer}="127.0.0.1:{port + PROXY_PORT_OFFSET}"']
+        if name in self.replicas:
+            environment["LD_PRELOAD"] = str(build_fault_shim(self.cluster))
+            environment["DISK_FAULT_FILE"] = str(self.replicas[name].fault_path)
+        with (self.record_directory / f"{name}.log").open("ab") as log:
+            process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+        self.cluster.cleanup.callback(process.wait)
+        self.cluster.cleanup.callback(process.kill)
+
+    def log_fault(self, *details: object) -> None:
+        with (self.record_directory / "faults.txt").open("a") as log:
+            print(
+                f"{time.monotonic():.2f}", time.strftime("%T"), threading.current_thread().name[-1], *details, file=log
+            )
+
+    @contextlib.contextmanager
+    def reserve_nodes(self, candidates: Sequence[str], max_count: int = 1) -> Iterator[list[str]]:
+        """Yield nodes that no other fault uses, and afterwards start those that have exited."""
+        with self.lock:
+            available_names = list(set(candidates) - self.reserved_names)
+            names = random.sample(available_names, min(max_count, len(available_names)))
+            self.reserved_names.update(names)
+        self.log_fault("nodes", names)
+        yield names
+        for name in names:
+            if self.processes[name].poll() is not None:
+                self.start_node(name)
+        with self.lock:
+            self.reserved_names.difference_update(names)
+
+    def restart_exited_nodes(self) -> None:
+        with self.lock:
+            for name in set(self.nodes) - self.reserved_names:
+                if (exit_code := self.processes[name].poll()) is not None:
+                    last_line = (self.record_directory / f"{name}.log").read_text().splitlines()[-1]
+                    self.log_fault("exit", name, exit_code, last_line)
+                    if "os error" not in last_line:
+                        self.unexpected_exits.append(f"{name} exited with {exit_code}: {last_line}")
+                    self.start_node(name)
+
+    def signal_nodes(self, candidates: Sequence[str], max_count: int, signal_number: int) -> None:
+        with self.reserve_nodes(candidates, max_count) as names:
+            for name in names:
+                self.processes[name].send_signal(signal_number)
+            sleep_for_fault()
+            for name in names:
+                if signal_number == signal.SIGSTOP and random.random() < 0.85:
+                    self.processes[name].send_signal(signal.SIGCONT)
+                else:
+                    self.kill_process(name)
+
+    def kill_process(self, name: str) -> None:
+        self.processes[name].kill()
+        self.processes[name].wait()
+
+    def choose_group(self) -> list[str]:
+        return random.choice(list(self.groups.values()))
+
+    def kill_node(self) -> None:
+        self.signal_nodes(list(self.nodes), random.randint(1, 2), signal.SIGKILL)
+
+    def stop_node(self) -> None:
+        self.signal_nodes(list(self.nodes), random.randint(1, 2), signal.SIGTERM)
+
+    def pause_node(self) -> None:
+        self.signal_nodes(list(self.nodes), random.randint(1, 2), signal.SIGSTOP)
+
+    def kill_group(self) -> None:
+        self.signal_nodes(self.choose_group(), random.randint(1, 5), signal.SIGKILL)
+
+    def pause_group(self) -> None:
+        self.signal_nodes(self.choose_group(), random.randint(1, 3), signal.SIGSTOP)
+
+    def cut_links(self, is_selected: Callable[[str, str], bool], duration_s: float = 0) -> None:
+        links = {
+            (sender, receiver) for sender in self.nodes for receiver in self.nodes if is_selected(sender, receiver)
+        }
+        reversed_links = {(receiver, sender) for sender, receiver in links}
+        direction = random.choice(["out", "in", "both", "both"])
+        links = {"out": links, "in": reversed_links, "both": links | reversed_links}[direction]
+        self.log_fault("direction", direction)
+        with self.lock:
+            self.cuts = [*self.cuts, links]
+        time.sleep(duration_s) if duration_s else sleep_for_fault()
+        if duration_s or random.random() < 0.3:
+            self.discard_held_bytes()
+        with self.lock:
+            self.cuts = [other for other in self.cuts if other is not links]
+
+    def cut_node(self) -> None:
+        name = random.choice(list(self.nodes))
+        self.log_fault("node", name)
+        self.cut_links(lambda sender, _: sender == name)
+
+    def cut_random_links(self) -> None:
+        self.cut_links(lambda *_: random.random() < 0.12)
+
+    def reset_connections(self) -> None:
+        self.cut_links(lambda *_: random.random() < 0.3, 0.15)
+
+    def cut_region(self) -> None:
+        regions = random.sample(list(self.front_ports), random.randint(1, max(1, len(self.front_ports) // 2)))
+        self.log_fault("regions", regions)
+        self.cut_links(lambda *names: [self.get_region(name) in regions for name in names] == [True, False])
+
+    def cut_region_pairs(self) -> None:
+        pairs = [random.sample(list(self.front_ports), 2) for _ in range(random.randint(1, len(self.front_ports) - 1))]
+        self.log_fault("pairs", pairs)
+        self.cut_links(lambda *names: list(map(self.get_region, names)) in pairs)
+
+    def inject_disk_fault(self, candidates: Sequence[str], operation: str, error_number: int, percent: int) -> None:
+        with self.reserve_nodes(candidates, 2) as names:
+            self.log_fault(operation, error_number, percent)
+            for name in names:
+                self.replicas[name].set_fault(operation, error_number, "/", percent)
+            sleep_for_fault()
+            for name in names:
+                self.replicas[name].clear_fault()
+            time.sleep(0.3)
+
+    def stall_disk(self) -> None:
+        operation = random.choice(["sync", "sync", "write", "read", "rename"])
+        self.inject_disk_fault(list(self.replicas), operation, random.choice([0, 0, -300]), 100)
+
+    def fail_disk(self) -> None:
+        operation = random.choice(["sync", "write", "read", "rename"])
+        self.inject_disk_fault(self.minority_names, operation, errno.EIO, random.choice([5, 30, 100]))
+
+    def fill_disks(self) -> None:
+        names, free_bytes = self.choose_group(), random.choice([0, 30 << 20, 30 << 20])
+        paths = [
+            self.replicas[name].data_directory.readlink().with_name(f"fill-{threading.get_ident()}") for name in names
+        ]
+        paths = random.sample(paths, random.randint(1, len(paths)))
+        self.log_fault("free_bytes", free_bytes, [path.parent.name for path in paths])
+        for path in paths:
+            with path.open("wb") as file, contextlib.suppress(OSError):
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(path).free - free_bytes)
+        time.sleep(2)
+        sleep_for_fault()
+        for path in paths:
+            path.unlink()
+
+    def replace_disk(self) -> None:
+        """Restart a node on an empty disk, or on an older copy of its disk."""
+        with self.reserve_nodes(self.minority_names) as names:
+            for name in names:
+                directory, copy = self.replicas[name].data_directory.readlink(), self.cluster.temporary_directory / name
+                self.kill_process(name)
+                if random.random() < 0.5:
+                    shutil.copytree(directory, copy)
+                    self.start_node(name)
+                    time.sleep(4)
+                    self.kill_process(name)
+                else:
+                    copy.mkdir(mode=0o700)
+                shutil.rmtree(directory)
+                while True:
+                    with contextlib.suppress(OSError):
+                        shutil.copytree(copy, directory, dirs_exist_ok=True)
+                        break
+                    time.sleep(0.5)
+                shutil.rmtree(copy)
+
+    def limit_descriptors(self) -> None:
+        with self.reserve_nodes(list(self.nodes)) as names, contextlib.suppress(ProcessLookupError):
+            for name in names:
+                pid = self.processes[name].pid
+                limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+                resource.prlimit(pid, resource.RLIMIT_NOFILE, (8, limits[1]))
+                sleep_for_fault()
+                resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+    def inject_faults(self, fault_names: Sequence[str], deadline: float) -> None:
+        while time.monotonic() < deadline:
+            fault_name = random.choice(fault_names)
+            self.log_fault("start", fault_name)
+            getattr(self, fault_name)()
+            self.log_fault("end", fault_name)
+            time.sleep(random.random() * 3)
+            self.restart_exited_nodes()
+
+
+def sleep_for_fault() -> None:
+    """The durations lie on both sides of the election, proof and revocation timeouts."""
+    time.sleep(random.choice([0.2, 1, 1.8, 2.5, 4, 7, 13]))
+
+
+def run_history(
+    cluster: Cluster, fault_names: Sequence[str], concurrent_fault_count: int, workloads: Sequence[str] = WORKLOADS
+) -> Verdict:
+    injector, duration_s = FaultInjector(cluster), float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90"))
+    directory, password = injector.record_directory, read_root_password(cluster)
+    if output_directory := os.environ.get("HEARTHDB_RECORD_DIRECTORY"):
+        cluster.cleanup.callback(shutil.copytree, directory, Path(output_directory, time.strftime("%H%M%S")))
+    settings = LoadSettings(injector.front_ports, password, duration_s, directory, tuple(workloads))
+    load = multiprocessing.get_context("spawn").Process(target=run_load, args=[settings, create_rule_clients])
+    load.start()
+    cluster.cleanup.callback(load.kill)
+    require_condition(wait_until((directory / "started").exists, 60), "the load has created its databases")
+    deadline = time.monotonic() + duration_s
+    with ThreadPoolExecutor(8) as executor:
+        results = [
+            executor.submit(injector.inject_faults, fault_names, deadline) for _ in range(concurrent_fault_count)
+        ]
+        time.sleep(duration_s)
+        for result in results:
+            result.result()
+    time.sleep(1)
+    injector.restart_exited_nodes()
+    nodes = list(injector.replicas.values())
+    is_ready = wait_until_ready(nodes)
+    reasons = {node.name: node.fetch_endpoint("/ready") for node in nodes if not node.is_ready()}
+    injector.log_fault("healed", reasons)
+    (directory / "healed").touch()
+    load.join(120)
+    require_condition(load.exitcode == 0, f"the load finishes, but exitcode={load.exitcode}")
+    checker = Checker(pickle.loads((directory / "events.pickle").read_bytes()), concurrent_fault_count > 0)
+    checker.check_events()
+    checker.record_check("DUR-5", is_ready, reasons)
+    checker.record_check("DUR-11", not injector.unexpected_exits, injector.unexpected_exits)
+    for name in injector.nodes:
+        panics = [line for line in (directory / f"{name}.log").read_text().splitlines() if "panic" in line]
+        checker.record_check("QRY-14", not panics, name, panics)
+    violations = {promise: (len(details), details[0]) for promise, details in checker.violations.items()}
+    require_condition(violations or checker.check_counts["DUR-1"] > 100, "over 100 writes were acknowledged")
+    return not violations, f"{violations=}, check_counts={dict(sorted(checker.check_counts.items()))}"
+
+
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS)
+def check_three_replicas(cluster: Cluster) -> Verdict:
+    """Three regions of three stores keep their promises under three concurrent faults."""
+    return run_history(cluster, ALL_FAULTS, 3)
+
+
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS)
+def check_three_replicas_control(cluster: Cluster) -> Verdict:
+    """Without faults they keep them too, and every control command takes effect at once."""
+    return run_history(cluster, (), 0)
+
+
+@define_case("mixed_faults", 2, (*CLUSTER_ARGUMENTS, "--stores", "5"), is_slow=True)
+def check_five_replicas(cluster: Cluster) -> Verdict:
+    """Two regions of five stores keep their promises under three concurrent faults."""
+    return run_history(cluster, ALL_FAULTS + DISK_FAULTS, 3)
+
+
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS, is_slow=True)
+def check_five_regions(cluster: Cluster) -> Verdict:
+    """Five regions keep their promises under three concurrent faults, most of them between regions."""
+    for region in ("sa-east", "af-south"):
+        cluster.run_cli("cluster", "add-region", region)
+    return run_history(cluster, PROCESS_FAULTS + NETWORK_FAULTS + ("cut_region", "cut_region_pairs") * 3, 3)
+
+
+def run_late_first_attempt(cluster: Cluster, has_later_write: bool, is_restored: bool) -> Verdict:
+    """A paused front holds a write's first attempt until its retry is acknowledged and the database is replaced."""
+    ports, front_pid = start_second_front(cluster), cluster.get_node("us-east-front-0")["pid"]
+    admin_client, preferred_ports = connect_to_port(cluster, ports[1]), [ports[0]]
+    admin_client.admin.command("createDatabase", "user_a", region="us-east")
+    client = MongoClient(
+        [f"127.0.0.1:{port}" for port in ports],
+        username="root",
+        password=read_root_password(cluster),
+        socketTimeoutMS=1000,
+        server_selector=lambda servers: [one for one in servers if one.address[1] in preferred_ports] or servers,
+    )
+    with client, client.start_session() as session:
+        require_condition(wait_until(lambda: len(client.nodes) == 2, 10), "the driver knows both fronts")
+        client.user_a.accounts.insert_one({"_id": 0, "balance": 100})
+        os.kill(front_pid, signal.SIGSTOP)
+        client.user_a.accounts.update_one({"_id": 0}, {"$inc": {"balance": -30}}, session=session)
+        preferred_ports[:] = ports[1:]
+        client.user_a.receipts.insert_one({}, session=session if has_later_write else None)
+    if is_restored:
+        path = cluster.temporary_directory / "user_a.backup"
+        environment = os.environ | {
+            "HEARTHDB_URI": f"mongodb://root:{read_root_password(cluster)}@127.0.0.1:{ports[1]}"
+        }
+        for arguments in (["backup", "user_a", "--output", path], ["restore", "--input", path, "--drop"]):
+            subprocess.run([cluster.options.binary, *arguments], env=environment, capture_output=True, check=True)
+    else:
+        admin_client.drop_database("user_a")
+        admin_client.admin.command("createDatabase", "user_a", region="us-east")
+        admin_client.user_a.accounts.insert_one({"_id": 0, "balance": 70})
+    require_condition(admin_client.user_a.accounts.find_one()["balance"] == 70, "the new database has balance=70")
+    os.kill(front_pid, signal.SIGCONT)
+    time.sleep(3)
+    balance = admin_client.user_a.accounts.find_one()["balance"]
+    return balance == 70, f"{balance=} after the front resumed, and 70 before"
+
+
+@define_case("mixed_faults")
+def check_late_first_attempt_after_restore(cluster: Cluster) -> Verdict:
+    """An acknowledged write does not run again in a restored database, although its session has written since."""
+    return run_late_first_attempt(cluster, has_later_write=True, is_restored=True)
+
+
+@define_case("mixed_faults")
+def check_late_first_attempt_after_restore_control(cluster: Cluster) -> Verdict:
+    """It does not run again if the later write belongs to another session."""
+    return run_late_first_attempt(cluster, has_later_write=False, is_restored=True)
+
+
+@define_case("mixed_faults")
+def check_late_first_attempt_after_recreation(cluster: Cluster) -> Verdict:
+    """An acknowledged write does not run again in a recreated database, although its session has written since."""
+    return run_late_first_attempt(cluster, has_later_write=True, is_restored=False)
+
+
+@define_case("mixed_faults")
+def check_late_first_attempt_after_recreation_control(cluster: Cluster) -> Verdict:
+    """It does not run again if the later write belongs to another session."""
+    return run_late_first_attempt(cluster, has_later_write=False, is_restored=False)
+
+
+async def run_failed_statement(cluster: Cluster, ports: Sequence[int]) -> Verdict:
+    accounts, session_id = cluster.create_database().accounts, create_session_id()
+    own, other = (Connection(port, "root", read_root_password(cluster)) for port in ports)
+    debit, credit = ({"insert": "accounts", "documents": [{"_id": name}]} for name in ("debit", "credit"))
+    reply = await own.run_command("user_a", debit | build_transaction_fields(session_id, 1, is_first=True))
+    require_condition(get_code(reply) == 0, f"the first statement succeeds, but {reply=}")
+    reply = await other.run_command("user_a", credit | build_transaction_fields(session_id, 1))
+    require_condition(is_transient(reply), f"the second statement gets TransientTransactionError, but {reply=}")
+    code = get_code(await own.run_command("admin", {"commitTransaction": 1} | build_transaction_fields(session_id, 1)))
+    stored_ids = accounts.distinct("_id")
+    return code != 0 and not stored_ids, f"the commit gives {code=}, {stored_ids=}"
+
+
+@define_case("mixed_faults", region_count=2)
+def check_failed_statement_in_other_region(cluster: Cluster) -> Verdict:
+    """A transaction does not commit after a front of another region has reported it as aborted."""
+    return asyncio.run(run_failed_statement(cluster, list_front_ports(cluster)))
+
+
+@define_case("mixed_faults", region_count=2)
+def check_failed_statement_in_other_region_control(cluster: Cluster) -> Verdict:
+    """The same for another front of the same region."""
+    return asyncio.run(run_failed_statement(cluster, start_second_front(cluster)))
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
