@@ -25,15 +25,16 @@ from pathlib import Path
 from pymongo import MongoClient
 
 from durability_support import Node, build_fault_shim, mount_small_disk, wait_until_ready
-from harness import Cluster, Verdict, define_case, require_condition, run_cases, wait_until
+from harness import Cluster, Verdict, define_case, get_time, require_condition, run_cases, wait_until
 from history import connect_to_port, list_front_ports, read_root_password, start_second_front
 from history_wire import Connection, build_transaction_fields, create_session_id, get_code
-from mixed_faults_checker import Checker
+from mixed_faults_checker import Checker, Outage
 from mixed_faults_load import LoadSettings, is_transient, run_load
 from mixed_faults_rules import create_rule_clients
+from regions import apply_indexes, build_ttl_index
 from regions_network import PROXY_PORT_OFFSET, ProxiedNetwork
 
-WORKLOADS = ("lists", "tables", "definitions", "moves", "names", "users", "ttls", "rules")
+WORKLOADS = ("lists", "tables", "definitions", "moves", "names", "users", "ttls", "probes", "rules")
 PROCESS_FAULTS = ("kill_node", "kill_node", "stop_node", "pause_node", "kill_group", "pause_group")
 NETWORK_FAULTS = ("cut_node", "cut_random_links", "cut_region", "cut_region_pairs", "reset_connections")
 DISK_FAULTS = ("stall_disk", "fail_disk", "fill_disks", "replace_disk", "limit_descriptors")
@@ -54,6 +55,7 @@ class FaultInjector(ProxiedNetwork):
     def __init__(self, cluster: Cluster) -> None:
         self.lock, self.reserved_names = threading.Lock(), set()
         self.cuts: list[set[tuple[str, str]]] = []
+        self.outages: list[Outage] = []
         self.unexpected_exits: list[str] = []
         self.front_arguments: dict[str, list[str]] = {}
         self.record_directory = cluster.temporary_directory / "record"
@@ -117,12 +119,25 @@ class FaultInjector(ProxiedNetwork):
             names = random.sample(available_names, min(max_count, len(available_names)))
             self.reserved_names.update(names)
         self.log_fault("nodes", names)
-        yield names
-        for name in names:
-            if self.processes[name].poll() is not None:
-                self.start_node(name)
+        with self.record_outage(Outage(set(names))):
+            yield names
+            for name in names:
+                if self.processes[name].poll() is not None:
+                    self.start_node(name)
         with self.lock:
             self.reserved_names.difference_update(names)
+
+    @contextlib.contextmanager
+    def record_outage(self, outage: Outage) -> Iterator[None]:
+        """The outage lasts until its stores and catalog nodes are ready again."""
+        self.outages.append(outage)
+        yield
+
+        def end_outage() -> None:
+            wait_until_ready([self.replicas[name] for name in outage.names & set(self.replicas)], 120)
+            outage.end_time = time.monotonic()
+
+        threading.Thread(target=end_outage, daemon=True).start()
 
     def restart_exited_nodes(self) -> None:
         with self.lock:
@@ -167,7 +182,8 @@ class FaultInjector(ProxiedNetwork):
     def pause_group(self) -> None:
         self.signal_nodes(self.choose_group(), random.randint(1, 3), signal.SIGSTOP)
 
-    def cut_links(self, is_selected: Callable[[str, str], bool], duration_s: float = 0) -> None:
+    def cut_links(self, is_selected: Callable[[str, str], bool], duration_s: float = 0, name: str = "") -> None:
+        """If all links are those of the node `name`, the checker counts that node as failed."""
         links = {
             (sender, receiver) for sender in self.nodes for receiver in self.nodes if is_selected(sender, receiver)
         }
@@ -175,18 +191,19 @@ class FaultInjector(ProxiedNetwork):
         direction = random.choice(["out", "in", "both", "both"])
         links = {"out": links, "in": reversed_links, "both": links | reversed_links}[direction]
         self.log_fault("direction", direction)
-        with self.lock:
-            self.cuts = [*self.cuts, links]
-        time.sleep(duration_s) if duration_s else sleep_for_fault()
-        if duration_s or random.random() < 0.3:
-            self.discard_held_bytes()
+        with self.record_outage(Outage({name}) if name else Outage(links=links)):
+            with self.lock:
+                self.cuts = [*self.cuts, links]
+            time.sleep(duration_s) if duration_s else sleep_for_fault()
+            if duration_s or random.random() < 0.3:
+                self.discard_held_bytes()
         with self.lock:
             self.cuts = [other for other in self.cuts if other is not links]
 
     def cut_node(self) -> None:
         name = random.choice(list(self.nodes))
         self.log_fault("node", name)
-        self.cut_links(lambda sender, _: sender == name)
+        self.cut_links(lambda sender, _: sender == name, name=name)
 
     def cut_random_links(self) -> None:
         self.cut_links(lambda *_: random.random() < 0.12)
@@ -229,13 +246,14 @@ class FaultInjector(ProxiedNetwork):
         ]
         paths = random.sample(paths, random.randint(1, len(paths)))
         self.log_fault("free_bytes", free_bytes, [path.parent.name for path in paths])
-        for path in paths:
-            with path.open("wb") as file, contextlib.suppress(OSError):
-                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(path).free - free_bytes)
-        time.sleep(2)
-        sleep_for_fault()
-        for path in paths:
-            path.unlink()
+        with self.record_outage(Outage({path.parent.name.removeprefix("disk-") for path in paths})):
+            for path in paths:
+                with path.open("wb") as file, contextlib.suppress(OSError):
+                    os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(path).free - free_bytes)
+            time.sleep(2)
+            sleep_for_fault()
+            for path in paths:
+                path.unlink()
 
     def replace_disk(self) -> None:
         """Restart a node on an empty disk, or on an older copy of its disk."""
@@ -313,12 +331,21 @@ def run_history(
     require_condition(load.exitcode == 0, f"the load finishes, but exitcode={load.exitcode}")
     checker = Checker(pickle.loads((directory / "events.pickle").read_bytes()), concurrent_fault_count > 0)
     checker.check_events()
+    fronts = {
+        port: f"{region}-front-{index}"
+        for region, ports in injector.front_ports.items()
+        for index, port in enumerate(ports)
+    }
+    for probe in checker.events["probe", None]:
+        checker.check_probe(probe, fronts[probe["reply"]["port"]], injector.groups, injector.outages)
     checker.record_check("DUR-5", is_ready, reasons)
     checker.record_check("DUR-11", not injector.unexpected_exits, injector.unexpected_exits)
     for name in injector.nodes:
         panics = [line for line in (directory / f"{name}.log").read_text().splitlines() if "panic" in line]
         checker.record_check("QRY-14", not panics, name, panics)
-    violations = {promise: (len(details), details[0]) for promise, details in checker.violations.items()}
+    lines = [f"{promise} {text}\n" for promise, details in checker.violations.items() for text in details]
+    (directory / "violations.txt").write_text("".join(lines))
+    violations = {promise: (len(details), details[0][:300]) for promise, details in checker.violations.items()}
     require_condition(violations or checker.check_counts["DUR-1"] > 100, "over 100 writes were acknowledged")
     return not violations, f"{violations=}, check_counts={dict(sorted(checker.check_counts.items()))}"
 
@@ -433,6 +460,45 @@ def check_failed_statement_in_other_region(cluster: Cluster) -> Verdict:
 def check_failed_statement_in_other_region_control(cluster: Cluster) -> Verdict:
     """The same for another front of the same region."""
     return asyncio.run(run_failed_statement(cluster, start_second_front(cluster)))
+
+
+def run_raised_ttl_during_outage(cluster: Cluster, has_earlier_reads: bool) -> Verdict:
+    apply_indexes(cluster, build_ttl_index(3600))
+    names, stores = [f"user_{index}" for index in range(12)], ["eu-west-store-0", "eu-west-store-1"]
+    cluster.client.admin.command("createDatabases", names, region="eu-west", schema="journal")
+    client, due_time = cluster.create_client("eu-west"), time.monotonic() + 20
+    for name in names:
+        client[name].entries.insert_many(
+            [{"created_at": get_time(due_time - time.monotonic() - 3600)} for _ in range(10)]
+        )
+    cluster.kill_nodes(*stores)
+    with ThreadPoolExecutor(len(names)) as executor:
+        if not has_earlier_reads:
+            apply_indexes(cluster, build_ttl_index(365 * 86_400))
+            time.sleep(3)
+        for name in names:
+            executor.submit(client[name].entries.find_one)
+        time.sleep(0.5)
+        apply_indexes(cluster, build_ttl_index(365 * 86_400))
+        require_condition(due_time - time.monotonic() > 11, "applySchema returns 11 s before the old expiry")
+        time.sleep(due_time + 1 - time.monotonic())
+        for name in stores:
+            Node(cluster, name).start()
+    time.sleep(2)
+    counts = [client[name].entries.count_documents({}) for name in names]
+    return set(counts) == {10}, f"of 10 documents each, the databases have {counts}"
+
+
+@define_case("mixed_faults", region_count=3)
+def check_raised_ttl_with_held_read(cluster: Cluster) -> Verdict:
+    """A read that a front holds through an outage does not apply a TTL that applySchema has raised meanwhile."""
+    return run_raised_ttl_during_outage(cluster, has_earlier_reads=True)
+
+
+@define_case("mixed_faults", region_count=3)
+def check_raised_ttl_with_held_read_control(cluster: Cluster) -> Verdict:
+    """The documents stay if the held read starts after applySchema."""
+    return run_raised_ttl_during_outage(cluster, has_earlier_reads=False)
 
 
 if __name__ == "__main__":

@@ -4,11 +4,26 @@ import bisect
 import graphlib
 import itertools
 import math
+import time
 from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 from typing import Any
 
 Event = dict[str, Any]
 REVOCATION_TIMEOUT_S, PROOF_TIMEOUT_S, NEW_NAME_TIMEOUT_S = 10, 8, 5
+
+# The time after the end of a fault in which it may still explain an error.
+RECOVERY_TIMEOUT_S = 6
+
+
+@dataclass
+class Outage:
+    """A period in which the nodes `names`, or the `links` between nodes, may not work."""
+
+    names: set[str] = field(default_factory=set)
+    links: set[tuple[str, str]] = field(default_factory=set)
+    start_time: float = field(default_factory=time.monotonic)
+    end_time: float = math.inf
 
 
 def apply_table_operation(rows: dict[int, Event], operation: tuple) -> Any:
@@ -70,6 +85,32 @@ class Checker:
         for kind, name in list(self.events):
             if kind in checks and (kind not in ("list", "table") or self.events["final", name]):
                 checks[kind](name)
+
+    def check_probe(self, probe: Event, front: str, groups: dict[str, list[str]], outages: list[Outage]) -> None:
+        """Require success if the promises cover the union of all faults during and shortly before the request."""
+        reply, regions = probe["reply"], [name for name in groups if name != "catalog"]
+        start_time = reply["start"] - RECOVERY_TIMEOUT_S
+        outages = [outage for outage in outages if outage.start_time < reply["end"] and outage.end_time > start_time]
+        failed_names = set().union(*(outage.names for outage in outages))
+        working = {group: set(names) - failed_names for group, names in groups.items()}
+
+        def has_quorum(senders: set[str], group: str) -> bool:
+            pairs = itertools.product(senders | working[group], working[group])
+            links = {link for pair in pairs for link in (pair, pair[::-1])}
+            return 2 * len(working[group]) > len(groups[group]) and not any(links & outage.links for outage in outages)
+
+        def has_proof(region: str) -> bool:
+            votes = [has_quorum(working[region], other) for other in regions]
+            return has_quorum({front}, region) and 2 * sum(votes) + votes[0] > len(regions)
+
+        if front in failed_names or not has_quorum({front}, probe["home"]) or not any(map(has_proof, regions)):
+            return
+        promise = "DUR-3" if failed_names & set(groups[probe["home"]]) else "OUT-3"
+        if not has_proof(front.rsplit("-", 2)[0]):
+            promise = "OUT-6"
+        elif not has_quorum({front}, "catalog"):
+            promise = "OUT-4"
+        self.record_check(promise, reply.get("n") == 1, front, probe, failed_names)
 
     def check_outcome(self, event: Event, counts: set[int]) -> None:
         """`counts` has the number of occurrences of each of the operation's writes in the final state."""

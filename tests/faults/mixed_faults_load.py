@@ -20,6 +20,7 @@ UNKNOWN_CODES = {-1, 6, 50, 262, 11601, 50940}
 # A fault explains these codes for any request.
 FAULT_CODES = UNKNOWN_CODES | {-2, -3, 91, 133, 251, 391, 462}
 SHORT_TTL_S = 4
+PROBE_TIMEOUT_S = 6
 TABLE_ID_COUNT = 14
 # The rows of a table that no transaction changes. They make an index build take several steps.
 STATIC_ROW_COUNT = 3000
@@ -514,6 +515,18 @@ class Load:
             await self.read_ttl_rows(client, database)
             await asyncio.sleep(random.random() * max_idle_s)
 
+    async def run_probe_client(self, port: int, home: str) -> None:
+        """Write to a database that never moves, sometimes after a new login."""
+        client = Client(self)
+        while self.is_running():
+            command = build_update("rows", {"_id": port}, {"$inc": {"count": 1}}, upsert=True)
+            command |= client.take_write_fields() if random.random() < 0.7 else {}
+            reply = await client.send_command(f"probe_{home}", command, port, PROBE_TIMEOUT_S)
+            self.record_event("probe", home=home, reply=reply)
+            if random.random() < 0.1:
+                client.close_connections()
+            await asyncio.sleep(random.random())
+
     async def create_databases(self, client: Client) -> None:
         await client.repeat_command("admin", self.build_table_schema(["rank"]))
         await self.apply_ttl_schema(client, 1)
@@ -569,6 +582,7 @@ class Load:
             "names": lambda: [*map(self.run_name_owner, names), *map(self.run_name_client, names * 3)],
             "users": lambda: map(self.run_user_owner, ["ada", "bob"]),
             "ttls": lambda: [self.run_schema_owner(), *map(self.run_ttl_client, self.ttl_names, [0.5, 2, 10, 15] * 2)],
+            "probes": lambda: itertools.starmap(self.run_probe_client, itertools.product(self.ports, self.regions)),
             "rules": lambda: extra_clients,
         }
         self.start_time = time.monotonic()

@@ -27,7 +27,7 @@ PERMISSIONS = [
     ("SEC-6", "admin", {"serverStatus": 1}, "clusterMonitor"),
     ("SEC-6", "admin", {"createUser": "other", "pwd": PASSWORD, "roles": [build_role("root", "admin")]}, ""),
     ("SEC-6", "admin", {"applySchema": "table", "collections": {}}, ""),
-    ("SEC-7", "admin", {"createUser": "other", "pwd": PASSWORD, "roles": [build_role("read", "static_a")]}, ""),
+    ("SEC-7", "admin", {"updateUser": "read", "roles": [build_role("dbOwner", "static_a")]}, ""),
     ("SEC-7", "admin", {"dropUser": "backup"}, ""),
     ("SEC-10", "admin", {"killAllSessions": []}, ""),
 ]
