@@ -7,6 +7,7 @@ the faults and the nodes' logs of each run are copied there.
 import asyncio
 import contextlib
 import errno
+import logging
 import multiprocessing
 import os
 import pickle
@@ -24,20 +25,34 @@ from pathlib import Path
 
 from pymongo import MongoClient
 
+from consistency import ADDED_REGIONS
 from durability_support import Node, build_fault_shim, mount_small_disk, wait_until_ready
-from harness import Cluster, Verdict, define_case, get_time, require_condition, run_cases, wait_until
+from harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition, run_cases, wait_until
 from history import connect_to_port, list_front_ports, read_root_password, start_second_front
 from history_wire import Connection, build_transaction_fields, create_session_id, get_code
 from mixed_faults_checker import Checker, Outage
 from mixed_faults_load import LoadSettings, is_transient, run_load
 from mixed_faults_rules import create_rule_clients
+from power_support import Machine, build_shim
 from regions import apply_indexes, build_ttl_index
 from regions_network import PROXY_PORT_OFFSET, ProxiedNetwork
 
-WORKLOADS = ("lists", "tables", "definitions", "moves", "names", "users", "ttls", "probes", "rules")
+WORKLOADS = (
+    "lists",
+    "tables",
+    "definitions",
+    "moves",
+    "names",
+    "users",
+    "ttls",
+    "backups",
+    "builds",
+    "probes",
+    "rules",
+)
 PROCESS_FAULTS = ("kill_node", "kill_node", "stop_node", "pause_node", "kill_group", "pause_group")
 NETWORK_FAULTS = ("cut_node", "cut_random_links", "cut_region", "cut_region_pairs", "reset_connections")
-DISK_FAULTS = ("stall_disk", "fail_disk", "fill_disks", "replace_disk", "limit_descriptors")
+DISK_FAULTS = ("stall_disk", "fail_disk", "fill_disks", "replace_disk", "corrupt_file", "limit_descriptors")
 ALL_FAULTS = PROCESS_FAULTS + NETWORK_FAULTS + DISK_FAULTS
 DISK_MIB = 400
 CLUSTER_ARGUMENTS = (
@@ -46,13 +61,19 @@ CLUSTER_ARGUMENTS = (
     *("--set", "storage.erasure_deadline_seconds=15"),
     *("--set", "front.scram_iteration_count=4096"),
 )
+FREQUENT_COPIES = (
+    *("--set", "placement.replica_count=3"),
+    *("--set", "placement.dead_store_timeout_ms=4000"),
+    *("--set", "storage.memory_budget_bytes=134217728"),
+)
 SECOND_FRONT_PORT_OFFSET = 960
 
 
 class FaultInjector(ProxiedNetwork):
     """Adds a second front to each region. Only a fixed minority of each group of replicas ever loses data."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, fault_names: Sequence[str], time_scale: float) -> None:
+        self.time_scale = time_scale
         self.lock, self.reserved_names = threading.Lock(), set()
         self.cuts: list[set[tuple[str, str]]] = []
         self.outages: list[Outage] = []
@@ -64,8 +85,12 @@ class FaultInjector(ProxiedNetwork):
             node["name"]: Node(cluster, node["name"]) for node in cluster.list_nodes() if node["role"] != "front"
         }
         cluster.kill_nodes()
+        self.machines = {name: Machine(cluster, name) for name in self.replicas if "cut_power" in fault_names}
         for name, node in self.replicas.items():
-            node.move_to_disk(mount_small_disk(cluster, name, DISK_MIB))
+            if self.machines:
+                self.machines[name].mark_all_durable()
+            else:
+                node.move_to_disk(mount_small_disk(cluster, name, DISK_MIB))
         super().__init__(cluster)
         self.is_cut = lambda sender, receiver: any((sender, receiver) in links for links in self.cuts)
         self.front_ports: dict[str, list[int]] = {}
@@ -75,9 +100,10 @@ class FaultInjector(ProxiedNetwork):
                 self.add_front(node)
             else:
                 self.groups.setdefault(node["region"] if node["role"] == "store" else "catalog", []).append(name)
-        self.minority_names = [
-            name for group in self.groups.values() for name in random.sample(group, (len(group) - 1) // 2)
-        ]
+        self.minority_names: list[str] = []
+        for group in self.groups.values():
+            replica_count = 3 if "change_membership" in fault_names else len(group)
+            self.minority_names += random.sample(group, replica_count // 2)
 
     def add_front(self, node: dict) -> None:
         name = f"{node['region']}-front-1"
@@ -97,13 +123,20 @@ class FaultInjector(ProxiedNetwork):
         command += self.front_arguments.get(name, [])
         for peer, port in self.peer_ports.items():
             command += ["--set", f'peer_addresses.{peer}="127.0.0.1:{port + PROXY_PORT_OFFSET}"']
-        if name in self.replicas:
+        if machine := self.machines.get(name):
+            environment["LD_PRELOAD"] = build_shim(self.cluster, "disk")
+            environment["POWER_STATE_DIRECTORY"] = str(machine.state_directory)
+        elif name in self.replicas:
             environment["LD_PRELOAD"] = str(build_fault_shim(self.cluster))
             environment["DISK_FAULT_FILE"] = str(self.replicas[name].fault_path)
         with (self.record_directory / f"{name}.log").open("ab") as log:
             process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
         self.cluster.cleanup.callback(process.wait)
         self.cluster.cleanup.callback(process.kill)
+
+    def sleep_for_fault(self) -> None:
+        """At time_scale=1 the durations lie on both sides of the election, proof and revocation timeouts."""
+        time.sleep(self.time_scale * random.choice([0.2, 1, 1.8, 2.5, 4, 7, 13]))
 
     def log_fault(self, *details: object) -> None:
         with (self.record_directory / "faults.txt").open("a") as log:
@@ -153,7 +186,7 @@ class FaultInjector(ProxiedNetwork):
         with self.reserve_nodes(candidates, max_count) as names:
             for name in names:
                 self.processes[name].send_signal(signal_number)
-            sleep_for_fault()
+            self.sleep_for_fault()
             for name in names:
                 if signal_number == signal.SIGSTOP and random.random() < 0.85:
                     self.processes[name].send_signal(signal.SIGCONT)
@@ -194,7 +227,7 @@ class FaultInjector(ProxiedNetwork):
         with self.record_outage(Outage({name}) if name else Outage(links=links)):
             with self.lock:
                 self.cuts = [*self.cuts, links]
-            time.sleep(duration_s) if duration_s else sleep_for_fault()
+            time.sleep(duration_s) if duration_s else self.sleep_for_fault()
             if duration_s or random.random() < 0.3:
                 self.discard_held_bytes()
         with self.lock:
@@ -226,7 +259,7 @@ class FaultInjector(ProxiedNetwork):
             self.log_fault(operation, error_number, percent)
             for name in names:
                 self.replicas[name].set_fault(operation, error_number, "/", percent)
-            sleep_for_fault()
+            self.sleep_for_fault()
             for name in names:
                 self.replicas[name].clear_fault()
             time.sleep(0.3)
@@ -251,7 +284,7 @@ class FaultInjector(ProxiedNetwork):
                 with path.open("wb") as file, contextlib.suppress(OSError):
                     os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(path).free - free_bytes)
             time.sleep(2)
-            sleep_for_fault()
+            self.sleep_for_fault()
             for path in paths:
                 path.unlink()
 
@@ -276,14 +309,50 @@ class FaultInjector(ProxiedNetwork):
                     time.sleep(0.5)
                 shutil.rmtree(copy)
 
+    def corrupt_file(self) -> None:
+        """Overwrite, truncate or delete one file of a replica or log, and restart its node."""
+        with self.reserve_nodes(self.minority_names) as names:
+            for name in names:
+                with contextlib.suppress(OSError, IndexError):
+                    path = random.choice(
+                        [path for path in self.replicas[name].data_directory.glob("*/**/*") if path.is_file()]
+                    )
+                    offset = random.randrange(len(path.read_bytes().rstrip(b"\0")) + 1)
+                    action = random.choice(["overwrite", "overwrite", "truncate", "delete"])
+                    self.log_fault(action, path, offset)
+                    if action == "overwrite":
+                        with path.open("r+b") as file:
+                            os.pwrite(file.fileno(), os.urandom(8), offset)
+                    else:
+                        os.truncate(path, offset) if action == "truncate" else path.unlink()
+                time.sleep(random.choice([0, 3]))
+                self.kill_process(name)
+
     def limit_descriptors(self) -> None:
         with self.reserve_nodes(list(self.nodes)) as names, contextlib.suppress(ProcessLookupError):
             for name in names:
                 pid = self.processes[name].pid
                 limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
                 resource.prlimit(pid, resource.RLIMIT_NOFILE, (8, limits[1]))
-                sleep_for_fault()
+                self.sleep_for_fault()
                 resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+    def cut_power(self) -> None:
+        with self.reserve_nodes(self.choose_group(), random.choice([1, 2, 5, 5])) as names:
+            for name in names:
+                self.processes[name].kill()
+            for name in names:
+                self.processes[name].wait()
+                self.machines[name].discard_unsynced_writes(random.Random())
+
+    def change_membership(self) -> None:
+        region, admin = random.choice(list(self.front_ports)), self.cluster.create_client(socketTimeoutMS=3000).admin
+        setting = random.choice([{"replicas": 3}] * 3 + [{"replicas": 5}, {"minShards": random.randint(8, 16)}])
+        self.log_fault(region, setting, capture_status(admin.command, "configureRegion", region, **setting))
+        command = {"decommissionStore": random.choice(self.groups[region]), "region": region}
+        self.log_fault(command, capture_status(admin.command, command))
+        self.sleep_for_fault()
+        wait_until(lambda: capture_status(admin.command, command | {"cancel": True}) == "ok", 30)
 
     def inject_faults(self, fault_names: Sequence[str], deadline: float) -> None:
         while time.monotonic() < deadline:
@@ -291,23 +360,29 @@ class FaultInjector(ProxiedNetwork):
             self.log_fault("start", fault_name)
             getattr(self, fault_name)()
             self.log_fault("end", fault_name)
-            time.sleep(random.random() * 3)
+            time.sleep(random.random() * 3 * self.time_scale)
             self.restart_exited_nodes()
 
 
-def sleep_for_fault() -> None:
-    """The durations lie on both sides of the election, proof and revocation timeouts."""
-    time.sleep(random.choice([0.2, 1, 1.8, 2.5, 4, 7, 13]))
-
-
 def run_history(
-    cluster: Cluster, fault_names: Sequence[str], concurrent_fault_count: int, workloads: Sequence[str] = WORKLOADS
+    cluster: Cluster,
+    fault_names: Sequence[str],
+    concurrent_fault_count: int,
+    workloads: Sequence[str] = WORKLOADS,
+    time_scale: float = 1,
 ) -> Verdict:
-    injector, duration_s = FaultInjector(cluster), float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90"))
+    injector, duration_s = (
+        FaultInjector(cluster, fault_names, time_scale),
+        float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90")),
+    )
+    # The proxies' tasks log their cancellation at the end of the case.
+    logging.getLogger("asyncio").setLevel(logging.CRITICAL)
     directory, password = injector.record_directory, read_root_password(cluster)
     if output_directory := os.environ.get("HEARTHDB_RECORD_DIRECTORY"):
         cluster.cleanup.callback(shutil.copytree, directory, Path(output_directory, time.strftime("%H%M%S")))
-    settings = LoadSettings(injector.front_ports, password, duration_s, directory, tuple(workloads))
+    settings = LoadSettings(
+        injector.front_ports, password, duration_s, directory, cluster.options.binary, tuple(workloads)
+    )
     load = multiprocessing.get_context("spawn").Process(target=run_load, args=[settings, create_rule_clients])
     load.start()
     cluster.cleanup.callback(load.kill)
@@ -362,6 +437,18 @@ def check_three_replicas_control(cluster: Cluster) -> Verdict:
     return run_history(cluster, (), 0)
 
 
+@define_case("mixed_faults", 2, CLUSTER_ARGUMENTS, is_slow=True)
+def check_index_builds(cluster: Cluster) -> Verdict:
+    """Unique indexes that are built beside transactions, moves and faults are complete, and so are backups."""
+    return run_history(cluster, ("kill_node", "stop_node", "reset_connections"), 1, ("builds", "tables", "backups"))
+
+
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS, is_slow=True)
+def check_single_faults(cluster: Cluster) -> Verdict:
+    """Three regions keep their promises under one fault at a time, so that most requests must succeed."""
+    return run_history(cluster, ALL_FAULTS + DISK_FAULTS, 1)
+
+
 @define_case("mixed_faults", 2, (*CLUSTER_ARGUMENTS, "--stores", "5"), is_slow=True)
 def check_five_replicas(cluster: Cluster) -> Verdict:
     """Two regions of five stores keep their promises under three concurrent faults."""
@@ -371,9 +458,35 @@ def check_five_replicas(cluster: Cluster) -> Verdict:
 @define_case("mixed_faults", 3, CLUSTER_ARGUMENTS, is_slow=True)
 def check_five_regions(cluster: Cluster) -> Verdict:
     """Five regions keep their promises under three concurrent faults, most of them between regions."""
-    for region in ("sa-east", "af-south"):
+    for region in ADDED_REGIONS:
         cluster.run_cli("cluster", "add-region", region)
     return run_history(cluster, PROCESS_FAULTS + NETWORK_FAULTS + ("cut_region", "cut_region_pairs") * 3, 3)
+
+
+@define_case("mixed_faults", 2, (*CLUSTER_ARGUMENTS, "--stores", "5", *FREQUENT_COPIES), is_slow=True)
+def check_membership_changes(cluster: Cluster) -> Verdict:
+    """Two regions keep their promises while replicas move between their stores under faults."""
+    return run_history(cluster, ALL_FAULTS + ("change_membership",) * 6, 3)
+
+
+@define_case("mixed_faults", 3, (*CLUSTER_ARGUMENTS, *FREQUENT_COPIES), is_slow=True)
+def check_power_losses(cluster: Cluster) -> Verdict:
+    """Three regions keep their promises if whole groups of replicas lose their unsynced writes."""
+    return run_history(cluster, PROCESS_FAULTS + NETWORK_FAULTS + ("cut_power",) * 8, 2)
+
+
+@define_case("mixed_faults", 3, (*CLUSTER_ARGUMENTS, "--store-threads", "2"), is_slow=True)
+def check_short_faults(cluster: Cluster) -> Verdict:
+    """Three regions keep their promises under frequent faults of up to 3 s."""
+    return run_history(cluster, PROCESS_FAULTS + NETWORK_FAULTS + ("stall_disk",), 3, time_scale=0.25)
+
+
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS, is_slow=True)
+def check_long_faults(cluster: Cluster) -> Verdict:
+    """Five regions keep their promises under faults of up to 52 s."""
+    for region in ADDED_REGIONS:
+        cluster.run_cli("cluster", "add-region", region)
+    return run_history(cluster, ALL_FAULTS + ("cut_region_pairs", "kill_group"), 3, time_scale=4)
 
 
 def run_late_first_attempt(cluster: Cluster, has_later_write: bool, is_restored: bool) -> Verdict:

@@ -103,6 +103,11 @@ class Checker:
             votes = [has_quorum(working[region], other) for other in regions]
             return has_quorum({front}, region) and 2 * sum(votes) + votes[0] > len(regions)
 
+        if probe["home"] == "moving":
+            nodes = {front}.union(*working.values())
+            if front not in failed_names and all(has_quorum(nodes, region) for region in regions):
+                self.record_check("MOVE-3", reply.get("n") == 1, front, probe, failed_names)
+            return
         if front in failed_names or not has_quorum({front}, probe["home"]) or not any(map(has_proof, regions)):
             return
         promise = "DUR-3" if failed_names & set(groups[probe["home"]]) else "OUT-3"
@@ -159,6 +164,16 @@ class Checker:
         start_times = list(itertools.accumulate((event["start"] for event in commits), max))
         end_times = [event["end"] if event["outcome"] == "ok" else math.inf for event in commits]
         end_times = list(itertools.accumulate(reversed(end_times), min))[::-1]
+        for restore in self.events["restore", None]:
+            if restore["order"][0] in counts:
+                length, rows = len(restore["order"]), {row["_id"]: row for row in restore["rows"] if row["_id"] < 1000}
+                is_current = any(
+                    bisect.bisect(end_times, backup["start"]) <= length <= bisect.bisect(start_times, backup["end"])
+                    for backup in restore["candidates"]
+                    if backup["source"] == database
+                )
+                is_complete = len(restore["rows"]) - len(rows) == len(final["rows"]) - len(states[-1])
+                self.record_check("BAK-1", is_current and is_complete and rows == states[length], restore)
         for event in events:
             self.check_outcome(event, {counts[event["id"]]})
             if event["steps"] and not counts[event["id"]]:

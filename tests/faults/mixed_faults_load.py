@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import pickle
 import random
 import time
@@ -22,6 +23,7 @@ FAULT_CODES = UNKNOWN_CODES | {-2, -3, 91, 133, 251, 391, 462}
 SHORT_TTL_S = 4
 PROBE_TIMEOUT_S = 6
 TABLE_ID_COUNT = 14
+BUILD_ROW_COUNT = 30_000
 # The rows of a table that no transaction changes. They make an index build take several steps.
 STATIC_ROW_COUNT = 3000
 
@@ -32,6 +34,7 @@ class LoadSettings:
     root_password: str
     duration_s: float
     directory: Path
+    binary: str
     workloads: tuple[str, ...]
 
 
@@ -44,7 +47,9 @@ class DriverConnection(Connection):
         if "saslStart" in command:
             metadata = {"driver": {"name": self.driver_name, "version": "7.0.0"}, "os": {"type": "Linux"}}
             await super().exchange_messages("admin", {"hello": 1, "client": metadata})
-        return await super().exchange_messages(database, command)
+        reply = await super().exchange_messages(database, command)
+        # A driver repeats a command once after ReauthenticationRequired.
+        return await super().exchange_messages(database, command) if reply.get("code") == 391 else reply
 
 
 def build_update(collection: str, query: Document, update: Any, **options: bool) -> Document:
@@ -96,8 +101,10 @@ class Client:
         start_time, was_unknown = time.monotonic(), False
         for attempt_index in itertools.count():
             reply = await self.send_command(database, command, timeout_s=10 if attempt_index % 4 == 3 else 0)
-            if get_code(reply) not in FAULT_CODES and get_code(reply) not in retried_codes:
+            if get_code(reply) not in FAULT_CODES | {14031, *retried_codes}:
                 break
+            if get_code(reply) == 14031 and "txnNumber" in command:
+                command = command | self.take_write_fields()
             was_unknown |= get_code(reply) in UNKNOWN_CODES
             await asyncio.sleep(0.1)
         return reply | {"start": start_time, "was_unknown": was_unknown}
@@ -165,8 +172,8 @@ class Client:
             codes.add(get_code(reply))
         tokens = [{"recoveryToken": reply["recoveryToken"]} for reply in replies if "recoveryToken" in reply]
         token = random.choice(tokens or [{}])
-        # The case failed_statement_in_other_region covers a commit after such a failure.
-        is_remote_failure = codes != {0} and len({self.load.ports[reply["port"]] for reply in replies}) > 1
+        # A front of another region, or one that is cut off, cannot abort the transaction.
+        is_remote_failure = codes != {0} and mode == "split"
         if min(codes) < 0 or is_remote_failure or random.random() < (0.03 if codes == {0} else 0.5):
             await self.send_command("admin", {"abortTransaction": 1} | self.build_fields() | token, port)
             return "failed", replies
@@ -183,8 +190,7 @@ class Client:
             if outcomes and random.random() < 0.85:
                 break
             port = random.choice([port, self.load.choose_sibling(port), self.load.choose_port()])
-        has_write = any(next(iter(command)) not in ("find", "aggregate") for command in commands)
-        if has_write:
+        if any(reply.get("nModified") or reply.get("upserted") for reply in replies):
             self.load.expect_condition("ERR-1", len(outcomes) < 2, (database, commands, reply))
         if codes != {0}:
             promise = "ERR-4" if codes & {50, 11601} else "TXN-7"
@@ -343,6 +349,74 @@ class Load:
         indexes.append({"key": {"token": 1}, "name": "token", "unique": True})
         return {"applySchema": "table", "collections": {"rows": {"indexes": indexes}}}
 
+    async def run_cli(self, *arguments: object) -> bool:
+        uri = f"mongodb://root:{self.settings.root_password}@127.0.0.1:{self.choose_port()}"
+        with (self.settings.directory / "cli.log").open("ab") as log:
+            process = await asyncio.create_subprocess_exec(
+                self.settings.binary,
+                *map(str, arguments),
+                env=os.environ | {"HEARTHDB_URI": uri},
+                stdout=log,
+                stderr=log,
+            )
+        try:
+            return await process.wait() == 0
+        finally:
+            if process.returncode is None:
+                process.kill()
+
+    async def run_backup_client(self) -> None:
+        """Restore backups of the tables as the database `copy`, and record its contents."""
+        client, path, previous = Client(self), self.settings.directory / "table.backup", []
+        while self.is_running():
+            database, start_time = random.choice(self.table_names), time.monotonic()
+            path.unlink(missing_ok=True)
+            if await self.run_cli("backup", database, "--output", path):
+                backup = {"source": database, "start": start_time, "end": time.monotonic()}
+                is_restored = await self.run_cli("restore", database, "--input", path, "--as", "copy", "--drop")
+                previous = [backup] if is_restored else [*previous, backup]
+                lookup = {"$lookup": {"from": "rows", "pipeline": [], "as": "rows"}}
+                reply = await client.repeat_command("copy", {"aggregate": "order", "pipeline": [lookup], "cursor": {}})
+                self.expect_condition("BAK-4", reply["ok"] or not is_restored, reply)
+                for row in get_batch(reply) if reply["ok"] else []:
+                    self.record_event("restore", candidates=previous, order=row["ids"], rows=row["rows"])
+            await asyncio.sleep(0.5)
+
+    async def run_build_writer(self) -> None:
+        """Change indexed values during index builds. Some are duplicates or arrays, until the next transaction."""
+        client = Client(self)
+        while self.is_running():
+            row_id, other_id = random.sample(range(BUILD_ROW_COUNT), 2)
+            for token in (random.choices([other_id, [-row_id - 1, row_id], -row_id - 1], [1, 4, 20])[0], row_id):
+                commands = [build_update("rows", {"_id": row_id}, {"$set": {"token": token}}, upsert=True)]
+                commands += [{"delete": "rows", "deletes": [{"q": {"_id": other_id}, "limit": 1}]}] * (row_id % 9 == 0)
+                # A second batch turns repair off.
+                commands += [{"find": "small", "batchSize": random.choice([1, 10])}]
+                while (await client.run_transaction("builds", commands, "serial"))[0] != "ok":
+                    if token != row_id or not self.is_running() or random.random() < 0.05:
+                        break
+
+    async def run_build_owner(self) -> None:
+        client = Client(self)
+        await client.repeat_command("builds", {"insert": "small", "documents": [{}, {}, {}]})
+        rows = [{"_id": index, "token": index, "body": bytes(100)} for index in range(BUILD_ROW_COUNT)]
+        await client.repeat_command("builds", {"insert": "rows", "documents": rows, "ordered": False})
+        while self.is_running():
+            index = {"key": {"token": 1}, "name": "token", "unique": True}
+            await client.send_command("builds", {"createIndexes": "rows", "indexes": [index]})
+            find = {"find": "rows", "projection": {"token": 1}, "batchSize": 100_000}
+            # Only a multikey plan finds the arrays, whose elements each meet one of the bounds.
+            queries = [{"token": {"$gte": -BUILD_ROW_COUNT}}, {"token": {"$gte": 0, "$lt": 0}}]
+            commands = [find | {"filter": query, "hint": hint} for query in queries for hint in ("token", "_id_")]
+            _, replies = await client.run_transaction("builds", commands, "serial")
+            if all("documents" in reply for reply in replies):
+                results = [sorted((row["_id"], row["token"]) for row in reply["documents"]) for reply in replies]
+                tokens = [one for _, token in results[1] for one in (token if isinstance(token, list) else [token])]
+                is_met = results[0] == results[1] and results[2] == results[3] and len(set(tokens)) == len(tokens)
+                self.expect_condition("QRY-5", is_met, (list(map(len, results)), len(tokens) - len(set(tokens))))
+            await client.send_command("builds", {"dropIndexes": "rows", "index": "token"})
+            await asyncio.sleep(0.3)
+
     async def run_kill_client(self) -> None:
         client = Client(self)
         while self.is_running():
@@ -405,10 +479,10 @@ class Load:
                 reply = await client.repeat_command(database, {"dropDatabase": 1})
                 self.expect_codes("NAME-5", reply, *([0, 26] if reply["was_unknown"] else [0] if exists else [26]))
                 self.record_event("drop", database=database, start=reply["start"], next_generation=generation)
-                reply = await client.repeat_command("admin", {"createDatabase": database, "region": region}, (14031,))
+                reply = await client.repeat_command("admin", {"createDatabase": database, "region": region})
                 self.expect_codes("NAME-2", reply, 0)
-                reply = await client.repeat_command(database, marker | client.take_write_fields(), (26, 14031))
-                self.expect_codes("NAME-3", reply, 0)
+                reply = await client.repeat_command(database, marker | client.take_write_fields(), (26,))
+                self.expect_codes("NAME-3", reply, 0, *([11000] if reply["was_unknown"] else []))
             exists = True
             self.record_event("generation", database=database, generation=generation)
             await (self.move_database(client, database) if random.random() < 0.4 else asyncio.sleep(random.random()))
@@ -516,7 +590,7 @@ class Load:
             await asyncio.sleep(random.random() * max_idle_s)
 
     async def run_probe_client(self, port: int, home: str) -> None:
-        """Write to a database that never moves, sometimes after a new login."""
+        """Write to the database of the region `home`, or to a moving one, sometimes after a new login."""
         client = Client(self)
         while self.is_running():
             command = build_update("rows", {"_id": port}, {"$inc": {"count": 1}}, upsert=True)
@@ -539,7 +613,7 @@ class Load:
                 rows = [{"_id": index, "rank": index, "token": index, "total": 0} for index in ids]
                 await client.repeat_command(name, {"insert": "rows", "documents": rows})
 
-        names = ["static_a", "static_b", *self.list_names, *self.table_names, *self.ttl_names]
+        names = ["static_a", "static_b", "builds", "probe_moving", *self.list_names, *self.table_names, *self.ttl_names]
         await asyncio.gather(*map(create_database, names, itertools.cycle(self.regions)))
 
     async def read_final_state(self, client: Client) -> None:
@@ -582,7 +656,16 @@ class Load:
             "names": lambda: [*map(self.run_name_owner, names), *map(self.run_name_client, names * 3)],
             "users": lambda: map(self.run_user_owner, ["ada", "bob"]),
             "ttls": lambda: [self.run_schema_owner(), *map(self.run_ttl_client, self.ttl_names, [0.5, 2, 10, 15] * 2)],
-            "probes": lambda: itertools.starmap(self.run_probe_client, itertools.product(self.ports, self.regions)),
+            "backups": lambda: [self.run_backup_client()],
+            "builds": lambda: [
+                self.run_build_owner(),
+                self.run_move_client(["builds"]),
+                *(self.run_build_writer() for _ in range(4)),
+            ],
+            "probes": lambda: [
+                self.run_move_client(["probe_moving"]),
+                *itertools.starmap(self.run_probe_client, itertools.product(self.ports, [*self.regions, "moving"])),
+            ],
             "rules": lambda: extra_clients,
         }
         self.start_time = time.monotonic()
