@@ -7,6 +7,7 @@ the faults and the nodes' logs of each run are copied there.
 import asyncio
 import contextlib
 import errno
+import json
 import logging
 import multiprocessing
 import os
@@ -26,9 +27,9 @@ from pathlib import Path
 from pymongo import MongoClient
 
 from consistency import ADDED_REGIONS
-from durability_support import Node, build_fault_shim, mount_small_disk, wait_until_ready
+from durability_support import Node, build_fault_shim, list_stores, mount_small_disk, wait_until_ready
 from harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition, run_cases, wait_until
-from history import connect_to_port, list_front_ports, read_root_password, start_second_front
+from history import Proxy, build_uri, connect_to_port, list_front_ports, read_root_password, start_second_front
 from history_wire import Connection, build_transaction_fields, create_session_id, get_code
 from mixed_faults_checker import Checker, Outage
 from mixed_faults_load import LoadSettings, is_transient, run_load
@@ -309,6 +310,28 @@ class FaultInjector(ProxiedNetwork):
                     time.sleep(0.5)
                 shutil.rmtree(copy)
 
+    def replace_catalog_disks(self) -> None:
+        """Restart all catalog nodes on empty disks, or on copies that are a few seconds old."""
+        with self.reserve_nodes(self.groups["catalog"], len(self.groups["catalog"])) as names:
+            if len(names) < len(self.groups["catalog"]):
+                return
+            copies = {
+                self.replicas[name].data_directory.readlink(): self.cluster.temporary_directory / name for name in names
+            }
+            has_copies = random.random() < 0.6
+            self.log_fault("has_copies", has_copies)
+            for name in names:
+                self.kill_process(name)
+            for name, (directory, copy) in zip(names, copies.items(), strict=True):
+                shutil.copytree(directory, copy) if has_copies else copy.mkdir(mode=0o700)
+                self.start_node(name)
+            time.sleep(8)
+            for name, (directory, copy) in zip(names, copies.items(), strict=True):
+                self.kill_process(name)
+                shutil.rmtree(directory)
+                shutil.move(copy, directory)
+        time.sleep(12)
+
     def corrupt_file(self) -> None:
         """Overwrite, truncate or delete one file of a replica or log, and restart its node."""
         with self.reserve_nodes(self.minority_names) as names:
@@ -466,7 +489,9 @@ def check_five_regions(cluster: Cluster) -> Verdict:
 @define_case("mixed_faults", 2, (*CLUSTER_ARGUMENTS, "--stores", "5", *FREQUENT_COPIES), is_slow=True)
 def check_membership_changes(cluster: Cluster) -> Verdict:
     """Two regions keep their promises while replicas move between their stores under faults."""
-    return run_history(cluster, ALL_FAULTS + ("change_membership",) * 6, 3)
+    # The check of the probes assumes that every store has a replica of every shard.
+    workloads = [name for name in WORKLOADS if name != "probes"]
+    return run_history(cluster, ALL_FAULTS + ("change_membership",) * 6, 3, workloads)
 
 
 @define_case("mixed_faults", 3, (*CLUSTER_ARGUMENTS, *FREQUENT_COPIES), is_slow=True)
@@ -486,7 +511,13 @@ def check_long_faults(cluster: Cluster) -> Verdict:
     """Five regions keep their promises under faults of up to 52 s."""
     for region in ADDED_REGIONS:
         cluster.run_cli("cluster", "add-region", region)
-    return run_history(cluster, ALL_FAULTS + ("cut_region_pairs", "kill_group"), 3, time_scale=4)
+    return run_history(cluster, (*ALL_FAULTS, "cut_region_pairs", "kill_group"), 3, time_scale=4)
+
+
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS, is_slow=True)
+def check_catalog_losses(cluster: Cluster) -> Verdict:
+    """Three connected regions keep their data, names, users and schemas if the catalog loses commits repeatedly."""
+    return run_history(cluster, ("replace_catalog_disks",), 1, ("lists", "moves", "names", "users", "ttls"))
 
 
 def run_late_first_attempt(cluster: Cluster, has_later_write: bool, is_restored: bool) -> Verdict:
@@ -612,6 +643,68 @@ def check_raised_ttl_with_held_read(cluster: Cluster) -> Verdict:
 def check_raised_ttl_with_held_read_control(cluster: Cluster) -> Verdict:
     """The documents stay if the held read starts after applySchema."""
     return run_raised_ttl_during_outage(cluster, has_earlier_reads=False)
+
+
+async def run_split_transaction(cluster: Cluster, has_move: bool) -> Verdict:
+    """Both statements start the transaction, as the concurrent ones of the Node.js driver do."""
+    accounts, fields = cluster.create_database().accounts, build_transaction_fields(create_session_id(), 1)
+    first, second = (Connection(port, "root", read_root_password(cluster)) for port in list_front_ports(cluster))
+    insert = {"insert": "accounts", "startTransaction": True} | fields
+    reply = await first.run_command("user_a", insert | {"documents": [{"_id": "debit"}]})
+    require_condition(get_code(reply) == 0, f"the first statement succeeds, but {reply=}")
+    if has_move:
+        cluster.client.admin.command("moveDatabase", "user_a", toRegion="eu-west")
+    codes = [get_code(await second.run_command("user_a", insert | {"documents": [{"_id": "credit"}]}))]
+    codes.append(get_code(await second.run_command("admin", {"commitTransaction": 1} | fields)))
+    stored_ids = accounts.distinct("_id")
+    return len(stored_ids) == (
+        0 if any(codes) else 2
+    ), f"the second statement and the commit give {codes}, {stored_ids=}"
+
+
+@define_case("mixed_faults", region_count=2)
+def check_split_transaction_across_move(cluster: Cluster) -> Verdict:
+    """A transaction that starts on fronts of two regions commits all statements or none, also across a move."""
+    return asyncio.run(run_split_transaction(cluster, has_move=True))
+
+
+@define_case("mixed_faults", region_count=2)
+def check_split_transaction_across_move_control(cluster: Cluster) -> Verdict:
+    """The same without a move."""
+    return asyncio.run(run_split_transaction(cluster, has_move=False))
+
+
+def run_split_transfers(cluster: Cluster, restarted_store_count: int) -> Verdict:
+    entries, ports = cluster.create_database().create_collection("entries"), start_second_front(cluster)
+    front, stores = cluster.processes[1], list_stores(cluster)[:restarted_store_count]
+    uri = build_uri(cluster, Proxy(cluster, ports).port)
+    command = ["node", Path(__file__).with_name("mixed_faults_transfers.js"), uri]
+    client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    cluster.cleanup.callback(client.kill)
+    require_condition(client.stdout.readline(), "the Node.js client connects")
+    front.send_signal(signal.SIGSTOP)
+    print(file=client.stdin, flush=True)
+    time.sleep(0.5)
+    for store in stores:
+        store.kill()
+    front.send_signal(signal.SIGCONT)
+    for store in stores:
+        store.start()
+    committed_ids = json.loads(client.communicate(timeout=90)[0])
+    partial_ids = [value for value in committed_ids if len(entries.distinct("side", {"transfer_id": value})) < 2]
+    return not partial_ids, f"{len(partial_ids)} of {len(committed_ids)} committed transfers lack an insert"
+
+
+@define_case("mixed_faults")
+def check_split_transaction_across_restart(cluster: Cluster) -> Verdict:
+    """Behind a load balancer, Promise.all commits both inserts, also if the stores restart between their arrivals."""
+    return run_split_transfers(cluster, restarted_store_count=3)
+
+
+@define_case("mixed_faults")
+def check_split_transaction_across_restart_control(cluster: Cluster) -> Verdict:
+    """The same with the front's pause of 0.5 s alone."""
+    return run_split_transfers(cluster, restarted_store_count=0)
 
 
 if __name__ == "__main__":

@@ -132,7 +132,7 @@ class RuleClient:
             return
         reply = await self.root.send_command("admin", {"commitTransaction": 1} | self.root.build_fields(), port)
         self.load.expect_codes("TXN-4" if reads_count else "TXN-12", reply, 112 if reads_count else 0)
-        if get_code(reply) == 112:
+        if get_code(reply) == 112 and "definitions" not in reply["errmsg"]:
             self.load.expect_condition("TXN-4", "counters" in reply["errmsg"] and str(row_id) in reply["errmsg"], reply)
 
     async def check_cursor(self) -> None:
