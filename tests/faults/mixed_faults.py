@@ -24,6 +24,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bson import Int64
 from pymongo import MongoClient
 
 from consistency import ADDED_REGIONS
@@ -705,6 +706,36 @@ def check_split_transaction_across_restart(cluster: Cluster) -> Verdict:
 def check_split_transaction_across_restart_control(cluster: Cluster) -> Verdict:
     """The same with the front's pause of 0.5 s alone."""
     return run_split_transfers(cluster, restarted_store_count=0)
+
+
+async def run_retry_during_pause(cluster: Cluster, pause_s: float) -> Verdict:
+    entries = cluster.create_database().entries
+    connection = Connection(list_front_ports(cluster)[0], "root", read_root_password(cluster))
+    insert = {"insert": "entries", "documents": [{"_id": 0}], "lsid": create_session_id(), "txnNumber": Int64(1)}
+    require_condition(get_code(await connection.run_command("user_a", insert)) == 0, "the first attempt is applied")
+    cluster.client.drop_database("user_a")
+    cluster.create_database().entries.find_one()
+    pids = [cluster.get_node(f"us-east-store-{index}")["pid"] for index in range(3)]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    retry = asyncio.create_task(connection.run_command("user_a", insert))
+    await asyncio.sleep(pause_s)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    code, document_count = get_code(await retry), entries.count_documents({})
+    return document_count == 0, f"the retry gives {code=}, and the new database has {document_count=}"
+
+
+@define_case("mixed_faults", region_count=2)
+def check_retry_after_recreation_during_pause(cluster: Cluster) -> Verdict:
+    """A retry does not run in a recreated database if the region's stores pause for 1 s."""
+    return asyncio.run(run_retry_during_pause(cluster, 1))
+
+
+@define_case("mixed_faults", region_count=2)
+def check_retry_after_recreation_during_pause_control(cluster: Cluster) -> Verdict:
+    """The same for a pause of 0.1 s."""
+    return asyncio.run(run_retry_during_pause(cluster, 0.1))
 
 
 if __name__ == "__main__":

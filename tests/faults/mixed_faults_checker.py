@@ -103,6 +103,12 @@ class Checker:
             votes = [has_quorum(working[region], other) for other in regions]
             return has_quorum({front}, region) and 2 * sum(votes) + votes[0] > len(regions)
 
+        if probe["home"] == "catalog":
+            votes = [has_quorum(working["catalog"], region) for region in regions]
+            is_connected = front not in failed_names and has_quorum({front}, "catalog") and any(map(has_proof, regions))
+            if is_connected and 2 * sum(votes) + votes[0] > len(regions):
+                self.record_check("BRIEF-17", reply.get("code") == 11, front, probe, failed_names)
+            return
         if probe["home"] == "moving":
             nodes = {front}.union(*working.values())
             if front not in failed_names and all(has_quorum(nodes, region) for region in regions):

@@ -590,12 +590,15 @@ class Load:
             await asyncio.sleep(random.random() * max_idle_s)
 
     async def run_probe_client(self, port: int, home: str) -> None:
-        """Write to the database of the region `home`, or to a moving one, sometimes after a new login."""
+        """Write to the database of the region `home`, a moving one or the catalog, sometimes after a new login."""
         client = Client(self)
         while self.is_running():
             command = build_update("rows", {"_id": port}, {"$inc": {"count": 1}}, upsert=True)
             command |= client.take_write_fields() if random.random() < 0.7 else {}
-            reply = await client.send_command(f"probe_{home}", command, port, PROBE_TIMEOUT_S)
+            if home == "catalog":
+                reply = await client.send_command("admin", {"dropUser": f"missing_{port}"}, port, PROBE_TIMEOUT_S)
+            else:
+                reply = await client.send_command(f"probe_{home}", command, port, PROBE_TIMEOUT_S)
             self.record_event("probe", home=home, reply=reply)
             if random.random() < 0.1:
                 client.close_connections()
@@ -664,7 +667,9 @@ class Load:
             ],
             "probes": lambda: [
                 self.run_move_client(["probe_moving"]),
-                *itertools.starmap(self.run_probe_client, itertools.product(self.ports, [*self.regions, "moving"])),
+                *itertools.starmap(
+                    self.run_probe_client, itertools.product(self.ports, [*self.regions, "moving", "catalog"])
+                ),
             ],
             "rules": lambda: extra_clients,
         }
