@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import datetime
+import itertools
 import uuid
 from collections.abc import Iterator
 from typing import Any
@@ -73,7 +74,14 @@ class Pulsewell:
             streak: int = previous["streak"] + 1 if previous else 1
             key = {"habit": habit, "day": day.isoformat()}
             database.checkins.update_one(key, {"$set": {"streak": streak}}, upsert=True, session=session)
-            database.habits.update_one({"_id": habit}, {"$max": {"best_streak": streak}}, upsert=True, session=session)
+            # A late check-in extends the streaks of the following days.
+            for day_offset in itertools.count(1):
+                key = {"habit": habit, "day": (day + datetime.timedelta(days=day_offset)).isoformat()}
+                update = {"$set": {"streak": streak + day_offset}}
+                if not database.checkins.update_one(key, update, session=session).matched_count:
+                    break
+            update = {"$max": {"best_streak": streak + day_offset - 1}}
+            database.habits.update_one({"_id": habit}, update, upsert=True, session=session)
             return streak
 
         with self.client.start_session() as session:
@@ -83,11 +91,23 @@ class Pulsewell:
         name = self.get_family_database(family_id).name
         self.client.admin.command("createDatabase", name, region=region, schema="pulsewell_family")
 
-    def join_family(self, user_id: str, family_id: str) -> None:
-        """No transaction spans two databases. The profile is written first, so `delete_account` misses no family."""
-        self.get_user_database(user_id).profile.update_one({"_id": user_id}, {"$addToSet": {"families": family_id}})
+    def join_family(self, user_id: str, family_id: str) -> bool:
+        """Returns false if the account is being deleted.
+
+        No transaction spans two databases. The profile is written first, so that a later `delete_account` finds the
+        family, and read last, because a concurrent one may have passed the family before the user joined it.
+        """
+        profile = self.get_user_database(user_id).profile
+        active_filter = {"_id": user_id, "is_deleted": {"$ne": True}}
+        if not profile.update_one(active_filter, {"$addToSet": {"families": family_id}}).matched_count:
+            return False
         journal = self.get_family_database(family_id).journal
         journal.update_one({"_id": family_id}, {"$addToSet": {"members": user_id}}, upsert=True)
+        with ignore_missing_database():
+            if profile.find_one(active_filter):
+                return True
+        self._remove_member(user_id, family_id)
+        return False
 
     def append_entry(self, user_id: str, family_id: str, text: str) -> None:
         """Raises `PermissionError` unless the user is a member of the family."""
@@ -120,6 +140,7 @@ class Pulsewell:
         """Deletes the user's database last, so an interrupted deletion can be repeated."""
         database = self.get_user_database(user_id)
         with ignore_missing_database():
+            database.profile.update_one({"_id": user_id}, {"$set": {"is_deleted": True}})
             for family_id in database.profile.distinct("families"):
                 with ignore_missing_database():
                     self._remove_member(user_id, family_id)

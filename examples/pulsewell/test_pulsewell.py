@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from pulsewell import Pulsewell
+from pulsewell import Document, Pulsewell
+from pymongo.database import Database
 from pymongo.errors import OperationFailure
 
 from harness import Cluster
@@ -32,6 +33,13 @@ def test_count_streaks(application: Pulsewell) -> None:
     assert application.get_user_database("ada").habits.find_one() == {"_id": "swim", "best_streak": 3}
     with pytest.raises(OperationFailure, check=lambda error: error.code == 121):
         application.record_check_in("ada", "", get_day(1))
+
+
+def test_extend_later_streaks_with_a_late_check_in(application: Pulsewell) -> None:
+    application.create_account("fay", "Fay", "us-east")
+    assert [application.record_check_in("fay", "swim", get_day(day)) for day in (1, 3, 4, 2)] == [1, 1, 2, 2]
+    assert application.get_user_database("fay").habits.find_one() == {"_id": "swim", "best_streak": 4}
+    assert application.record_check_in("fay", "swim", get_day(5)) == 5
 
 
 def test_check_in_during_relocation(application: Pulsewell) -> None:
@@ -75,6 +83,37 @@ def test_repeat_account_deletion_with_a_dropped_family(application: Pulsewell) -
         application.delete_account("eve")
     assert application.list_entries("kept") == []
     assert "user_eve" not in application.client.list_database_names()
+
+
+@pytest.mark.parametrize("interrupted_operation", ["join", "deletion"])
+def test_join_family_during_account_deletion(
+    application: Pulsewell, monkeypatch: pytest.MonkeyPatch, interrupted_operation: str
+) -> None:
+    """One operation runs completely after the other has accessed the profile, and before it accesses a family."""
+    user_id = family_id = interrupted_operation
+    application.create_account(user_id, "Gil", "us-east")
+    for created_family_id in ("previous", family_id):
+        application.create_family(created_family_id, "us-east")
+    application.join_family(user_id, "previous")
+
+    def join_family(instance: Pulsewell) -> None:
+        assert not instance.join_family(user_id, family_id)
+
+    def delete_account(instance: Pulsewell) -> None:
+        instance.delete_account(user_id)
+
+    operations = {"join": join_family, "deletion": delete_account}
+
+    def get_family_database_after_other_operation(requested_family_id: str) -> Database[Document]:
+        if operations:
+            operations.popitem()[1](application)
+        return application.get_family_database(requested_family_id)
+
+    interrupted_instance = Pulsewell(application.client)
+    monkeypatch.setattr(interrupted_instance, "get_family_database", get_family_database_after_other_operation)
+    operations.pop(interrupted_operation)(interrupted_instance)
+    assert not operations
+    assert application.get_family_database(family_id).journal.distinct("members") == []
 
 
 def test_run_script(cluster: Cluster) -> None:
