@@ -151,13 +151,7 @@ pub async fn insert_documents<'a>(
     let idle_sessions = RefCell::new(Vec::<Session>::new());
     let insert_batch = async |batch: Batch<'a>| {
         let mut session = idle_sessions.borrow_mut().pop().unwrap_or_else(|| client.start_session());
-        // An attempt that ends with an overload may have been applied, if it lost a reply first.
-        let mut was_sent = false;
-        let write = async || match std::mem::replace(&mut was_sent, true) {
-            false => session.run_retryable_write(database, &batch.command).await,
-            true => session.repeat_retryable_write(database, &batch.command).await,
-        };
-        retry_request(Error::is_overload, write).await?;
+        retry_request(Error::is_overload, async || session.run_retryable_write(database, &batch.command).await).await?;
         session.release_connection();
         idle_sessions.borrow_mut().push(session);
         Ok((batch.collection_name, batch.document_count))
