@@ -155,10 +155,9 @@ def test_write_after_consecutive_numbers_is_retried_beside_its_open_connection(
 def test_late_equal_write_is_not_acknowledged(
     cluster: Cluster, database: Database, numbers: list[int], is_disconnected: bool
 ) -> None:
-    first = connect_asynchronous_driver(cluster, database)
-    write = send_increments(first, numbers)
-    if is_disconnected:
-        first.client.close()
+    # `close` would send `endSessions` to a random front, and a later request on the connection rules out a retry.
+    first = cluster.connect_client(driver=DriverInfo("async"), maxIdleTimeMS=100 if is_disconnected else None)
+    write = send_increments(first[database.name], numbers)
     time.sleep(2.5)
     with expect_error(6, "another write"):
         send_command(connect_asynchronous_driver(cluster, database), write)
