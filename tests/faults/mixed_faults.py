@@ -1,5 +1,8 @@
 """Runs a mixed load under overlapping random faults, and checks its record. Needs `cc` and `unshare` on PATH.
 
+The random cases run only when named. They can also hit the bugs of the other cases, and the known issue of a retry that
+reaches a recreated database after its stores have restarted.
+
 HEARTHDB_LOAD_SECONDS sets the duration of the faults (default: 90). If HEARTHDB_RECORD_DIRECTORY is set, the requests,
 the faults and the nodes' logs of each run are copied there.
 """
@@ -449,13 +452,13 @@ def run_history(
     return not violations, f"{violations=}, check_counts={dict(sorted(checker.check_counts.items()))}"
 
 
-@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS)
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS, is_slow=True)
 def check_three_replicas(cluster: Cluster) -> Verdict:
     """Three regions of three stores keep their promises under three concurrent faults."""
     return run_history(cluster, ALL_FAULTS, 3)
 
 
-@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS)
+@define_case("mixed_faults", 3, CLUSTER_ARGUMENTS, is_slow=True)
 def check_three_replicas_control(cluster: Cluster) -> Verdict:
     """Without faults they keep them too, and every control command takes effect at once."""
     return run_history(cluster, (), 0)

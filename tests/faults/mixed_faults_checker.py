@@ -103,6 +103,9 @@ class Checker:
             votes = [has_quorum(working[region], other) for other in regions]
             return has_quorum({front}, region) and 2 * sum(votes) + votes[0] > len(regions)
 
+        # A full store refuses writes until it has handed over its leaders.
+        if reply.get("code") == 14031 and failed_names:
+            return
         if probe["home"] == "catalog":
             votes = [has_quorum(working["catalog"], region) for region in regions]
             is_connected = front not in failed_names and has_quorum({front}, "catalog") and any(map(has_proof, regions))
