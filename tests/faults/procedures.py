@@ -1,4 +1,4 @@
-"""Checks the operator's procedures with unreachable stores, full disks, slow links and few file descriptors.
+"""Checks the operator's procedures with unreachable stores, lost or full disks, slow links and few file descriptors.
 
 Needs `prlimit` and `unshare` on PATH.
 """
@@ -12,6 +12,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 from durability_support import RateLimitedLink, mount_small_disk
@@ -306,17 +307,49 @@ def check_restore_of_lost_region_control(cluster: Cluster) -> Verdict:
     return restore_lost_region(cluster, min_shard_count=6)
 
 
-def add_fifth_store(cluster: Cluster, extra_configuration: str) -> Verdict:
-    deployment = create_deployment(
-        cluster, store_count=4, extra_configuration=SMALL_DISK_CONFIGURATION + extra_configuration
-    )
-    stores = deployment.list_nodes("store")
+def move_to_small_disks(cluster: Cluster, deployment: Deployment, stores: Sequence[str], size_mib: int) -> list[Path]:
     deployment.stop_nodes(stores)
-    disks = [mount_small_disk(cluster, name, 300) for name in stores]
+    disks = [mount_small_disk(cluster, name, size_mib) for name in stores]
     for name, disk in zip(stores, disks, strict=True):
         (deployment.directory / name).symlink_to(shutil.move(deployment.directory / name, disk / "data"))
     deployment.start_nodes(stores)
     require_condition(deployment.wait_until_healthy(), "the stores serve from the small disks")
+    return disks
+
+
+def move_into_small_region(cluster: Cluster, database_count: int) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2, extra_configuration=SMALL_DISK_CONFIGURATION)
+    disks = move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[1]], 100)
+    client, names = deployment.create_client(), fill_databases(deployment, database_count, document_count=2000)
+    create_databases(client, ["bystander"], REGIONS[1])
+    require_success(deployment, "move-database", *names, "--to-region", REGIONS[1], "--no-wait")
+    time.sleep(10)
+    is_writable = wait_until(lambda: capture_status(client.bystander.entries.insert_one, {}) == "ok", 50, 1)
+    move_count = len(client.admin.command("listMoves")["moves"])
+    # The control shows that six databases leave most of each disk free.
+    return is_writable or database_count - move_count > 6, (
+        f"{move_count} of {database_count} moves are unfinished; is_writable={is_writable}; "
+        f"free MiB: {[shutil.disk_usage(disk).free >> 20 for disk in disks]}"
+    )
+
+
+@define_case(GROUP)
+def check_moves_beyond_target_capacity(cluster: Cluster) -> Verdict:
+    """With moves of 144 MB into disks of 100 MiB, unfinished copies do not block all writes there for 60 s."""
+    return move_into_small_region(cluster, database_count=36)
+
+
+@define_case(GROUP)
+def check_moves_beyond_target_capacity_control(cluster: Cluster) -> Verdict:
+    """A region with disks of 100 MiB accepts writes after moves of 24 MB into it."""
+    return move_into_small_region(cluster, database_count=6)
+
+
+def add_fifth_store(cluster: Cluster, extra_configuration: str) -> Verdict:
+    deployment = create_deployment(
+        cluster, store_count=4, extra_configuration=SMALL_DISK_CONFIGURATION + extra_configuration
+    )
+    disks = move_to_small_disks(cluster, deployment, deployment.list_nodes("store"), 300)
     client, names = deployment.create_client(), [f"user_{index}" for index in range(8)]
     create_databases(client, names)
 
@@ -417,7 +450,10 @@ def move_over_slow_link(cluster: Cluster, batch_size: int) -> Verdict:
     link = limit_region_bandwidth(cluster, deployment, 1_250_000)
     for index in range(0, len(names), batch_size):
         batch = names[index : index + batch_size]
-        result = deployment.run_cli("move-database", *batch, "--to-region", REGIONS[0], timeout_s=300)
+        try:
+            result = deployment.run_cli("move-database", *batch, "--to-region", REGIONS[0], timeout_s=300)
+        except subprocess.TimeoutExpired:
+            return False, f"the moves have not finished after 300 s and {link.forwarded_bytes} bytes"
         if result.returncode != 0:
             break
     return result.returncode == 0, f"after {link.forwarded_bytes} bytes: {result.stdout} {result.stderr[:150]}"
