@@ -15,6 +15,7 @@ pub(crate) struct StoreHealth {
     is_stopping: bool,
     pub worker_count: u8,
     pub spare_disk_bytes: u64,
+    lost_nodes: Vec<NodeId>,
 }
 
 pub(crate) struct LeaderReport {
@@ -53,9 +54,19 @@ impl Liveness {
     }
 
     pub fn record_report(&mut self, address: Address, report: WorkerReport) {
-        let WorkerReport { disk, worker_count, disk_problem, spare_disk_bytes, is_stopping, led_shards, .. } = report;
+        let WorkerReport {
+            disk,
+            worker_count,
+            disk_problem,
+            spare_disk_bytes,
+            is_stopping,
+            led_shards,
+            lost_nodes,
+            ..
+        } = report;
         let report_time = self.now;
-        self.stores.insert(address.node, StoreHealth { report_time, is_stopping, worker_count, spare_disk_bytes });
+        self.stores
+            .insert(address.node, StoreHealth { report_time, is_stopping, worker_count, spare_disk_bytes, lost_nodes });
         self.disks.insert(address, (disk, disk_problem));
         for report in led_shards {
             if self.get_leader_report(report.shard).is_none_or(|known| known.report.term <= report.term) {
@@ -71,6 +82,11 @@ impl Liveness {
 
     pub fn is_dead(&self, node: NodeId) -> bool {
         self.now - self.stores.get(&node).map_or(self.start_time, |store| store.report_time) >= self.dead_store_timeout
+    }
+
+    /// Returns whether `node` is dead, and the operator has told some store that it is permanently lost.
+    pub fn is_declared_lost(&self, node: NodeId) -> bool {
+        self.is_dead(node) && self.stores.values().any(|store| store.lost_nodes.contains(&node))
     }
 
     pub fn get_disk(&self, node: NodeId, worker: u8) -> Option<DiskId> {

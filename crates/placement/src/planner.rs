@@ -144,6 +144,9 @@ impl Planner<'_> {
                 // A lost entry may have recorded the shard as formed. Listed voters keep their replicas.
                 let voters = if shard.index < self.min_new_shard_index { record.target } else { NodeList::new() };
                 record = ShardRecord { voters, ..ShardRecord::default() };
+            } else if self.has_no_survivor(shard, &record) {
+                // Its databases can then be dropped. Listed voters keep their replicas, in case they do return.
+                record = ShardRecord { voters: record.list_nodes(), ..ShardRecord::default() };
             } else {
                 // A founder that was wiped before the first election may create its replica again.
                 for (node, disk) in record.target.iter().zip(&mut record.founding_disks) {
@@ -163,14 +166,13 @@ impl Planner<'_> {
         destinations.find(|node| self.liveness.get_disk_problem(*node).is_some())
     }
 
-    /// Returns a record for each shard that has a leader although a quorum override has lost its creation.
+    /// Returns a record for each shard that has a leader although a quorum override has lost its creation, or its
+    /// stores were declared lost.
     fn plan_adoptions(&self) -> Vec<Record> {
-        if self.min_new_shard_index == 0 {
-            return Vec::new();
-        }
         let is_forgotten = |entry: &ShardEntry| entry.record.is_abandoned() && !entry.record.voters.is_empty();
-        let reports = self.liveness.iterate_leader_reports();
-        let reports = reports.filter(|known| self.state.shards.get(&known.report.shard).is_none_or(is_forgotten));
+        let (reports, is_overridden) = (self.liveness.iterate_leader_reports(), self.min_new_shard_index > 0);
+        let reports =
+            reports.filter(|known| self.state.shards.get(&known.report.shard).map_or(is_overridden, is_forgotten));
         let last_generation = self.state.shards.values().map(|entry| entry.generation).max().unwrap_or(0);
         let build_record = |known: &LeaderReport| {
             let (shard, voters) = (known.report.shard, known.report.list_voters());
@@ -226,6 +228,14 @@ impl Planner<'_> {
     /// because no database is assigned to it before it has formed.
     fn has_lost_founder(&self, shard: ShardId, record: &ShardRecord) -> bool {
         shard.is_data() && record.is_founding() && record.target.iter().any(|node| self.liveness.is_dead(*node))
+    }
+
+    fn has_no_survivor(&self, shard: ShardId, record: &ShardRecord) -> bool {
+        let is_lost = |node: &NodeId| {
+            self.liveness.is_declared_lost(*node)
+                && self.state.stores.get(node).is_some_and(|store| store.is_decommissioned)
+        };
+        shard.is_data() && record.list_nodes().iter().all(is_lost)
     }
 
     /// Returns `None` while a store is briefly down: it would miss its part of the new shards.

@@ -63,6 +63,8 @@ pub struct WorkerReport {
     pub disk_problem: Option<DiskProblem>,
     /// The free space beyond the reserve.
     pub spare_disk_bytes: u64,
+    /// The nodes in the sender's `--lost-nodes`.
+    pub lost_nodes: Vec<NodeId>,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,
 }

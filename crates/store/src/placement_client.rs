@@ -93,6 +93,12 @@ impl PlacementClient {
                 map_version: host.get_map().version,
                 topology_version: host.router.get_topology().version,
                 disk_problem,
+                lost_nodes: host
+                    .settings
+                    .lost_nodes
+                    .iter()
+                    .map(|name| hearthdb_base::NodeId::from_name(name))
+                    .collect(),
                 spare_disk_bytes: host.engine.get_spare_disk_bytes().try_into().unwrap_or(0),
                 is_stopping,
                 led_shards: led_shards.collect(),

@@ -274,7 +274,8 @@ fn a_database_is_dropped_without_its_shard_only_if_the_region_no_longer_has_that
 #[test]
 fn a_creation_on_a_shard_that_the_region_no_longer_has_fails_and_frees_its_name() {
     let mut cluster = Cluster::new(1, 8);
-    (cluster.filter_request, cluster.listed_shard_count) = (Box::new(|shard, _| shard.index != 4), 4);
+    cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+    cluster.listed_shard_count = 4;
     let mut names = vec!["a", "b", "c"];
     names.retain(|name| cluster.run_command(1, build_create(name, 1)).is_ok());
     assert_eq!(names.len(), 2);

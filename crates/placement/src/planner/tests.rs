@@ -17,6 +17,7 @@ struct Model {
     liveness: Liveness,
     silent_stores: Vec<NodeId>,
     full_stores: Vec<NodeId>,
+    lost_nodes: Vec<NodeId>,
     first_generation_size_bytes: u64,
     spare_disk_bytes: u64,
     round_index: usize,
@@ -50,6 +51,7 @@ impl Model {
             liveness: Liveness::new(Instant::default(), 5000),
             silent_stores: Vec::new(),
             full_stores: Vec::new(),
+            lost_nodes: Vec::new(),
             first_generation_size_bytes: 0,
             spare_disk_bytes: 0,
             round_index: 0,
@@ -81,6 +83,9 @@ impl Model {
     fn create_report(&self, shard: ShardId, entry: &ShardEntry) -> Option<ShardReport> {
         let is_silent = |node: &NodeId| self.silent_stores.contains(node);
         if entry.record.is_founding() && entry.record.target.iter().any(is_silent) {
+            return None;
+        }
+        if !self.lost_nodes.is_empty() && entry.record.target.iter().all(is_silent) {
             return None;
         }
         let get_state = |node| if is_silent(node) { ReplicaState::Down } else { ReplicaState::Healthy };
@@ -117,6 +122,7 @@ impl Model {
                     map_version: 0,
                     topology_version: 0,
                     disk_problem: self.full_stores.contains(node).then_some(DiskProblem::Full),
+                    lost_nodes: self.lost_nodes.clone(),
                     spare_disk_bytes: self.spare_disk_bytes,
                     is_stopping: false,
                     led_shards: std::mem::take(&mut reports),
@@ -279,6 +285,28 @@ fn adopt_the_shards_that_an_override_has_lost_and_reuse_no_index() {
     assert_eq!(model.state.shards[led_shard].record.target.len(), 3);
     assert!(!model.state.shards.contains_key(leaderless_shard));
     assert_eq!(model.state.shards.last_key_value().unwrap().0.index, 1000);
+}
+
+#[test]
+fn give_up_a_formed_shard_only_while_its_stores_are_declared_lost_and_silent() {
+    let mut model = Model::new(6, 3, 1);
+    let (shard, entry) = model.state.shards.last_key_value().map(|(shard, entry)| (*shard, entry.clone())).unwrap();
+    let report = model.create_report(shard, &entry);
+    model.silent_stores.extend(&entry.record.target);
+    (0..6)
+        .filter(|index| entry.record.target.contains(&get_node(*index)))
+        .for_each(|index| model.set_store(index, true));
+    model.liveness = Liveness::new(Instant::default() + Duration::from_secs(model.round_index as u64), 5000);
+    for is_declared in [false, true] {
+        model.lost_nodes.extend(entry.record.target.iter().skip(usize::from(!is_declared)));
+        model.run_until_stable();
+        assert_eq!(model.state.shards[&shard].record.is_abandoned(), is_declared);
+        assert_eq!(model.state.shards[&shard].record.voters.len(), 3);
+    }
+    model.silent_stores.clear();
+    model.unlisted_reports.extend(report);
+    model.run_until_stable();
+    assert!(!model.state.shards[&shard].record.is_abandoned());
 }
 
 #[test]
