@@ -1,0 +1,79 @@
+"""Shards that have no survivor after `--lost-nodes`."""
+
+import contextlib
+
+import pytest
+from pymongo.errors import OperationFailure
+
+from harness import Cluster, Document, generate_name, run_cluster, run_hearthdb, wait_until
+from region_helpers import (
+    REGION,
+    add_store,
+    list_replica_nodes,
+    list_stores,
+    wait_for_layout,
+    wait_until_ready,
+)
+from test_fault_cases import BrokenPromiseError
+
+DIRECTORY, PLACEMENT = "1-0", "1-1"
+SETTINGS = ["--set=placement.dead_store_timeout_ms=3000", "--set=placement.replica_count=3"]
+ARGUMENTS = ["--stores=4", "--zones=4", "--fronts=1", *SETTINGS]
+
+
+def map_replica_nodes(cluster: Cluster) -> dict[str, set[str]]:
+    """Waits until each store lacks a replica of some data shard."""
+
+    def is_balanced(shards: list[Document]) -> bool:
+        return not set.intersection(*(set(list_replica_nodes(shard)) for shard in shards[2:]))
+
+    shards = wait_for_layout(cluster, is_balanced, "the replicas are balanced")["shards"]
+    return {shard["id"]: set(list_replica_nodes(shard)) for shard in shards}
+
+
+def replace_other_stores(cluster: Cluster, survivor: str) -> None:
+    lost_stores = [store for store in list_stores(cluster) if store != survivor]
+    cluster.kill_nodes(*lost_stores)
+    run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_stores))
+    wait_until_ready(cluster, survivor)
+    for _ in range(2):
+        wait_until_ready(cluster, add_store(cluster))
+    for store in lost_stores:
+        cluster.connect_client().admin.command("decommissionStore", store, region=REGION)
+
+
+def test_database_on_a_shard_without_a_survivor_can_be_created_again() -> None:
+    with run_cluster([REGION], ARGUMENTS) as cluster:
+        client, nodes = cluster.connect_client(), map_replica_nodes(cluster)
+        names = {
+            client.admin.command("createDatabase", name, region=REGION)["shard"]: name
+            for name in [generate_name() for _ in nodes]
+        }
+        candidates = sorted(nodes[DIRECTORY] & nodes[PLACEMENT])
+        survivor, name = next(
+            (store, names[shard]) for store in candidates for shard in names if store not in nodes[shard]
+        )
+        replace_other_stores(cluster, survivor)
+        client[name].command("dropDatabase")
+        client.admin.command("createDatabase", name, region=REGION)
+        client[name].entries.insert_one({"_id": 1})
+        assert client[name].entries.distinct("_id") == [1]
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="nothing creates a lost directory again")
+def test_region_creates_databases_after_its_directory_had_no_survivor() -> None:
+    with run_cluster(arguments=[*ARGUMENTS, "--rtt-ms=10-20"]) as cluster:
+        nodes = map_replica_nodes(cluster)
+        if nodes[PLACEMENT] == nodes[DIRECTORY]:
+            pytest.skip("the placement shard would have no survivor either")
+        replace_other_stores(cluster, min(nodes[PLACEMENT] - nodes[DIRECTORY]))
+
+        def try_creation() -> bool:
+            with contextlib.suppress(OperationFailure):
+                return cluster.create_database(REGION) is not None
+            return False
+
+        try:
+            wait_until(try_creation, "the region creates a database", timeout_s=10)
+        except TimeoutError as error:
+            raise BrokenPromiseError(str(error)) from error
