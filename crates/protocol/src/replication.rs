@@ -57,6 +57,12 @@ impl Membership {
         self.registrations.iter().find(|registration| registration.node == node)
     }
 
+    /// Tells apart two logs with equal positions. A group that restarts on empty or old disks repeats terms and indexes,
+    /// but its first entry registers a new random incarnation.
+    pub fn compute_history_id(&self) -> u64 {
+        self.registrations.iter().fold(0, |id, registration| id ^ registration.incarnation.0)
+    }
+
     /// Returns the position since which `node` has had its current registration, or has had none.
     pub fn get_registration_position(&self, node: NodeId) -> LogPosition {
         self.find_registration(node).map_or(self.position, |registration| registration.position)
@@ -161,11 +167,22 @@ pub enum MessageBody {
         position: LogPosition,
         leader_term: u64,
     },
+    /// Measures the bandwidth to the receiver, which answers at once in any state and term.
+    LinkProbe {
+        id: u64,
+        padding: Bytes,
+    },
+    LinkProbeReply {
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub previous: LogPosition,
+    /// `Membership::compute_history_id` at `previous`.
+    #[serde(with = "postcard::fixint::le")]
+    pub previous_history_id: u64,
     pub entries: SmallVec<[Entry; 1]>,
     pub commit_index: u64,
 }
@@ -187,6 +204,10 @@ pub struct FollowerReply {
     pub state: ReplicaState,
     pub result: AppendResult,
     pub disk: DiskHealth,
+    /// Some group of the sender's worker has recently received entries that were committed without it.
+    pub is_catching_up: bool,
+    /// The sender's worker has measured a slow link to the leader, and a fast one to another store.
+    pub has_faster_link: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,7 +222,7 @@ pub struct DiskHealth {
 pub enum DiskLatency {
     #[default]
     Normal,
-    /// A log write has recently stalled, or the running one has taken a quarter of an election timeout.
+    /// Log writes have recently stalled or been slow, or the running one has taken a quarter of an election timeout.
     Slow,
     /// The running log write has taken more than an election timeout.
     Stalled,
