@@ -17,7 +17,8 @@ A model that had written none of them reviewed each allowance that followed a fa
 | A name is given up if its front does not reply | Removed for creates, drops, moves and reads of clients that [resend commands](commands-delayed-by-the-network.md), which now also time out after 1 s. For other clients it is removed only for drops. It stays for writes, which may land late, and for the steps of a restore. |
 
 2,000 seeds passed with these checks. Of 2,500 more, one failed: after `--lost-nodes`, shards with one lost voter of five
-and four recovering ones never regained a quorum. Its cause was not traced.
+and four recovering ones never regained a quorum. That code lacked [the fix for a lost minority](repeated-quorum-override.md), whose
+symptom this is. The simulator now requires the survivors to recover before the lost nodes return.
 
 About 1,050 seeds with only `OverrideStores,OverrideCatalog,Pause` gave five failures: three by the two fixed bugs, one by
 [the erasure bug](drop-after-a-lost-move.md), and [a timeout instead of error 96](returned-database-without-a-copy.md).
