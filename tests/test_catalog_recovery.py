@@ -43,14 +43,17 @@ def test_timed_out_drop_spares_the_next_database_of_that_name(small_cluster: Clu
     database.command("dropDatabase")
     database.client.admin.command("createDatabase", database.name, region=REGIONS[0])
     database.entries.insert_one({"_id": "new"})
+
+    def list_outcomes() -> list[str]:
+        records = list_audit_records(small_cluster, command="dropDatabase", database=database.name)
+        return sorted(record["outcome"] for record in records)
+
+    wait_until(lambda: "ok" in list_outcomes(), "the second drop is in the audit log")
+    second_outcomes = list_outcomes()
+    assert second_outcomes in (["ok"], ["ReauthenticationRequired", "ok"])
     small_cluster.heal_network()
     small_cluster.resume_node(front.name)
-
-    def count_finished_drops() -> int:
-        records = list_audit_records(small_cluster, command="dropDatabase", database=database.name)
-        return sum(record["outcome"] != "ReauthenticationRequired" for record in records)
-
-    wait_until(lambda: count_finished_drops() == 2, "the other front has finished its command too")
+    wait_until(lambda: len(list_outcomes()) == len(second_outcomes) + 1, "the other front has finished its command too")
     assert database.entries.distinct("_id") == ["new"]
 
 
@@ -58,6 +61,8 @@ def test_timed_out_change_of_a_region_is_not_made_late(small_cluster: Cluster) -
     admin, remote_admin = (small_cluster.connect_client(region).admin for region in (REGIONS[0], REGIONS[2]))
     shard_count = len(remote_admin.command("describeRegion", REGIONS[0])["shards"])
     small_cluster.isolate_target(small_cluster.list_nodes("front", REGIONS[2])[0].name)
+    # After an idle second, the front would first ask for a repetition.
+    remote_admin.command("ping")
     with pytest.raises(ExecutionTimeout):
         remote_admin.command("configureRegion", REGIONS[0], minShards=shard_count + 5, maxTimeMS=50)
     admin.command("configureRegion", REGIONS[0], minShards=1)

@@ -12,6 +12,7 @@ from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_tt
 from test_schemas import describe_after_use
 
 DAY_INDEX: Document = {"key": {"day": 1}, "name": "by_day"}
+ID_INDEX: Document = {"key": {"_id": 1}, "name": "_id_"}
 
 
 @pytest.fixture(scope="module")
@@ -128,20 +129,54 @@ def test_restore_of_a_dump_fails_if_the_schema_expires_more(
     command = dump_indexes_before_change(database, schema, old_index, build_ttl_index(HOUR_S))
     with pytest.raises(OperationFailure, match="index exists with"):
         database.command(command)
+    assert database.entries.index_information()["code_1"]["unique"]
 
 
-@pytest.mark.xfail(
-    reason="mongorestore fails if the schema has weakened a unique index", raises=BrokenPromiseError, strict=True
-)
-def test_dump_is_restored_after_the_schema_has_removed_uniqueness(database: Database, schema: str) -> None:
-    command = dump_indexes_before_change(database, schema, DAY_INDEX | {"unique": True}, DAY_INDEX)
-    try:
+def test_dump_keeps_its_documents_and_its_longer_ttl(database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), build_ttl_index(HOUR_S))
+    database.entries.drop()
+    database.command("create", "entries", idIndex=ID_INDEX)
+    database.entries.insert_many({"code": age_s, **build_entry(age_s)} for age_s in (2 * HOUR_S, 2 * YEAR_S))
+    database.command("compact", "entries")
+    assert database.entries.count_documents({}) == 2
+    for _ in range(2):
         database.command(command)
-    except OperationFailure as error:
-        if error.code != 86:
-            raise
-    if "code_1" not in database.entries.index_information():
-        raise BrokenPromiseError("the collection lacks its own unique index")
+        assert database.entries.distinct("code") == [2 * HOUR_S]
+    assert database.entries.index_information()["code_1"]["unique"]
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S + 1))
+    assert database.entries.count_documents({}) == 0
+
+
+@pytest.mark.xfail(reason="without --drop, the schema's TTL applies at once", raises=BrokenPromiseError, strict=True)
+def test_dump_keeps_its_documents_in_an_existing_collection(database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), build_ttl_index(HOUR_S))
+    database.entries.insert_one({"code": 2, **build_entry(2 * HOUR_S)})
+    assert database.command(command, check=False).get("code") in (None, 85)
+    if not database.entries.find_one({"code": 2}):
+        raise BrokenPromiseError("the schema's TTL has deleted a document that the dump keeps")
+
+
+def test_drop_after_an_unfinished_restore_resumes_expiry(database: Database, schema: str) -> None:
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S))
+    database.command("create", "entries", idIndex=ID_INDEX)
+    database.entries.drop()
+    database.command("create", "entries")
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    assert database.entries.count_documents({}) == 0
+
+
+@pytest.mark.parametrize("new_index", [DAY_INDEX, DAY_INDEX | {"unique": True, "key": {"day": 1, "code": 1}}])
+def test_dump_is_restored_after_the_schema_has_removed_uniqueness(
+    database: Database, schema: str, new_index: Document
+) -> None:
+    command = dump_indexes_before_change(database, schema, DAY_INDEX | {"unique": True}, new_index)
+    for _ in range(2):
+        database.command(command)
+        assert set(database.entries.index_information()) == {"_id_", "by_day", "by_day_restored", "code_1"}
+    with expect_error(11000, "by_day_restored"):
+        database.entries.insert_one({"code": 2, "day": 1})
+    database.entries.drop_index("by_day_restored")
+    database.entries.insert_one({"code": 2, "day": 1})
 
 
 def test_full_definitions_do_not_disable_a_new_validator(database: Database, schema: str) -> None:

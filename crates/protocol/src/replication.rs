@@ -167,6 +167,14 @@ pub enum MessageBody {
         position: LogPosition,
         leader_term: u64,
     },
+    /// Measures the bandwidth to the receiver, which answers at once in any state and term.
+    LinkProbe {
+        id: u64,
+        padding: Bytes,
+    },
+    LinkProbeReply {
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -196,6 +204,10 @@ pub struct FollowerReply {
     pub state: ReplicaState,
     pub result: AppendResult,
     pub disk: DiskHealth,
+    /// Some group of the sender's worker has recently received entries that were committed without it.
+    pub is_catching_up: bool,
+    /// The sender's worker has measured a slow link to the leader, and a fast one to another store.
+    pub has_faster_link: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,7 +222,7 @@ pub struct DiskHealth {
 pub enum DiskLatency {
     #[default]
     Normal,
-    /// A log write has recently stalled, or the running one has taken a quarter of an election timeout.
+    /// Log writes have recently stalled or been slow, or the running one has taken a quarter of an election timeout.
     Slow,
     /// The running log write has taken more than an election timeout.
     Stalled,

@@ -4,7 +4,7 @@
 //! majorities intersect, so it learns every fact whose registration had finished. No leader or log is involved.
 
 use crate::data::TransactionId;
-use hearthdb_base::DatabaseId;
+use hearthdb_base::{DatabaseId, RegionId};
 use serde::{Deserialize, Serialize};
 
 /// A statement about one `txnNumber` of a session.
@@ -16,8 +16,10 @@ pub enum SessionFact {
     Sent { attempt: u64, database: DatabaseId },
     /// The write's `attempt` has succeeded. Unless it has `Failed` too, the driver has had no cause to retry it.
     Answered { attempt: u64 },
-    /// The write's `attempt` has ended with an error or a disconnect, so the driver may retry it.
+    /// The write's `attempt` has ended with a disconnect, so the driver may retry it.
     Failed { attempt: u64 },
+    /// The write's `attempt` has been answered with an error, so it is never acknowledged.
+    Rejected { attempt: u64 },
     /// A front is about to report that the transaction was aborted.
     Aborted,
     /// The transaction may be the rerun of the previous one, so `RequiresWrite` applies to it.
@@ -41,6 +43,15 @@ pub enum SessionFact {
     Ended,
     /// The transaction of the previous `txnNumber` had `Ended`.
     FollowsEnd,
+    /// A front of `region` has started the session's transaction `number`, and has registered that in the regions whose
+    /// bits are set in `notified_regions`. Every later `txnNumber` inherits the newest such fact of each region.
+    UsedInRegion { region: RegionId, number: u64, notified_regions: u64 },
+    /// A transaction has started with this `txnNumber`, or a write with it has run.
+    UsedNumber,
+    /// The previous `txnNumber` has `UsedNumber`.
+    FollowsUsedNumber,
+    /// Every lower `txnNumber`, from 1 on, has `UsedNumber`.
+    FollowsAllNumbers,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,9 +81,13 @@ impl SessionRecord {
         // The first statement of a rerun may have been lost.
         let has_started = self.facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }));
         let is_rerun = if has_started { is_rerun(&self.facts) } else { allows_rerun(&self.facts) };
+        let is_used = self.facts.contains(&SessionFact::UsedNumber);
         let has_ended = self.facts.contains(&SessionFact::Ended);
         self.facts.iter().filter_map(move |fact| match *fact {
             SessionFact::Ended => Some(SessionFact::FollowsEnd),
+            SessionFact::UsedInRegion { .. } => Some(*fact),
+            SessionFact::UsedNumber => Some(SessionFact::FollowsUsedNumber),
+            SessionFact::FollowsAllNumbers if is_used => Some(*fact),
             _ if has_ended => None,
             SessionFact::Wrote { hash, count } => Some(SessionFact::RequiresWrite { hash, count }),
             SessionFact::RequiresWrite { .. } if is_rerun => Some(*fact),
@@ -90,18 +105,27 @@ impl SessionRecord {
         match self.id.number - other.id.number {
             0 => self.facts.extend(other.facts),
             1 => self.facts.extend(other.list_inherited_facts()),
-            // A transaction in between, which `other` has missed, may not have ended.
-            _ => self.facts.extend(other.list_inherited_facts().filter(|fact| *fact != SessionFact::FollowsEnd)),
+            // A transaction in between, which `other` has missed, may not have ended or started.
+            _ => self.facts.extend(other.list_inherited_facts().filter(|fact| {
+                !matches!(
+                    fact,
+                    SessionFact::FollowsEnd | SessionFact::FollowsUsedNumber | SessionFact::FollowsAllNumbers
+                )
+            })),
         }
         self.facts.sort_unstable();
-        self.facts.dedup_by(|later, earlier| match (*later, *earlier) {
-            (SessionFact::Wrote { hash, .. }, SessionFact::Wrote { hash: earlier_hash, .. })
-                if hash == earlier_hash =>
-            {
+        self.facts.dedup_by(|later, earlier| {
+            let is_superseded = match (*later, *earlier) {
+                (SessionFact::Wrote { hash, .. }, SessionFact::Wrote { hash: other, .. }) => hash == other,
+                (SessionFact::UsedInRegion { region, .. }, SessionFact::UsedInRegion { region: other, .. }) => {
+                    region == other
+                }
+                _ => later == earlier,
+            };
+            if is_superseded {
                 *earlier = *later;
-                true
             }
-            _ => later == earlier,
+            is_superseded
         });
     }
 }

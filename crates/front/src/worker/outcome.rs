@@ -57,7 +57,7 @@ impl FrontWorker {
             });
         }
         if let (Some(owner), &DataOperation::Begin { id, .. }) = (operation.local_owner.take(), &operation.action)
-            && route.home.shard.region != self.shared.settings.region
+            && self.needs_home_registration(&operation.request, route.home.shard)
         {
             let shard = route.home.shard;
             return self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| {
@@ -97,7 +97,10 @@ impl FrontWorker {
                 self.record_commit_outcome(&operation, Phase::Aborted);
                 Err(Failure::new(ErrorCode::from_number(code), message))
             }
-            _ => Err(Failure::for_lost_reply(kind, "its record has expired, or a later txnNumber has replaced it")),
+            _ => Err(Failure::for_lost_reply(
+                kind,
+                "its record has expired, a later txnNumber has replaced it, or its database was dropped or replaced",
+            )),
         };
         match result {
             Ok(()) => self.return_internal_session(&operation),

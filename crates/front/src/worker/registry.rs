@@ -8,7 +8,7 @@ use super::continuation::Continuation;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::{CallId, Message};
 use hearthdb_protocol::region_map::NodeList;
-use hearthdb_protocol::session_registry::SessionRecord;
+use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
 use smallvec::{SmallVec, smallvec};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,16 +18,37 @@ const FIRST_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(250);
 const DIRECTORY_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
 
+/// What a store must still remember to count toward a majority.
+#[derive(Clone, Copy)]
+pub enum RequiredMemory {
+    Nothing,
+    /// A store that lacks this fact may have lost later ones too.
+    Fact(SessionFact),
+    /// Every fact from this long before the registration.
+    Period(Duration),
+}
+
+#[derive(Clone, Copy)]
+pub enum RegistryError {
+    /// No majority has answered by the deadline.
+    Silent,
+    /// No majority has the `RequiredMemory`.
+    Incomplete,
+}
+
 struct Registration {
     /// The registry is that of this shard's region.
     shard: ShardId,
     /// The registered facts, and those of `responders`.
     record: SessionRecord,
     responders: NodeList,
+    required_memory: RequiredMemory,
+    /// The stores that have answered without `required_memory`. They are not in `responders`.
+    incomplete_responders: NodeList,
     start_time: Instant,
     resend_time: Instant,
     deadline: Instant,
-    resume: Continuation<Option<SessionRecord>>,
+    resume: Continuation<Result<SessionRecord, RegistryError>>,
 }
 
 #[derive(Default)]
@@ -40,6 +61,10 @@ pub struct RegistryClient {
 impl RegistryClient {
     pub fn is_idle(&self) -> bool {
         self.registrations.is_empty()
+    }
+
+    pub fn is_region_silent(&self, region: RegionId) -> bool {
+        self.silent_regions.contains(&region)
     }
 }
 
@@ -63,11 +88,33 @@ impl FrontWorker {
         deadline: Instant,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Option<SessionRecord>) + 'static,
     ) {
+        self.register_with_memory(
+            context,
+            shard,
+            record,
+            RequiredMemory::Nothing,
+            deadline,
+            |worker, context, result| resume(worker, context, result.ok()),
+        );
+    }
+
+    /// Like `register_in_region`, but only the stores with `required_memory` count.
+    pub(super) fn register_with_memory(
+        &mut self,
+        context: &mut dyn Context,
+        shard: ShardId,
+        record: SessionRecord,
+        required_memory: RequiredMemory,
+        deadline: Instant,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Result<SessionRecord, RegistryError>) + 'static,
+    ) {
         let call = CallId(context.generate_random());
         let registration = Registration {
             shard,
             record,
             responders: NodeList::new(),
+            required_memory,
+            incomplete_responders: NodeList::new(),
             start_time: self.now,
             resend_time: self.now,
             deadline,
@@ -82,14 +129,39 @@ impl FrontWorker {
         store: NodeId,
         call: CallId,
         record: SessionRecord,
+        memory_age_ms: u64,
     ) {
         let Some(mut registration) = self.registry.registrations.remove(&call) else { return };
+        let is_complete = match registration.required_memory {
+            RequiredMemory::Nothing => true,
+            RequiredMemory::Fact(fact) => record.facts.contains(&fact),
+            RequiredMemory::Period(period) => {
+                Duration::from_millis(memory_age_ms) >= period + (self.now - registration.start_time)
+            }
+        };
+        if is_complete {
+            registration.responders.push(store);
+        } else {
+            registration.incomplete_responders.push(store);
+        }
         registration.record.merge_record(record);
-        registration.responders.push(store);
         if self.check_majority(context, &registration) {
-            return (registration.resume)(self, context, Some(registration.record));
+            return (registration.resume)(self, context, Ok(registration.record));
+        }
+        if self.is_required_memory_lost(context, &registration) {
+            return (registration.resume)(self, context, Err(RegistryError::Incomplete));
         }
         self.registry.registrations.insert(call, registration);
+    }
+
+    /// Returns whether the directory's voters that can still answer are too few to confirm `required_memory`.
+    fn is_required_memory_lost(&mut self, context: &mut dyn Context, registration: &Registration) -> bool {
+        if registration.incomplete_responders.is_empty() {
+            return false;
+        }
+        let voters = self.list_directory_voters(context, registration.shard.region);
+        let incomplete_count = voters.iter().filter(|node| registration.incomplete_responders.contains(node)).count();
+        2 * incomplete_count >= voters.len()
     }
 
     /// Returns whether a majority has answered. That of the directory ends the use of the other groups.
@@ -107,9 +179,13 @@ impl FrontWorker {
         let is_due = |_: &CallId, registration: &mut Registration| registration.resend_time <= self.now;
         for (call, registration) in self.registry.registrations.extract_if(.., is_due).collect::<Vec<_>>() {
             if self.now - registration.start_time >= DIRECTORY_MAJORITY_TIMEOUT {
+                if !registration.incomplete_responders.is_empty() {
+                    (registration.resume)(self, context, Err(RegistryError::Incomplete));
+                    continue;
+                }
                 self.registry.silent_regions.insert(registration.shard.region);
                 if self.check_majority(context, &registration) {
-                    (registration.resume)(self, context, Some(registration.record));
+                    (registration.resume)(self, context, Ok(registration.record));
                     continue;
                 }
             }
@@ -126,7 +202,7 @@ impl FrontWorker {
             .iter()
             .filter(|region| is_local || region.id == registration.shard.region);
         if self.now >= registration.deadline || !regions.any(|region| self.router.is_region_reachable(region.id)) {
-            return (registration.resume)(self, context, None);
+            return (registration.resume)(self, context, Err(RegistryError::Silent));
         }
         let message = Message::RegisterSession { call, record: registration.record.clone() };
         let mut nodes =

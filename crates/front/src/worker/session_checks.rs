@@ -3,12 +3,13 @@
 //! # Invariants
 //! - A transaction does not commit after another front has answered one of its statements.
 //! - The rerun of an object mapper's transaction knows the writes of the aborted attempts, or the driver starts none.
-//! - All attempts of a retryable write reach one database, even if its name passes to another.
+//! - The retry of a write whose database was dropped creates no new one. A later database of the name refuses it by itself.
 
 use super::FrontWorker;
 use super::continuation::split_continuation;
 use super::duplicate_writes::WriteAttempt;
 use super::forwarding::Operation;
+use super::registry::{RegistryError, RequiredMemory};
 use super::reply::ClientRequest;
 use crate::command::{Command, SessionNumber};
 use crate::driver::ObjectMapper;
@@ -27,8 +28,12 @@ use std::time::Duration;
 const MAX_SPLIT_COUNT: u8 = 5;
 /// An error reply waits this long for the registration of its transaction's abort.
 const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A write waits no longer for the registry of a remote home, which the database may have left.
-const HOME_REGISTRATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A first statement that takes longer registers its start again before its reply, because a restart may have erased it.
+const START_RENEWAL_AGE: Duration = Duration::from_millis(250);
+/// Bounds the time from the last registration of a start until the client has the statement's reply.
+const MAX_START_REPLY_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the time from the client's sending of a first statement until its registration.
+const MAX_STATEMENT_DELAY: Duration = Duration::from_secs(60);
 const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
 
 /// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
@@ -66,6 +71,11 @@ fn is_sole_owner(id: TransactionId, own: u64, record: &SessionRecord) -> bool {
         && !record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { owner } if *owner != own))
 }
 
+/// Returns whether `failure` makes an object mapper's driver start a rerun.
+fn needs_requirements(request: &ClientRequest, failure: &Failure) -> bool {
+    request.driver.mapper.is_some() && failure.is_transient()
+}
+
 impl FrontWorker {
     /// Calls `resume` if no other front has seen the transaction, of which `operation` is the first statement.
     pub(super) fn register_transaction(
@@ -79,6 +89,9 @@ impl FrontWorker {
             return resume(self, context, operation);
         };
         let shard = ShardId::for_directory(self.shared.settings.region);
+        if operation.request.driver.reuses_numbers {
+            self.register_used_number(context, id, |_, _, _| {});
+        }
         let owner = *operation.local_owner.insert(context.generate_random());
         self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| match result {
             Ok(()) => resume(worker, context, operation),
@@ -86,7 +99,8 @@ impl FrontWorker {
         });
     }
 
-    /// Registers in the region of `shard` that the first statement `operation` has started the transaction `id`.
+    /// Registers in the region of `shard` that the first statement `operation` has started the transaction `id`. If that
+    /// is the front's own region, also notifies the others.
     pub(super) fn register_start(
         &mut self,
         context: &mut dyn Context,
@@ -96,22 +110,58 @@ impl FrontWorker {
         owner: u64,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>, Result<(), Failure>) + 'static,
     ) {
-        let mut record = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
-        record.facts.extend(operation.may_be_rerun.then_some(SessionFact::MayBeRerun));
-        self.register_in_region(
-            context,
-            shard,
-            record,
-            self.get_deadline(&operation),
-            move |worker, context, record| {
-                let (Some(record), Some((user, number))) = (record, operation.request.transaction) else {
-                    return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
-                };
-                let result =
-                    worker.sessions.update_attempt(user, number, |attempt| judge_start(attempt, id, owner, &record));
-                resume(worker, context, operation, result.unwrap_or(Ok(())));
-            },
-        );
+        let mut start = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
+        start.facts.extend(operation.may_be_rerun.then_some(SessionFact::MayBeRerun));
+        let ClientRequest { transaction, driver, .. } = operation.request;
+        let judge_record = move |worker: &mut Self, record: &SessionRecord| {
+            let (user, number) = transaction.expect("a first statement belongs to a transaction");
+            worker
+                .sessions
+                .update_attempt(user, number, |attempt| judge_start(attempt, id, owner, record))
+                .unwrap_or(Ok(()))
+        };
+        let should_notify = shard.region == self.shared.settings.region && !driver.has_single_first_statement;
+        let deadline = self.get_deadline(&operation);
+        let memory = self.compute_required_memory(&operation.request);
+        self.register_with_memory(context, shard, start.clone(), memory, deadline, move |worker, context, result| {
+            let record = match result {
+                Ok(record) => record,
+                Err(RegistryError::Silent) => return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE),
+                Err(RegistryError::Incomplete) => {
+                    let message = "the transaction was aborted: the stores have restarted or evicted its session, and do not \
+                                   know whether another front has started it too";
+                    let failure = Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, message);
+                    return resume(worker, context, operation, Err(failure));
+                }
+            };
+            match judge_record(worker, &record) {
+                Ok(()) if should_notify => {
+                    worker.announce_start(context, start, &record, move |worker, context, records| {
+                        let result = records.iter().try_for_each(|record| judge_record(worker, record));
+                        resume(worker, context, operation, result);
+                    })
+                }
+                result => resume(worker, context, operation, result),
+            }
+        });
+    }
+
+    /// A client marks a statement as the first only until it has a reply, so another front's start of the transaction
+    /// was registered shortly before the previous reply on the connection of `request`, or later.
+    fn compute_required_memory(&mut self, request: &ClientRequest) -> RequiredMemory {
+        let now = self.now;
+        match self.find_connection(request).filter(|_| !request.driver.has_single_first_statement) {
+            Some(connection) => RequiredMemory::Period(
+                (now - connection.last_reply_time).min(MAX_STATEMENT_DELAY) + MAX_START_REPLY_DELAY,
+            ),
+            None => RequiredMemory::Nothing,
+        }
+    }
+
+    /// Returns whether the first statement `request`, which has run at `home`, must register there before its reply.
+    pub(super) fn needs_home_registration(&self, request: &ClientRequest, home: ShardId) -> bool {
+        home.region != self.shared.settings.region
+            || (!request.driver.has_single_first_statement && self.now - request.arrival_time > START_RENEWAL_AGE)
     }
 
     /// Registers the writes of an object mapper's successful statement. Aborts the transaction if another front has
@@ -159,7 +209,7 @@ impl FrontWorker {
         request
     }
 
-    /// Runs `commitTransaction`, after aborting the transaction if another front has seen one of its statements.
+    /// Runs `commitTransaction`, after aborting the transaction if another front may have seen one of its statements.
     pub(super) fn start_commit(
         &mut self,
         context: &mut dyn Context,
@@ -178,17 +228,16 @@ impl FrontWorker {
         let own_region = self.shared.settings.region;
         let remote_home = home.filter(|shard| shard.region != own_region);
         let shards = Vec::from_iter(remote_home.into_iter().chain([ShardId::for_directory(own_region)]));
-        let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Option<SessionRecord>>| {
-            let is_split =
-                |record: SessionRecord| record.id.number <= id.number + 1 && !is_sole_owner(id, owner, &record);
-            if records.into_iter().any(|record| record.is_none_or(is_split)) {
+        let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Result<SessionRecord, _>>| {
+            if records.iter().any(|record| !record.as_ref().is_ok_and(|record| is_sole_owner(id, owner, record))) {
                 worker.sessions.abort_transaction(user.id, number);
             }
             command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
         });
         for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
-            self.register_in_region(context, shard, record, self.get_request_deadline(&request), part);
+            let (start, deadline) = (SessionFact::Started { owner }, self.get_request_deadline(&request));
+            self.register_with_memory(context, shard, record, RequiredMemory::Fact(start), deadline, part);
         }
         Ok(())
     }
@@ -246,12 +295,30 @@ impl FrontWorker {
             .sessions
             .update_attempt(user.id, number, |attempt| (attempt.owner, attempt.split_count))
             .unwrap_or_default();
-        let needs_requirements = request.driver.mapper.is_some() && failure.is_transient();
         // No other front can commit a transaction that this one has registered.
-        if owner.is_some() && !needs_requirements {
+        if owner.is_some() && !needs_requirements(&request, &failure) {
             return self.send_error_reply(context, &request, failure);
         }
-        let (id, deadline) = (derive_transaction_id(&user.name, number), self.now + ABORT_REGISTRATION_TIMEOUT);
+        let id = derive_transaction_id(&user.name, number);
+        if owner.is_some() {
+            return self.register_local_abort(context, request, id, split_count, failure);
+        }
+        let record = SessionRecord { id, facts: vec![SessionFact::Aborted] };
+        self.notify_regions(context, record, 0, move |worker, context, _| {
+            worker.register_local_abort(context, request, id, split_count, failure);
+        });
+    }
+
+    fn register_local_abort(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        id: TransactionId,
+        split_count: u8,
+        failure: Failure,
+    ) {
+        let needs_requirements = needs_requirements(&request, &failure);
+        let deadline = self.now + ABORT_REGISTRATION_TIMEOUT;
         let next_id = TransactionId { number: id.number + 1, ..id };
         let register_next = move |worker: &mut Self, context: &mut dyn Context, record: Option<SessionRecord>| {
             let requirements =
@@ -296,37 +363,23 @@ impl FrontWorker {
         let DataOperation::Write { id, has_driver_id: true, statement, .. } = &operation.action else {
             return resume(self, context, operation, false);
         };
-        let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
+        let driver_id = *id;
+        let (id, own_attempt) = (derive_write_id(driver_id, &operation.database_name), statement.cursor_id as u64);
         let database = route.map(|route| route.database);
-        let remote_home =
-            route.map(|route| route.home.shard).filter(|shard| shard.region != self.shared.settings.region);
         let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
         let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
         let deadline = self.get_deadline(&operation);
-        let check_records = move |worker: &mut Self, context: &mut dyn Context, records: Vec<Option<SessionRecord>>| {
-            let Some(mut records) = records.into_iter().collect::<Option<Vec<_>>>() else {
+        self.register_session(context, record, deadline, move |worker, context, record| {
+            let Some(record) = record else {
                 return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
             };
-            let mut record = records.remove(0);
-            worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
-            records.into_iter().for_each(|home_record| record.merge_record(home_record));
+            worker.start_duplicate_check(&mut operation, driver_id, WriteAttempt { id, attempt: own_attempt }, &record);
             let was_sent_elsewhere = record.id == id
                 && record.facts.iter().any(|fact| {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
                         && build_fact(attempt).is_none_or(|fact| record.facts.binary_search(&fact).is_err()))
                 });
             resume(worker, context, operation, was_sent_elsewhere);
-        };
-        let parts = split_continuation(1 + usize::from(remote_home.is_some()), check_records);
-        for (home, part) in [None, remote_home].into_iter().zip(parts) {
-            let Some(home) = home else {
-                self.register_session(context, record.clone(), deadline, part);
-                continue;
-            };
-            let deadline = deadline.min(self.now + HOME_REGISTRATION_TIMEOUT);
-            self.register_in_region(context, home, record.clone(), deadline, move |worker, context, record| {
-                part(worker, context, record.or(Some(SessionRecord { id, facts: Vec::new() })));
-            });
-        }
+        });
     }
 }

@@ -52,11 +52,12 @@ enum Input {
 impl Input {
     fn count_entry_bytes(&self) -> usize {
         let Self::Message(_, batch) = self else { return 0 };
-        let entries = batch.messages.iter().flat_map(|message| match &message.body {
-            MessageBody::Append(append) => &append.entries[..],
-            _ => &[],
+        let byte_counts = batch.messages.iter().map(|message| match &message.body {
+            MessageBody::Append(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
+            MessageBody::LinkProbe { padding, .. } => padding.len(),
+            _ => 0,
         });
-        entries.map(|entry| entry.data.len()).sum()
+        byte_counts.sum()
     }
 }
 
@@ -66,6 +67,8 @@ pub struct Node {
     pub is_paused: bool,
     /// Whether its snapshot transfers fail, as they do when its data is damaged.
     pub is_export_failing: bool,
+    /// Added to `job_delay_us` for its log writes.
+    pub sync_delay_us: u64,
     inputs: BTreeMap<(Instant, u64), Input>,
     flush_time: Instant,
 }
@@ -92,6 +95,8 @@ pub struct Cluster {
     pub message_delay_us: Range<u64>,
     /// How long each MiB of entries occupies its channel.
     pub transmission_time_per_mib: Duration,
+    /// Limits `transmission_time_per_mib` to the links of one node.
+    pub slow_node: Option<NodeId>,
     pub job_delay_us: Range<u64>,
     /// The probability of a message's loss, and independently of a copy of it arriving up to 2 s late.
     pub fault_probability: f64,
@@ -109,6 +114,7 @@ impl Cluster {
             process: None,
             is_paused: false,
             is_export_failing: false,
+            sync_delay_us: 0,
             inputs: BTreeMap::new(),
             flush_time: now,
         };
@@ -123,6 +129,7 @@ impl Cluster {
             blocked_links: BTreeSet::new(),
             message_delay_us: 100..1000,
             transmission_time_per_mib: Duration::ZERO,
+            slow_node: None,
             job_delay_us: 200..2000,
             fault_probability: 0.0,
             arrival_times: BTreeMap::new(),
@@ -294,7 +301,9 @@ impl Cluster {
             Output::Job(id, job) => {
                 self.counts.sync_count += u64::from(job.class == JobClass::Log);
                 self.counts.read_count += u64::from(job.class == JobClass::Read);
-                self.schedule_input(from, self.job_delay_us.clone(), Input::Job(id, job));
+                let extra_us = if job.class == JobClass::Log { self.get_node(from).sync_delay_us } else { 0 };
+                let delay_us = self.job_delay_us.start + extra_us..self.job_delay_us.end + extra_us;
+                self.schedule_input(from, delay_us, Input::Job(id, job));
             }
         }
     }
@@ -316,9 +325,10 @@ impl Cluster {
             return;
         }
         let delay = Duration::from_micros(self.random.random_range(self.message_delay_us.clone()));
+        let is_slow = self.slow_node.is_none_or(|node| node == from || node == to);
+        let size_mib = if is_slow { input.count_entry_bytes() >> 20 } else { 0 };
         let arrival_time = self.arrival_times.entry((from, to, is_bulk)).or_default();
-        *arrival_time = (self.now + delay).max(*arrival_time)
-            + self.transmission_time_per_mib * (input.count_entry_bytes() >> 20) as u32;
+        *arrival_time = (self.now + delay).max(*arrival_time) + self.transmission_time_per_mib * size_mib as u32;
         let delay_us = (*arrival_time - self.now).as_micros() as u64;
         self.schedule_input(to, delay_us..delay_us + 1, input);
     }
