@@ -1,0 +1,269 @@
+"""Checks that delayed control commands stay in order, and that undelayed ones succeed. Needs harness.py."""
+
+import sys
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from pymongo import MongoClient, WriteConcern
+
+from control_commands import SHORT_RTT, list_catalog_names, start_proxy
+from harness import (
+    PASSWORD,
+    Cluster,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    define_case,
+    get_time,
+    require_condition,
+    run_cases,
+    wait_until,
+)
+
+GROUP = "command_order"
+ROLES = [{"role": "readWrite", "db": "user_a"}]
+
+
+def connect_other_driver(cluster: Cluster, uri: str, **options: Any) -> MongoClient:
+    """Return a client that has the Go driver's name and, like that driver, no retries after overload errors."""
+    client: MongoClient = MongoClient(uri, connect=False, maxAdaptiveRetries=0, **options)
+    attribute_name = "_PoolOptions__metadata"
+    getattr(client.options.pool_options, attribute_name)["driver"] = {"name": "mongo-go-driver", "version": "1.17.0"}
+    cluster.cleanup.enter_context(client).admin.command("ping")
+    return client
+
+
+def restart_catalog_nodes(cluster: Cluster) -> None:
+    for name in list_catalog_names(cluster):
+        cluster.run_cli("cluster", "restart", name)
+        time.sleep(1)
+    is_serving = wait_until(lambda: capture_status(cluster.client.admin.command, "listMoves") == "ok", 30)
+    require_condition(is_serving, "the catalog serves")
+    time.sleep(2)
+
+
+class RequestDelay:
+    """Holds a proxy's requests from the first chunk that contains `marker` until `release_event` is set."""
+
+    def __init__(self) -> None:
+        self.marker: bytes | None = None
+        self.release_event = threading.Event()
+
+    def delay_request(self, data: bytes) -> None:
+        if self.release_event.is_set():
+            # The proxy's chunks of 64 KiB arrive as over a link of 100 Mbit/s.
+            time.sleep(0.005)
+        elif self.marker is not None and self.marker in data:
+            self.release_event.wait(30)
+
+
+def run_delayed_move(cluster: Cluster, previous_request: str) -> Verdict:
+    delay, admin = RequestDelay(), cluster.client.admin
+    client = connect_other_driver(cluster, start_proxy(cluster, delay.delay_request), socketTimeoutMS=3000)
+    cluster.create_database()
+    command = {"moveDatabase": "user_a", "toRegion": "eu-west"}
+    if previous_request == "refused move":
+        time.sleep(1.5)
+        if capture_status(client.admin.command, command) == "ok":
+            client.admin.command("moveDatabase", "user_a", toRegion="us-east")
+        time.sleep(5)
+    client.user_a.entries.find_one()
+    delay.marker = b"user_a"
+    if previous_request == "unacknowledged write":
+        client.user_a.get_collection("events", write_concern=WriteConcern(w=0)).insert_one({})
+    status = capture_status(client.admin.command, command)
+    require_condition("timed out" in str(status), f"the delayed move times out, but status={status}")
+    admin.command("moveDatabase", "user_a", toRegion="us-east")
+    delay.release_event.set()
+    time.sleep(3)
+    region = admin.command("describeDatabase", "user_a")["region"]
+    return region == "us-east", f"after the later move to us-east, the home is {region}"
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=SHORT_RTT)
+def check_delayed_move_after_unacknowledged_write(cluster: Cluster) -> Verdict:
+    """A move that is delayed for 3 s behind a write with w: 0 does not take effect after a later move."""
+    return run_delayed_move(cluster, "unacknowledged write")
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=SHORT_RTT)
+def check_delayed_move_after_refusal(cluster: Cluster) -> Verdict:
+    """A move that is sent again 5 s after error 133, and delayed for 3 s, does not take effect after a later move."""
+    return run_delayed_move(cluster, "refused move")
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=SHORT_RTT)
+def check_delayed_move_control(cluster: Cluster) -> Verdict:
+    """The same without the write and without the refusal."""
+    return run_delayed_move(cluster, "none")
+
+
+def run_delayed_schema(cluster: Cluster, description_bytes: int) -> Verdict:
+    def build_command(ttl_s: int) -> dict[str, Any]:
+        validator = {"$jsonSchema": {"description": "x" * description_bytes}}
+        indexes = [{"key": {"time": 1}, "name": "ttl", "expireAfterSeconds": ttl_s}]
+        return {"applySchema": "journal", "collections": {"entries": {"validator": validator, "indexes": indexes}}}
+
+    delay, admin = RequestDelay(), cluster.client.admin
+    admin.command(build_command(86_400))
+    entries = cluster.create_database(schema="journal").entries
+    client = connect_other_driver(cluster, start_proxy(cluster, delay.delay_request), socketTimeoutMS=5000)
+    delay.marker = b"applySchema"
+    status = capture_status(client.admin.command, build_command(60))
+    require_condition("timed out" in str(status), f"the delayed applySchema times out, but status={status}")
+    admin.command(build_command(86_400))
+    entries.insert_one({"time": get_time(-3600)})
+    delay.release_event.set()
+    time.sleep(3)
+    entries.find_one()
+    time.sleep(1)
+    document_count, ttl_s = entries.count_documents({}), entries.index_information()["ttl"]["expireAfterSeconds"]
+    return (document_count, ttl_s) == (1, 86_400), f"expireAfterSeconds={ttl_s}; {document_count} of 1 documents"
+
+
+@define_case(GROUP)
+def check_delayed_schema_in_two_segments(cluster: Cluster) -> Verdict:
+    """An applySchema that is delayed for 5 s, and arrives in two parts, does not take effect after a later one."""
+    return run_delayed_schema(cluster, description_bytes=70_000)
+
+
+@define_case(GROUP)
+def check_delayed_schema_in_two_segments_control(cluster: Cluster) -> Verdict:
+    """The same for a request that arrives in one part."""
+    return run_delayed_schema(cluster, description_bytes=100)
+
+
+def run_bulk_user_creation(cluster: Cluster, restarts_catalog: bool) -> Verdict:
+    admin = cluster.create_client().admin
+    admin.command("listMoves")
+    if restarts_catalog:
+        restart_catalog_nodes(cluster)
+    users = [{"user": f"app_{index}", "pwd": PASSWORD, "roles": ROLES} for index in range(1000)]
+    reply = capture_outcome(admin.command, "createUsers", users)
+    if not isinstance(reply, dict):
+        return False, f"createUsers: {reply}"
+    return reply["n"] == 1000, f"n={reply['n']}; errors: {dict(Counter(error['code'] for error in reply['errors']))}"
+
+
+@define_case(GROUP, region_count=3)
+def check_bulk_users_after_election(cluster: Cluster) -> Verdict:
+    """PyMongo's createUsers creates 1,000 new users after a rolling restart of the catalog has ended."""
+    return run_bulk_user_creation(cluster, restarts_catalog=True)
+
+
+@define_case(GROUP, region_count=3)
+def check_bulk_users_after_election_control(cluster: Cluster) -> Verdict:
+    """The same without the restart."""
+    return run_bulk_user_creation(cluster, restarts_catalog=False)
+
+
+def run_drop_beside_resent_creation(cluster: Cluster, retry_delay_s: float) -> Verdict:
+    delay, creator = RequestDelay(), connect_other_driver(cluster, cluster.get_uri())
+    uri = start_proxy(cluster, delay.delay_request)
+    delayed_client: MongoClient = cluster.cleanup.enter_context(MongoClient(uri, socketTimeoutMS=500))
+    entries, command = cluster.create_database().entries, {"createDatabase": "user_a", "region": "us-east"}
+    time.sleep(1.5)
+    first_status = capture_status(creator.admin.command, command)
+    time.sleep(0.4)
+    delayed_client.admin.command("ping")
+    delay.marker = b"dropDatabase"
+    status = capture_status(delayed_client.drop_database, "user_a")
+    require_condition("timed out" in str(status), f"the delayed drop times out, but status={status}")
+    time.sleep(retry_delay_s)
+    creator.admin.command(command)
+    entries.insert_one({})
+    time.sleep(3)
+    delay.release_event.set()
+    time.sleep(2)
+    document_count = capture_outcome(entries.count_documents, {})
+    return document_count == 1, f"first createDatabase: {first_status}; final count: {document_count}"
+
+
+@define_case(GROUP)
+def check_delayed_drop_after_resent_creation(cluster: Cluster) -> Verdict:
+    """A drop that has timed out does not take effect after a later createDatabase that follows error 133."""
+    return run_drop_beside_resent_creation(cluster, retry_delay_s=0)
+
+
+@define_case(GROUP)
+def check_delayed_drop_after_resent_creation_control(cluster: Cluster) -> Verdict:
+    """The same if the createDatabase is sent 2 s later."""
+    return run_drop_beside_resent_creation(cluster, retry_delay_s=2)
+
+
+def run_revocation_retries(cluster: Cluster, connection_count: int) -> Verdict:
+    clients = [connect_other_driver(cluster, cluster.get_uri()) for _ in range(connection_count)]
+    cluster.client.admin.command("createUser", "app", pwd=PASSWORD, roles=ROLES)
+    time.sleep(2)
+    for attempt_index in range(20):
+        status = capture_status(clients[attempt_index % connection_count].admin.command, "dropUser", "app")
+        if status == "ok":
+            break
+        time.sleep(1)
+        for client in clients:
+            client.admin.command("ping")
+    return status == "ok" and attempt_index <= 1, f"attempt {attempt_index + 1} of dropUser: {status}"
+
+
+@define_case(GROUP)
+def check_retries_on_alternating_connections(cluster: Cluster) -> Verdict:
+    """A refused dropUser that is sent again once a second, on two connections in turn, succeeds at its first retry."""
+    return run_revocation_retries(cluster, connection_count=2)
+
+
+@define_case(GROUP)
+def check_retries_on_alternating_connections_control(cluster: Cluster) -> Verdict:
+    """The same on one connection."""
+    return run_revocation_retries(cluster, connection_count=1)
+
+
+def run_drops_on_slow_link(cluster: Cluster, round_trip_s: float) -> Verdict:
+    uri = start_proxy(cluster, lambda _: time.sleep(round_trip_s))
+    slow_client: MongoClient = cluster.cleanup.enter_context(MongoClient(uri))
+    slow_client.admin.command("ping")
+    counts: Counter[str] = Counter()
+    for index in range(6):
+        cluster.create_database(f"user_{index}")
+        counts[str(capture_status(slow_client.drop_database, f"user_{index}"))] += 1
+    return set(counts) == {"ok"}, str(dict(counts))
+
+
+@define_case(GROUP)
+def check_uncontended_drop_on_slow_link(cluster: Cluster) -> Verdict:
+    """PyMongo with a round trip of 510 ms drops databases that another client has created."""
+    return run_drops_on_slow_link(cluster, round_trip_s=0.51)
+
+
+@define_case(GROUP)
+def check_uncontended_drop_on_slow_link_control(cluster: Cluster) -> Verdict:
+    """The same with a round trip of 100 ms."""
+    return run_drops_on_slow_link(cluster, round_trip_s=0.1)
+
+
+def run_creation_after_election(cluster: Cluster, restarts_catalog: bool) -> Verdict:
+    client = connect_other_driver(cluster, cluster.get_uri())
+    client.admin.command("createDatabase", "user_a", region="us-east")
+    if restarts_catalog:
+        restart_catalog_nodes(cluster)
+    time.sleep(2)
+    reply = client.admin.command("createDatabases", ["user_b", "user_c"], region="us-east")
+    return reply["n"] == 2, f"n={reply['n']}; error codes: {[error['code'] for error in reply['errors']]}"
+
+
+@define_case(GROUP)
+def check_new_names_after_election(cluster: Cluster) -> Verdict:
+    """Another driver creates new databases on a connection that was idle during a rolling restart of the catalog."""
+    return run_creation_after_election(cluster, restarts_catalog=True)
+
+
+@define_case(GROUP)
+def check_new_names_after_election_control(cluster: Cluster) -> Verdict:
+    """The same without the restart."""
+    return run_creation_after_election(cluster, restarts_catalog=False)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
