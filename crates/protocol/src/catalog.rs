@@ -321,6 +321,14 @@ pub struct CommandOrder {
     pub position: u64,
     /// The catalog issued `position` for this command.
     pub is_reserved: bool,
+    /// A conflict reserves no position, because the front could not use it for the same command in time.
+    pub skips_reservation: bool,
+}
+
+impl CommandOrder {
+    pub fn from_position(position: u64) -> Self {
+        Self { position, is_reserved: false, skips_reservation: false }
+    }
 }
 
 /// What a front needs to build a `CommandId` and a `CommandOrder`. A later value is never lower.

@@ -70,10 +70,13 @@ impl CommandOrdering {
 
     /// Returns the order with which a command that had a conflict at `old_order` can be submitted again.
     pub fn reserve_position(&mut self, name: EntryKey, old_order: CommandOrder, now: Instant) -> CommandOrder {
+        if old_order.skips_reservation {
+            return CommandOrder::from_position(self.last_position);
+        }
         let name = self.release_reservation(name, old_order);
         self.last_position += 1;
         self.reservations.insert((name, self.last_position), now + RESERVATION_TIMEOUT);
-        CommandOrder { position: self.last_position, is_reserved: true }
+        CommandOrder { position: self.last_position, is_reserved: true, skips_reservation: false }
     }
 
     /// Records an admitted command, also one that failed or changed nothing: its client relies on the state that it saw.
@@ -108,7 +111,7 @@ mod tests {
     #[test]
     fn a_command_conflicts_also_after_the_later_one_is_forgotten() {
         let mut ordering = CommandOrdering::new(0);
-        let order = CommandOrder { position: 0, is_reserved: false };
+        let order = CommandOrder::from_position(0);
         let build_name = |index: usize| EntryKey::Route(index.to_string());
         for index in 0..=2 * MAX_RECENT_NAMES {
             ordering.record_command(build_name(index), order);

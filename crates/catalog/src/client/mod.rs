@@ -167,7 +167,7 @@ impl DirectoryClient {
 
     /// The command's client must still be waiting. The reply may be `Resubmit`.
     pub fn start_command(&mut self, now: Instant, command: Command) -> Ticket {
-        self.resubmit_command(now, CommandOrder { position: self.proof.get_position(), is_reserved: false }, command)
+        self.resubmit_command(now, CommandOrder::from_position(self.proof.get_position()), command)
     }
 
     /// The command's client must have been waiting after the catalog reached `order`.

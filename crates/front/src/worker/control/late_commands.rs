@@ -14,8 +14,8 @@ use crate::worker::reply::{ClientRequest, parse_catalog_position};
 use bson::raw::RawDocument;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{self, CommandOrder, EntryKey};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use hearthdb_protocol::catalog::CommandOrder;
+use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -28,10 +28,11 @@ const CONCURRENT_COMMANDS: [&str; 6] =
 const REGION_COMMANDS: [&str; 2] = ["configureRegion", "decommissionStore"];
 /// The drivers that repeat a command after `ReauthenticationRequired` with SCRAM, and their first versions that do.
 const RESENDING_DRIVERS: [(&str, [u32; 2]); 3] = [("PyMongo", [4, 4]), ("nodejs", [6, 0]), ("hearthdb-client", [0, 0])];
-/// As long as the catalog keeps a reserved position.
-const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Longer than the catalog keeps a reserved position, with which the repetition would otherwise conflict.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// If a refusal could reach the application, a request that was delayed by less than this is ordered from its arrival.
 const MAX_IGNORED_DELAY: Duration = Duration::from_secs(1);
+const MAX_LOGIN_REQUEST_COUNT: u64 = 4;
 const MAX_LOGIN_DURATION: Duration = Duration::from_secs(10);
 
 /// When the current or next request of a connection can have been sent.
@@ -50,7 +51,8 @@ struct CheckedRequest {
     position: u64,
     /// A conflict goes to the client.
     may_be_delayed: bool,
-    /// The refusal of the request that this one repeats.
+    is_bulk: bool,
+    /// The refusal of the request that the driver repeats with this one. What an application sends again is a new command.
     previous_refusal: Option<Refusal>,
     refusal: Option<Refusal>,
     /// The driver answers `ReauthenticationRequired` with a repetition on the same connection. It does so only once.
@@ -60,8 +62,8 @@ struct CheckedRequest {
 #[derive(Default)]
 struct Refusal {
     reply_time: Instant,
-    /// The position for the repetition on each refused name, and when the front received it.
-    reservations: FxHashMap<EntryKey, (CommandOrder, Instant)>,
+    /// The position for the repetition of a single command.
+    reservation: Option<CommandOrder>,
     /// The result of each item of a bulk command that its driver will repeat.
     item_results: Vec<ReplyFields>,
 }
@@ -119,8 +121,12 @@ impl FrontWorker {
         if connection.request.as_ref().is_some_and(|active| active.header.format == ReplyFormat::Suppressed) {
             return Ok(());
         }
-        let (origin, reply_time) = (&mut connection.origin, connection.last_progress_time);
-        let previous_request = origin.checked_request.take().filter(|previous| previous.command_hash == command_hash);
+        let (origin, reply_time) = (&mut connection.origin, connection.last_reply_time);
+        let previous_request = origin.checked_request.take().filter(|previous| {
+            previous.will_be_repeated
+                && previous.command_hash == command_hash
+                && request.serial - previous.serial <= MAX_LOGIN_REQUEST_COUNT + 1
+        });
         let previous_refusal = previous_request.and_then(|previous| previous.refusal);
         let max_delay = request.arrival_time - reply_time;
         let may_be_delayed = match &previous_refusal {
@@ -137,6 +143,7 @@ impl FrontWorker {
             position: origin.position.max(client_position.unwrap_or(0)),
             may_be_delayed,
             will_be_repeated,
+            is_bulk: false,
             previous_refusal,
             refusal: is_refused.then(Refusal::default),
         }));
@@ -149,41 +156,33 @@ impl FrontWorker {
     }
 
     /// Returns the order of a command that is subject to the check, and whether a conflict must go to its client.
-    pub(super) fn take_checked_order(
-        &mut self,
-        request: &ClientRequest,
-        command: &catalog::Command,
-    ) -> Option<(CommandOrder, bool)> {
+    pub(super) fn take_checked_order(&mut self, request: &ClientRequest) -> Option<(CommandOrder, bool)> {
         let (now, checked) = (self.now, self.find_checked_request(request)?);
-        let refusal = checked.previous_refusal.as_mut();
-        let order = match refusal.and_then(|refusal| refusal.reservations.remove(&command.get_ordered_name()?)) {
-            Some((order, time)) if now - time < RESERVATION_TIMEOUT => order,
-            _ => CommandOrder { position: checked.position, is_reserved: false },
-        };
+        let refusal =
+            checked.previous_refusal.as_mut().filter(|refusal| now - refusal.reply_time < RESERVATION_TIMEOUT);
+        let reservation = refusal.and_then(|refusal| refusal.reservation.take());
+        let mut order = reservation.unwrap_or(CommandOrder::from_position(checked.position));
+        order.skips_reservation = checked.may_be_delayed && (checked.is_bulk || !checked.will_be_repeated);
         Some((order, checked.may_be_delayed))
     }
 
-    /// Keeps `order` for the repetition of `command`, and returns the error that asks for it.
-    pub(super) fn request_repetition(
-        &mut self,
-        request: &ClientRequest,
-        command: &catalog::Command,
-        order: CommandOrder,
-    ) -> CommandError {
-        let reservation = command.get_ordered_name().map(|name| (name, (order, self.now)));
+    /// Keeps `order` for the repetition of the command, and returns the error that asks for it.
+    pub(super) fn request_repetition(&mut self, request: &ClientRequest, order: CommandOrder) -> CommandError {
         let Some(checked) = self.find_checked_request(request) else { return build_refusal_error(false) };
-        checked.refusal.get_or_insert_default().reservations.extend(reservation);
+        checked.refusal.get_or_insert_default().reservation = order.is_reserved.then_some(order);
         build_refusal_error(checked.will_be_repeated)
     }
 
     /// Returns, for each item of a bulk command, its result in the request that this one repeats, unless it was refused.
     pub(super) fn take_item_results(&mut self, request: &ClientRequest, item_count: usize) -> Vec<Option<ReplyFields>> {
-        let mut results = Vec::new();
-        if let Some(CheckedRequest { previous_refusal: Some(refusal), .. }) = self.find_checked_request(request)
-            && request.arrival_time - refusal.reply_time < MAX_LOGIN_DURATION
-        {
-            results = std::mem::take(&mut refusal.item_results);
-        }
+        let Some(checked) = self.find_checked_request(request) else { return vec![None; item_count] };
+        checked.is_bulk = true;
+        let results = match &mut checked.previous_refusal {
+            Some(refusal) if request.arrival_time - refusal.reply_time < MAX_LOGIN_DURATION => {
+                std::mem::take(&mut refusal.item_results)
+            }
+            _ => Vec::new(),
+        };
         if results.len() != item_count {
             return vec![None; item_count];
         }

@@ -143,7 +143,7 @@ impl FrontWorker {
         command: catalog::Command,
         receive: Continuation<Result<Reply>>,
     ) {
-        let (order, may_be_delayed) = self.take_checked_order(&client, &command).unzip();
+        let (order, may_be_delayed) = self.take_checked_order(&client).unzip();
         self.submit_in_order(context, client, command, order, may_be_delayed == Some(true), receive);
     }
 
@@ -167,7 +167,7 @@ impl FrontWorker {
         };
         self.continuations.await_ticket(ticket, move |worker, context, result| match result {
             Ok(Reply::Resubmit(order)) if may_be_delayed && !worker.is_command_abandoned(context, &client) => {
-                let error = worker.request_repetition(&client, &command, order);
+                let error = worker.request_repetition(&client, order);
                 receive(worker, context, Err(error));
             }
             Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), false, receive),
