@@ -52,6 +52,11 @@ pub trait LeaderContext: Environment {
     fn get_applied_index(&self) -> u64;
     fn get_write_pressure(&self) -> WritePressure;
 
+    /// Returns whether the disk is so far from full that incoming moves leave room for the clients' writes.
+    fn has_room_for_moves(&self) -> bool {
+        true
+    }
+
     /// Returns whether the disk is so full that the rest of the log must be kept for drops of databases.
     fn is_log_exhausted(&self) -> bool {
         false

@@ -123,6 +123,10 @@ impl LeaderContext for ServiceContext<'_> {
         self.host.get_write_pressure(self.state.id.shard)
     }
 
+    fn has_room_for_moves(&self) -> bool {
+        self.host.has_disk_room(self.host.settings.storage.min_free_disk_bytes)
+    }
+
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
         self.host.engine.get_snapshot(self.state.id.shard, keyspace)
     }

@@ -52,7 +52,14 @@ impl Database {
         {
             return TransferResponse::Rejected;
         }
-        if part.seal.is_none() && shard.context.get_write_pressure() != WritePressure::None {
+        let pressure = shard.context.get_write_pressure();
+        if part.seal.is_none() && (pressure != WritePressure::None || !shard.context.has_room_for_moves()) {
+            // A move retries indefinitely, so its unfinished copy must not keep the disk full.
+            if pressure == WritePressure::DiskFull
+                && self.record.incoming.is_some_and(|copy| copy.prepared_epoch.is_none())
+            {
+                self.propose_record(shard, DatabaseRecord { incoming: None, ..self.record.clone() });
+            }
             return TransferResponse::Busy;
         }
         if Some(attempt) > self.record.last_attempt {
