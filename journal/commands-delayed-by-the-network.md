@@ -24,9 +24,14 @@ login suggests.
 - The catalog does not order commands on regions. One that follows an idle second is always repeated.
 
 One attempt took any next command of the same kind for the repetition. The simulator, which no longer repeats after a second
-391, caught that.
+391, caught that. A model-run test of the second fix then found more:
 
-**Tests.** `tests/test_delayed_commands.py`. The simulator times out the drops of all its clients.
+- A refusal that reached the application left a reserved position. The application's next command took it, which let a
+  late drop through, and it blocked retries on other connections and a slow bulk repetition. Now only a driver's own
+  repetition of a single command gets one.
+- The delay was measured from the last bytes read, not from the last reply, and a login's allowance applied without a login.
+
+**Tests.** `tests/test_delayed_commands.py` and the fault cases of `command_order`. The simulator times out the drops of all its clients.
 
 **Cost.** A command that follows another connection's command on its name, or a catalog election, costs a login and a
 second round trip to the catalog. Command monitoring and the audit log show the refused attempt. With a driver that neither

@@ -19,4 +19,4 @@ Decommissioning alone was rejected as the declaration: such stores may only be d
 **Cost.** One `describeRegion` a second while a region leaves a step unanswered.
 
 **Remains.** Nothing creates a directory without a survivor again, so its region cannot create or drop databases. No fix was
-tried. One test is expected to fail.
+tried: a new group would reuse the shard's id and terms, so an old replica that returned could pass for one of its own. One test is expected to fail.

@@ -253,6 +253,16 @@ impl Catalog {
                     format!("region {name:?} already exists with other stores"),
                 );
             }
+            // The list is never replaced: a region that is only down would then be founded a second time.
+            let omitted_store = region.stores.iter().find(|known| stores.iter().all(|store| store.name != known.name));
+            if let Some(store) = omitted_store.filter(|_| !self.regions.is_in_current_history(region.id)) {
+                let message = format!(
+                    "region {name:?} already exists with the store {:?}; if that has never run, name it in \
+                     --lost-nodes at the first start of the region's stores",
+                    store.name
+                );
+                return refuse_command(ErrorCode::BadValue, message);
+            }
             return Ok(self.await_control_feed(Reply::Done));
         }
         if stores.is_empty() || stores.iter().any(|store| store.role != NodeRole::Store || store.region != name) {

@@ -3,6 +3,19 @@
 use crate::cluster::Cluster;
 use crate::replication_tests::build_add_region;
 use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::Command;
+use hearthdb_protocol::topology::NodeDescriptor;
+
+#[test]
+fn a_repetition_without_a_store_for_which_the_region_would_wait_fails() {
+    let (mut cluster, mut command) = (Cluster::new(1, 1), build_add_region(2));
+    let Command::AddRegion { stores, .. } = &mut command else { panic!() };
+    stores.push(NodeDescriptor { name: "misspelled".to_owned(), ..stores[0].clone() });
+    for _ in 0..2 {
+        cluster.run_command(1, command.clone()).unwrap();
+    }
+    assert!(cluster.run_command(1, build_add_region(2)).unwrap_err().message.contains("misspelled"));
+}
 
 #[test]
 fn a_second_region_is_added_only_after_the_first_has_started() {

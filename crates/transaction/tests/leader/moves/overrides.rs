@@ -10,7 +10,8 @@ use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, Lifecyc
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::replication::QuorumOverride;
-use hearthdb_protocol::service::{CallError, Caller, ShardService};
+use hearthdb_protocol::service::{CallError, Caller, ShardService, WritePressure};
+use hearthdb_protocol::transfer::TransferResponse;
 use hearthdb_transaction::{OverriddenDataService, WorkerResources};
 use std::time::Duration;
 
@@ -344,4 +345,23 @@ fn keep_a_decision_that_only_the_override_has_committed_if_the_target_confirms_i
         target.route_epoch = 2;
         assert_eq!(read_count(if has_target_copy { target } else { source }, 0), 1);
     }
+}
+
+#[test]
+fn delete_an_unfinished_copy_on_a_full_disk() {
+    let (source, target) = &mut create_shards();
+    start_move(source, target, 1);
+    let mut requests = source.context.calls.iter().map(|(_, request)| request);
+    let first_part = requests.find(|request| matches!(request, Request::Transfer(_))).unwrap();
+    let responses = [WritePressure::None, WritePressure::DiskFull, WritePressure::None].map(|pressure| {
+        target.context.pressure = pressure;
+        let caller = target.send_request(first_part.clone());
+        target.run_until_idle();
+        target.context.responses[&caller].0.clone()
+    });
+    use {
+        Response::Transfer,
+        TransferResponse::{Busy, Rejected, Stored},
+    };
+    assert!(matches!(responses, [Transfer(Stored), Transfer(Busy), Transfer(Rejected)]), "{responses:?}");
 }
