@@ -11,6 +11,10 @@ is not listed, a deletion counts as done, and a creation is dropped after 60 s. 
 one. A region gives up a data shard whose stores are all dead, decommissioned and named in some store's `--lost-nodes`. They
 keep their replicas, and the shard is listed again if it gets a leader.
 
+The first fix lost a database in one simulator seed. While the placement shard has no quorum, any store describes the region
+with only its own shards, and the catalog took another shard for missing. The scan for lost moves had always trusted that list
+too. Both now ask only the confirmed leader, and the catalog's test model answers a plain request with a partial list.
+
 Decommissioning alone was rejected as the declaration: such stores may only be down for a while.
 
 **Tests.** `tests/test_lost_shards.py`, the fault case `procedures.restore_of_lost_region`, two tests in

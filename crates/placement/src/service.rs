@@ -144,6 +144,10 @@ impl PlacementService {
             (PlacementRequest::Describe, _) if self.is_loaded && has_reports => {
                 Ok(PlacementResponse::Described(Box::new(describe_region(&self.state, &self.liveness))))
             }
+            (PlacementRequest::DescribeConfirmed, _) if self.is_loaded && has_reports => {
+                let response = PlacementResponse::Described(Box::new(describe_region(&self.state, &self.liveness)));
+                return context.send_unconfirmed_response(caller, Response::Placement(response));
+            }
             (PlacementRequest::ReserveChange, _) => {
                 self.reservation_count += 1;
                 let response = PlacementResponse::Reserved((context.get_term(), self.reservation_count));

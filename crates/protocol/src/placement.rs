@@ -26,6 +26,9 @@ pub enum PlacementRequest {
     /// Makes `change` like a request of its own, unless a change with a later reservation has been made or the leader
     /// has changed. Then it is answered with `Outdated`, so that a delayed change never undoes a later one.
     ChangeInOrder { reservation: Reservation, change: Box<PlacementRequest> },
+    /// Like `Describe`, but only the current leader answers. The answer to `Describe` may lack shards: it can come from a
+    /// replaced leader, or from any store while there is no quorum.
+    DescribeConfirmed,
 }
 
 /// The placement leader's term, and a counter within it.

@@ -103,7 +103,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         (format!("0001 {description}"), format!("Ok Database {described}")),
         (format!("0002 05 {description}"), format!("Ok MovePending MoveId 5 {described}")),
         ("0003 05".to_owned(), "Ok SchemaVersion 5".to_owned()),
-        ("0004 05 01".to_owned(), "Ok Resubmit CommandOrder 5 true".to_owned()),
+        ("0004 05 01".to_owned(), "Ok Resubmit CommandOrder 5 true false".to_owned()),
         ("01 34 0162".to_owned(), r#"Err Refusal 26 "b""#.to_owned()),
     ] {
         let conditions = "TaskFinished TaskId 5 InDirectory RegionId 6 7 InMajority 8 ControlAcknowledged 9";

@@ -109,7 +109,7 @@ impl LostMoveScan {
     fn request_page(&mut self, context: &mut dyn LeaderContext, shard: ShardId, database: DatabaseId) {
         let request = match shard.is_data() {
             true => Request::Lifecycle(LifecycleRequest { database, operation: LifecycleOperation::ListUnusedCopies }),
-            false => Request::Placement(PlacementRequest::Describe),
+            false => Request::Placement(PlacementRequest::DescribeConfirmed),
         };
         self.calls.insert(context.start_call(shard, request, CALL_TIMEOUT), (shard, database));
     }
@@ -266,6 +266,7 @@ impl Catalog {
         let Some((shard, database)) = scan.calls.remove(&call) else { return };
         match response {
             Some(Response::Placement(PlacementResponse::Described(status))) => {
+                scan.failed_shards.remove(&shard);
                 let data_shards = status.shards.iter().map(|shard| shard.id).filter(|shard| shard.is_data());
                 scan.unread_shards.extend(data_shards.map(|shard| (shard, DatabaseId(0))));
             }
@@ -280,10 +281,10 @@ impl Catalog {
             _ if scan.unlisted_shards.contains(&shard) => {}
             _ => {
                 scan.unread_shards.insert(shard, database);
+                scan.failed_shards.insert(shard);
                 if shard.is_data() {
-                    scan.failed_shards.insert(shard);
                     scan.status_calls.entry(shard.region).or_insert_with(|| {
-                        let request = Request::Placement(PlacementRequest::Describe);
+                        let request = Request::Placement(PlacementRequest::DescribeConfirmed);
                         context.start_call(ShardId::for_placement(shard.region), request, CALL_TIMEOUT)
                     });
                 }

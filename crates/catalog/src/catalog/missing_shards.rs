@@ -55,7 +55,7 @@ impl Catalog {
             steps_by_region.entry(shard.region).or_default().push((call, shard));
         }
         for (region, steps) in steps_by_region {
-            let request = Request::Placement(PlacementRequest::Describe);
+            let request = Request::Placement(PlacementRequest::DescribeConfirmed);
             checks.calls.insert(context.start_call(ShardId::for_placement(region), request, CALL_TIMEOUT), steps);
         }
     }

@@ -211,6 +211,8 @@ impl Tasks {
         let is_listed = move |running: &&RunningTask| {
             now >= running.earliest_send_time + min_age
                 && !matches!(running.task.step, Step::Move { .. } | Step::Activate { .. })
+                // The target of a move may have the only copy.
+                && (running.task.get_move().is_none() || running.task.is_dropping())
                 && running.task.get_inheriting_route().is_none()
         };
         self.tasks

@@ -262,7 +262,10 @@ impl Cluster {
                 let can_finish_copy = |target| is_copied && is_isolated(target) == is_isolated(shard.region);
                 Response::Lifecycle(self.data_shards.handle_request(shard, request, can_finish_copy))
             }
-            Request::Placement(PlacementRequest::Describe) => {
+            Request::Placement(request @ (PlacementRequest::Describe | PlacementRequest::DescribeConfirmed)) => {
+                // A store may answer `Describe` with only its own shards.
+                let shard_count =
+                    if matches!(request, PlacementRequest::Describe) { 3 } else { self.listed_shard_count };
                 let describe_shard = |index| ShardStatus {
                     id: ShardId { index, ..shard },
                     leader: None,
@@ -274,7 +277,7 @@ impl Cluster {
                 let status = RegionStatus {
                     replica_count: 1,
                     stores: Vec::new(),
-                    shards: (0..self.listed_shard_count).map(describe_shard).collect(),
+                    shards: (0..shard_count).map(describe_shard).collect(),
                 };
                 Response::Placement(PlacementResponse::Described(Box::new(status)))
             }
