@@ -1,10 +1,10 @@
-"""Checks that delayed control commands stay in order, and that undelayed ones succeed. Needs harness.py."""
+"""Checks the order and the refusals of control commands, and a front's saved addresses. Needs harness.py."""
 
+import signal
 import sys
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from pymongo import MongoClient, WriteConcern
@@ -22,6 +22,7 @@ from harness import (
     run_cases,
     wait_until,
 )
+from operations_deployment import start_deployment
 
 GROUP = "command_order"
 ROLES = [{"role": "readWrite", "db": "user_a"}]
@@ -136,21 +137,33 @@ def check_delayed_schema_in_two_segments_control(cluster: Cluster) -> Verdict:
     return run_delayed_schema(cluster, description_bytes=100)
 
 
+def create_users(client: MongoClient, prefix: str, user_count: int) -> Counter[int]:
+    """Return the number of failed items for each error code."""
+    users = [{"user": f"{prefix}_{index}", "pwd": PASSWORD, "roles": ROLES} for index in range(user_count)]
+    return Counter(error["code"] for error in client.admin.command("createUsers", users)["errors"])
+
+
 def run_bulk_user_creation(cluster: Cluster, restarts_catalog: bool) -> Verdict:
-    admin = cluster.create_client().admin
-    admin.command("listMoves")
+    clients = [cluster.create_client() for _ in range(8)]
+    for client in clients:
+        client.admin.command("listMoves")
     if restarts_catalog:
         restart_catalog_nodes(cluster)
-    users = [{"user": f"app_{index}", "pwd": PASSWORD, "roles": ROLES} for index in range(1000)]
-    reply = capture_outcome(admin.command, "createUsers", users)
-    if not isinstance(reply, dict):
-        return False, f"createUsers: {reply}"
-    return reply["n"] == 1000, f"n={reply['n']}; errors: {dict(Counter(error['code'] for error in reply['errors']))}"
+    start_time = time.monotonic()
+    create_users(cluster.client, "calibration", 1000)
+    users_per_second = 1000 / (time.monotonic() - start_time)
+    # The commands take 1.1 to 2.2 s, which includes the 1.5 s for which a reserved position is kept.
+    user_counts = [int(users_per_second * (1.1 + 0.15 * index)) for index in range(len(clients))]
+    errors = {
+        user_count: dict(create_users(client, f"app_{user_count}", user_count))
+        for client, user_count in zip(clients, user_counts, strict=True)
+    }
+    return not any(errors.values()), f"errors by the number of users: {errors}"
 
 
 @define_case(GROUP, region_count=3)
 def check_bulk_users_after_election(cluster: Cluster) -> Verdict:
-    """PyMongo's createUsers creates 1,000 new users after a rolling restart of the catalog has ended."""
+    """PyMongo's createUsers creates all new users after a rolling restart of the catalog has ended."""
     return run_bulk_user_creation(cluster, restarts_catalog=True)
 
 
@@ -222,7 +235,7 @@ def check_retries_on_alternating_connections_control(cluster: Cluster) -> Verdic
 
 def run_drops_on_slow_link(cluster: Cluster, round_trip_s: float) -> Verdict:
     uri = start_proxy(cluster, lambda _: time.sleep(round_trip_s))
-    slow_client: MongoClient = cluster.cleanup.enter_context(MongoClient(uri))
+    slow_client: MongoClient = cluster.cleanup.enter_context(MongoClient(uri, maxAdaptiveRetries=0))
     slow_client.admin.command("ping")
     counts: Counter[str] = Counter()
     for index in range(6):
@@ -233,7 +246,7 @@ def run_drops_on_slow_link(cluster: Cluster, round_trip_s: float) -> Verdict:
 
 @define_case(GROUP)
 def check_uncontended_drop_on_slow_link(cluster: Cluster) -> Verdict:
-    """PyMongo with a round trip of 510 ms drops databases that another client has created."""
+    """PyMongo without overload retries, at a round trip of 510 ms, drops databases that another client has created."""
     return run_drops_on_slow_link(cluster, round_trip_s=0.51)
 
 
@@ -263,6 +276,93 @@ def check_new_names_after_election(cluster: Cluster) -> Verdict:
 def check_new_names_after_election_control(cluster: Cluster) -> Verdict:
     """The same without the restart."""
     return run_creation_after_election(cluster, restarts_catalog=False)
+
+
+def run_delayed_switch(cluster: Cluster, is_delivered: bool) -> Verdict:
+    delay, entries = RequestDelay(), cluster.create_database().entries
+    uri = start_proxy(cluster, delay.delay_request)
+    client: MongoClient = cluster.cleanup.enter_context(MongoClient(uri, socketTimeoutMS=3000))
+    staged_name = client.admin.command("stageDatabase", "user_a", replace=True)["stagedName"]
+    delay.marker = b"commitStagedDatabase"
+    status = capture_status(client.admin.command, "commitStagedDatabase", staged_name)
+    require_condition("timed out" in str(status), f"the delayed switch times out, but status={status}")
+    cluster.create_database()
+    entries.insert_one({})
+    if is_delivered:
+        delay.release_event.set()
+    time.sleep(2)
+    document_count = entries.count_documents({})
+    return document_count == 1, f"{document_count} of 1 documents"
+
+
+@define_case(GROUP)
+def check_delayed_switch(cluster: Cluster) -> Verdict:
+    """PyMongo's commitStagedDatabase that is delayed for 3 s does not take effect after a later createDatabase."""
+    return run_delayed_switch(cluster, is_delivered=True)
+
+
+@define_case(GROUP)
+def check_delayed_switch_control(cluster: Cluster) -> Verdict:
+    """The same if the request is lost."""
+    return run_delayed_switch(cluster, is_delivered=False)
+
+
+def run_front_start_without_catalog(cluster: Cluster, changes_catalog_address: bool) -> Verdict:
+    cluster.kill_nodes()
+    with start_deployment(cluster.options.binary, cluster.options.base_port + 200) as deployment:
+        front_name, old_names = "us-east-front-0", deployment.list_nodes("store")
+        deployment.start_nodes([deployment.define_joining_store("us-east", f"new-{index}") for index in range(3)])
+        require_condition(wait_until(lambda: len(deployment.get_store_states()) == 6, 20), "the new stores join")
+        for name in old_names:
+            deployment.run_cli("decommission-store", name, "--region", "us-east")
+        is_replaced = wait_until(lambda: list(deployment.get_store_states().values()).count("decommissioned") == 3, 90)
+        require_condition(is_replaced, "the founding stores are decommissioned")
+        deployment.stop_nodes([*old_names, *deployment.list_nodes("catalog"), front_name])
+        if changes_catalog_address:
+            deployment.ports["catalog-2"] += 40
+            deployment.write_configuration()
+        deployment.start_node(front_name)
+        return deployment.wait_until_ready(front_name, 15), f"/ready: {deployment.get_readiness(front_name)}"
+
+
+@define_case(GROUP)
+def check_saved_stores_after_configuration_change(cluster: Cluster) -> Verdict:
+    """A front starts from its saved stores while the catalog is down, although a catalog node's address has changed."""
+    return run_front_start_without_catalog(cluster, changes_catalog_address=True)
+
+
+@define_case(GROUP)
+def check_saved_stores_after_configuration_change_control(cluster: Cluster) -> Verdict:
+    """The same with an unchanged configuration."""
+    return run_front_start_without_catalog(cluster, changes_catalog_address=False)
+
+
+def run_creation_beside_full_region(cluster: Cluster, min_free_disk_bytes: int) -> Verdict:
+    cluster.kill_nodes()
+    with start_deployment(cluster.options.binary, cluster.options.base_port + 200, region_count=2) as deployment:
+        client = deployment.create_client("eu-west")
+        client.admin.command("createDatabase", "user_a", region="eu-west")
+        for name in deployment.list_nodes("us-east-store"):
+            deployment.stop_nodes([name], signal.SIGTERM)
+            deployment.start_node(name, "--set", f"storage.min_free_disk_bytes={min_free_disk_bytes}")
+            time.sleep(3)
+        time.sleep(10)
+        client.user_a.entries.insert_one({})
+        status = capture_status(client.admin.command, "createDatabase", "user_b", region="eu-west")
+        write_status = capture_status(client.user_a.entries.insert_one, {})
+        return status == write_status == "ok", f"createDatabase: {status}; insert into user_a: {write_status}"
+
+
+@define_case(GROUP)
+def check_creation_beside_full_region(cluster: Cluster) -> Verdict:
+    """The second of two regions creates a database while the first one's stores are below min_free_disk_bytes."""
+    return run_creation_beside_full_region(cluster, min_free_disk_bytes=1 << 50)
+
+
+@define_case(GROUP)
+def check_creation_beside_full_region_control(cluster: Cluster) -> Verdict:
+    """The same with enough free space."""
+    return run_creation_beside_full_region(cluster, min_free_disk_bytes=256 << 20)
 
 
 if __name__ == "__main__":
