@@ -10,7 +10,8 @@ so that the link can carry the missed log in 0.5 s plus a twentieth of the outag
 was then ready after 2.8 to 3.2 s, and no shard stalled for over 0.9 s, in four runs.
 
 **Failed attempt.** At first the slow store also delayed the shards that it led whenever a fast one was absent, and the moves of `known_3`
-failed with 133. A store whose own interface is the slow end now leads no data shard.
+failed with 133. A store whose own interface is the slow end now leads no data shard. The probes also doubled the traffic of a
+replica copy in `test_copy_is_sent_once`, so they now wait for its end.
 
 **Cost.** For the first 60 s of such an outage, writes get a twentieth of the link and wait up to 500 ms each, and moves into the region
 can fail with 133. Faster links pay only for the probe.

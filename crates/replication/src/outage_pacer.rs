@@ -16,13 +16,17 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub const PROBE_BYTES: usize = 1 << 20;
+const PROBE_BYTES: usize = 1 << 20;
 /// A link is slow if every probe takes longer, which means less than 66 MB/s.
 const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(16);
 const MIN_SLOW_SAMPLE_COUNT: u32 = 4;
-/// The interval doubles with each probe, up to `MAX_PROBE_INTERVAL`.
+/// The interval doubles with each sample, up to `MAX_PROBE_INTERVAL`, which is also the timeout of a probe.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(125);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(16);
+/// The interval of empty probes, and the delay of the first full one after a reply or a replica copy.
+const PROBE_DELAY: Duration = Duration::from_millis(750);
+/// A complete measurement of a slow link is refined with at most this fraction of the link.
+const MAX_PROBE_SHARE: f64 = 0.01;
 const BASE_RECOVERY_DURATION: Duration = Duration::from_millis(500);
 const OUTAGE_TO_RECOVERY_RATIO: u32 = 20;
 const MAX_PACED_OUTAGE_DURATION: Duration = Duration::from_secs(60);
@@ -35,7 +39,8 @@ const OUTAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The probes since the peer's last disconnection.
 #[derive(Default)]
 struct Measurement {
-    probe_count: u32,
+    /// Probes are empty until the peer has answered one.
+    is_connected: bool,
     next_probe_time: Instant,
     /// The id and the send time of the unanswered probe.
     pending_probe: Option<(u64, Instant)>,
@@ -77,31 +82,46 @@ struct Link {
 #[derive(Default)]
 pub struct OutagePacer {
     links: BTreeMap<NodeId, Link>,
+    postponed_until: Instant,
 }
 
 impl OutagePacer {
-    /// Returns the id of a probe to send to `node`, if one is due.
-    pub fn start_probe(&mut self, node: NodeId, now: Instant, random: &mut impl Rng) -> Option<u64> {
+    /// Keeps probes from competing with a replica copy.
+    pub fn postpone_probes(&mut self, now: Instant) {
+        self.postponed_until = now + PROBE_DELAY;
+    }
+
+    /// Returns the id and the size of a probe to send to `node`, if one is due.
+    pub fn start_probe(&mut self, node: NodeId, now: Instant, random: &mut impl Rng) -> Option<(u64, usize)> {
         let Link { measurement, outage, .. } = self.links.entry(node).or_default();
         if now < measurement.next_probe_time
+            || (measurement.is_connected && now < self.postponed_until)
             || measurement.min_duration.is_some_and(|duration| duration <= MAX_FAST_PROBE_DURATION)
             || outage.as_ref().is_some_and(|outage| outage.is_reported(now))
         {
             return None;
         }
-        measurement.probe_count += 1;
-        let interval = (MIN_PROBE_INTERVAL * (1 << measurement.probe_count.min(8))).min(MAX_PROBE_INTERVAL);
-        // The jitter separates the probes of the workers that share the link.
-        measurement.next_probe_time = now + interval.mul_f64(random.random_range(0.5..1.0));
-        Some(measurement.pending_probe.insert((random.random(), now)).0)
+        let (timeout, size_bytes) =
+            if measurement.is_connected { (MAX_PROBE_INTERVAL, PROBE_BYTES) } else { (PROBE_DELAY, 0) };
+        measurement.next_probe_time = now + timeout;
+        Some((measurement.pending_probe.insert((random.random(), now)).0, size_bytes))
     }
 
     pub fn handle_probe_reply(&mut self, node: NodeId, id: u64, now: Instant) {
         let Some(Link { measurement, slow_probe_duration, is_fast, .. }) = self.links.get_mut(&node) else { return };
         let Some((_, send_time)) = measurement.pending_probe.take_if(|probe| probe.0 == id) else { return };
+        if !std::mem::replace(&mut measurement.is_connected, true) {
+            return measurement.next_probe_time = now + PROBE_DELAY;
+        }
         let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(now - send_time);
         measurement.min_duration = Some(duration);
         measurement.sample_count += 1;
+        let mut interval = (MIN_PROBE_INTERVAL * (1 << measurement.sample_count.min(8))).min(MAX_PROBE_INTERVAL);
+        if measurement.sample_count >= MIN_SLOW_SAMPLE_COUNT {
+            interval = interval.max(duration.div_f64(MAX_PROBE_SHARE / 2.0));
+        }
+        // The random `id` separates the probes of the workers that share the link.
+        measurement.next_probe_time = now + interval / 2 + interval / 2 * (id % 100) as u32 / 100;
         if duration <= MAX_FAST_PROBE_DURATION {
             (*slow_probe_duration, *is_fast) = (None, true);
         } else if measurement.sample_count >= MIN_SLOW_SAMPLE_COUNT && slow_probe_duration.replace(duration).is_none() {
@@ -132,12 +152,10 @@ impl OutagePacer {
 
     /// Starts a new measurement, because the next connection may use another link.
     pub fn handle_disconnection(&mut self, node: NodeId) {
-        self.links.entry(node).and_modify(|link| {
-            // Each failed connection attempt is a disconnection, so the probe that has caused it is not repeated at once.
-            let send_time = link.measurement.pending_probe.map(|(_, send_time)| send_time);
-            let next_probe_time = send_time.map_or(Instant::default(), |time| time + 4 * MIN_PROBE_INTERVAL);
-            link.measurement = Measurement { next_probe_time, ..Measurement::default() };
-        });
+        // Each failed connection attempt is a disconnection too, and must not hasten the next probe.
+        if let Some(link) = self.links.get_mut(&node).filter(|link| link.measurement.is_connected) {
+            link.measurement = Measurement::default();
+        }
     }
 
     /// Reports that `node` is unreachable or recovering, and misses another `entry_bytes`. `sender_count` workers

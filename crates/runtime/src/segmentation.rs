@@ -7,11 +7,13 @@
 //! - The messages of one `Flow` arrive in order. Flows take turns, one frame each.
 //! - At most `window_bytes` of segments, plus one, are unacknowledged. This bounds the bytes in socket buffers and in
 //!   the network that a small message waits for.
+//! - A window above `MAX_FIXED_WINDOW_BYTES` is used only as far as that wait stays near `MAX_QUEUE_DELAY`.
 //! - A payload's `Bytes` is dropped when its last segment is encoded, so its owner can charge for it until then.
 
 use crate::frame::{Frame, encode_frame};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use hearthdb_base::adaptive_window::AdaptiveWindow;
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
@@ -29,6 +31,9 @@ const MAX_UNSEGMENTED_CALL_BYTES: usize = 32 << 10;
 const MAX_UNSEGMENTED_ORDERED_BYTES: usize = 128 << 10;
 /// One call of `SendQueue::encode_segments` ends after this many bytes.
 const STEP_BYTES: usize = 3 * SEGMENT_BYTES;
+const MAX_FIXED_WINDOW_BYTES: usize = 512 << 10;
+/// Well below the 1.6 s without an answer after which a region counts as unreachable.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
@@ -100,7 +105,6 @@ struct OutgoingMessage {
 }
 
 /// The large messages of one connection. Its senders bound it: by their windows, or by charging the payloads.
-#[derive(Default)]
 pub struct SendQueue {
     /// In the order of their turns. No queue is empty.
     flows: VecDeque<(Flow, VecDeque<OutgoingMessage>)>,
@@ -109,6 +113,23 @@ pub struct SendQueue {
     unacknowledged_bytes: usize,
     /// When the oldest unacknowledged segment was encoded, or the last acknowledgement arrived if that is later.
     progress_time: Instant,
+    /// When each unacknowledged segment was encoded, and its length.
+    sent_segments: VecDeque<(Instant, usize)>,
+    adaptive_window: AdaptiveWindow,
+}
+
+impl Default for SendQueue {
+    fn default() -> Self {
+        Self {
+            flows: VecDeque::new(),
+            calls: FxHashSet::default(),
+            last_id: 0,
+            unacknowledged_bytes: 0,
+            progress_time: Instant::default(),
+            sent_segments: VecDeque::new(),
+            adaptive_window: AdaptiveWindow::new(SEGMENT_BYTES, SEGMENT_BYTES..=usize::MAX, MAX_QUEUE_DELAY),
+        }
+    }
 }
 
 impl SendQueue {
@@ -237,7 +258,10 @@ impl SendQueue {
     }
 
     pub fn can_encode_segments(&self, window_bytes: usize) -> bool {
-        !self.flows.is_empty() && self.unacknowledged_bytes < window_bytes
+        !self.flows.is_empty()
+            && self.unacknowledged_bytes < window_bytes
+            && (window_bytes <= MAX_FIXED_WINDOW_BYTES
+                || self.unacknowledged_bytes < self.adaptive_window.get_size_bytes())
     }
 
     /// Appends about `STEP_BYTES` of frames to `output`, if the window allows it.
@@ -256,6 +280,7 @@ impl SendQueue {
                 let length = payloads[0].len().min(SEGMENT_BYTES);
                 encode_frame(&Frame::Segment { id: *id, data: &payloads[0].split_to(length) }, output)?;
                 self.unacknowledged_bytes += length;
+                self.sent_segments.push_back((now, length));
             }
             while payloads.pop_front_if(|payload| payload.is_empty()).is_some() {}
             if payloads.is_empty() {
@@ -272,6 +297,11 @@ impl SendQueue {
     pub fn handle_acknowledgement(&mut self, now: Instant, byte_count: usize) -> anyhow::Result<()> {
         let remaining_bytes = self.unacknowledged_bytes.checked_sub(byte_count);
         self.unacknowledged_bytes = remaining_bytes.context("the peer acknowledged more bytes than were sent")?;
+        let (in_flight_bytes, mut unmatched_bytes) = (self.unacknowledged_bytes + byte_count, byte_count);
+        while let Some((time, length)) = self.sent_segments.pop_front_if(|(_, length)| *length <= unmatched_bytes) {
+            unmatched_bytes -= length;
+            self.adaptive_window.record_acknowledgement(length, in_flight_bytes, now - time);
+        }
         self.progress_time = now;
         Ok(())
     }

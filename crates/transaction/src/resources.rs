@@ -3,6 +3,7 @@
 use crate::memory::StoreMemory;
 use crate::rejected_writes::RejectedWrites;
 use crate::scheduler::{LastSmallCommit, ThreadSharing};
+use hearthdb_base::adaptive_window::AdaptiveWindow;
 use hearthdb_base::{Instant, RegionId};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::QueryCache;
@@ -173,6 +174,8 @@ impl Resources {
 #[derive(Clone)]
 pub(crate) struct MoveAccounts {
     pub transfer_bytes: Rc<Account>,
+    /// The limit of `transfer_bytes` for the parts of snapshots.
+    pub window: Rc<RefCell<AdaptiveWindow>>,
     pub attempts: Rc<Account>,
 }
 
@@ -180,6 +183,7 @@ impl MoveAccounts {
     fn new() -> Self {
         Self {
             transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
+            window: Rc::new(RefCell::new(crate::moves::create_transfer_window())),
             attempts: Account::new(gauge!("hearthdb_move_attempts")),
         }
     }

@@ -2,7 +2,6 @@
 
 use super::Group;
 use crate::host::Host;
-use crate::outage_pacer::PROBE_BYTES;
 use hearthdb_base::NodeId;
 use hearthdb_protocol::replication::{DiskHealth, GroupMessage, MessageBody, ReplicaState};
 use hearthdb_protocol::service::WritePressure;
@@ -24,13 +23,16 @@ impl Group {
 
     /// Followers measure too, because they lead once the leader has failed.
     pub(super) fn send_link_probes(&self, host: &mut Host) {
+        if self.replicated_index == 0 && self.has_data() {
+            host.outage_pacer.postpone_probes(host.now);
+        }
         for &node in &self.entries.get_membership().voters {
             if node != host.node
                 && self.is_paced(host)
                 && self.state == ReplicaState::Recovered
-                && let Some(id) = host.outage_pacer.start_probe(node, host.now, &mut host.random)
+                && let Some((id, size_bytes)) = host.outage_pacer.start_probe(node, host.now, &mut host.random)
             {
-                let body = MessageBody::LinkProbe { id, padding: vec![0; PROBE_BYTES].into() };
+                let body = MessageBody::LinkProbe { id, padding: vec![0; size_bytes].into() };
                 host.outbox.push_message(node, true, GroupMessage { shard: self.shard, term: self.term, body });
             }
         }

@@ -5,6 +5,7 @@ use crate::resources::{Charge, MoveAccounts};
 use crate::serving::ServingCopy;
 use crate::shard::{JobContinuation, Shard};
 use bytes::Bytes;
+use hearthdb_base::adaptive_window::AdaptiveWindow;
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
@@ -27,6 +28,8 @@ const PART_BYTES: usize = 256 << 10;
 const MAX_PARTS_IN_FLIGHT: usize = 16;
 /// Limits the rate of all moves from one worker to one region to this much per round trip.
 const MAX_WORKER_BYTES_IN_FLIGHT: usize = 6 << 20;
+/// Fewer bytes are in flight if parts wait for longer than this, so that a slow link does not cause `PART_TIMEOUT`.
+const MAX_PART_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 /// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send, unless that shrinks.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_BYTES: usize = 16 << 20;
@@ -36,6 +39,10 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_PROGRESS_BYTES: usize = 1 << 20;
 /// An attempt fails if its unsent changes grow beyond this.
 const MAX_CHANGE_BYTES: usize = 256 << 20;
+
+pub(crate) fn create_transfer_window() -> AdaptiveWindow {
+    AdaptiveWindow::new(12 * PART_BYTES, PART_BYTES..=MAX_WORKER_BYTES_IN_FLIGHT, MAX_PART_QUEUE_DELAY)
+}
 
 pub(super) type ExportResult = Result<ExportChunk, ReadError>;
 
@@ -86,7 +93,8 @@ enum Delivery {
 struct UnconfirmedPart {
     request: TransferRequest,
     delivery: Delivery,
-    expires_at: Instant,
+    created_at: Instant,
+    size_bytes: usize,
     _bandwidth: Charge,
 }
 
@@ -162,9 +170,15 @@ impl Attempt {
     pub fn handle_response(&mut self, call: CallId, result: Result<Response, CallError>, now: Instant) {
         let is_match = |part: &UnconfirmedPart| matches!(part.delivery, Delivery::Sent(sent) if sent == call);
         let Some(index) = self.unconfirmed_parts.iter().position(is_match) else { return };
+        let UnconfirmedPart { created_at, size_bytes, .. } = self.unconfirmed_parts[index];
+        let age = now - created_at;
+        if age >= PART_TIMEOUT || matches!(result, Ok(Response::Transfer(TransferResponse::Stored))) {
+            let in_flight_bytes = self.accounts.transfer_bytes.get_total();
+            self.accounts.window.borrow_mut().record_acknowledgement(size_bytes, in_flight_bytes, age);
+        }
         match result {
             Ok(Response::Transfer(TransferResponse::Stored)) => drop(self.unconfirmed_parts.remove(index)),
-            Ok(Response::Transfer(TransferResponse::Busy)) if now < self.unconfirmed_parts[index].expires_at => {
+            Ok(Response::Transfer(TransferResponse::Busy)) if age < PART_TIMEOUT => {
                 self.unconfirmed_parts[index].delivery = Delivery::RetryAt(now + BUSY_RETRY_DELAY);
             }
             Ok(Response::Transfer(TransferResponse::Busy)) => {
@@ -188,7 +202,7 @@ impl Attempt {
             Phase::Snapshot { snapshot, position, reservation: reservation @ None }
                 if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
             {
-                if self.accounts.transfer_bytes.get_total() < MAX_WORKER_BYTES_IN_FLIGHT {
+                if self.accounts.transfer_bytes.get_total() < self.accounts.window.borrow().get_size_bytes() {
                     *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES));
                     let (snapshot, position) = (snapshot.clone(), position.take());
                     let export = move || -> ExportResult { snapshot.export_chunk(position, PART_BYTES) };
@@ -252,7 +266,8 @@ impl Attempt {
                 part,
             },
             delivery: Delivery::RetryAt(shard.now),
-            expires_at: shard.now + PART_TIMEOUT,
+            created_at: shard.now,
+            size_bytes,
             _bandwidth: self.accounts.transfer_bytes.add_charge(size_bytes),
         });
         self.next_part_index += 1;

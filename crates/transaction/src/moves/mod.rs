@@ -19,6 +19,7 @@ mod intake;
 mod source;
 mod target;
 
+pub(crate) use attempt::create_transfer_window;
 use bytes::Bytes;
 use hearthdb_protocol::transfer::TransferPart;
 pub(crate) use intake::TransferIntake;
