@@ -1,6 +1,8 @@
 """A store that can open connections, but accepts none at its address, is not ready and leads no shard."""
 
 import contextlib
+import resource
+import socket
 import subprocess
 import time
 
@@ -34,3 +36,18 @@ def test_store_without_inbound_connections_gets_no_leader() -> None:
         assert store.name not in [shard["leader"] for shard in shards]
         for database in databases:
             check_entries(database, [write_entry(database)])
+
+
+def test_store_without_descriptors_hands_over_its_leaders() -> None:
+    with run_region() as cluster:
+        store, admin = cluster.list_nodes("store")[0], cluster.connect_client().admin
+
+        def is_leader() -> bool:
+            return store.name in [shard.get("leader") for shard in admin.command("describeRegion", REGION)["shards"]]
+
+        cluster.wait_for_replicas(REGION)
+        wait_until(is_leader, "the store leads a shard")
+        resource.prlimit(store.pid, resource.RLIMIT_NOFILE, (3, 3))
+        host, port = store.address.rsplit(":", 1)
+        with socket.create_connection((host, int(port))):
+            wait_until(lambda: not is_leader(), "the store has handed over its leaders", timeout_s=30)

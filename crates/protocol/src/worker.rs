@@ -100,7 +100,7 @@ pub trait Context: Environment {
     }
 
     /// Returns whether this process has connected to another node, but no node has connected to it. Each node that
-    /// accepts a new process tries to connect back.
+    /// accepts a new process tries to connect back. Also true while accepting connections fails.
     fn is_unreachable(&self) -> bool {
         false
     }

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream, lookup_host};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A new attempt replaces the kernel's exponential SYN backoff, so a healed partition is noticed within this time.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,16 +33,24 @@ const MIN_LOGGED_FAILURE_COUNT: u32 = 8;
 const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
 const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_PROBE_COUNT: u32 = 600;
+/// The listener retries a failed `accept` more often than this.
+const ACCEPT_FAILURE_LIFETIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Reachability {
     has_opened_connection: AtomicBool,
     has_accepted_connection: AtomicBool,
+    /// When `accept` last failed, as it does without a free file descriptor.
+    accept_failure_time: Mutex<Option<Instant>>,
     /// The latest process of each node to which this one has started to connect back.
     probed_start_ids: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 impl Reachability {
+    fn lock_failure_time(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.accept_failure_time.lock().expect("no code panics while it holds the time")
+    }
+
     fn lock_start_ids(&self) -> MutexGuard<'_, BTreeMap<NodeId, u64>> {
         self.probed_start_ids.lock().expect("no code panics while it holds the ids")
     }
@@ -114,8 +122,9 @@ impl Connector {
     }
 
     pub fn is_unreachable(&self) -> bool {
-        self.reachability.has_opened_connection.load(Ordering::Relaxed)
-            && !self.reachability.has_accepted_connection.load(Ordering::Relaxed)
+        let Reachability { has_opened_connection, has_accepted_connection, .. } = &self.reachability;
+        (has_opened_connection.load(Ordering::Relaxed) && !has_accepted_connection.load(Ordering::Relaxed))
+            || self.reachability.lock_failure_time().is_some_and(|time| time.elapsed() < ACCEPT_FAILURE_LIFETIME)
     }
 
     /// Connects back to the process that sent `remote`, unless it is a front or has been probed before.
@@ -183,7 +192,8 @@ impl Connector {
     }
 
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        accept_connections(listener, "peer", MAX_CONCURRENT_HANDSHAKES, |socket, permit| {
+        let record_failure = || *self.reachability.lock_failure_time() = Some(Instant::now());
+        accept_connections(listener, "peer", MAX_CONCURRENT_HANDSHAKES, record_failure, |socket, permit| {
             let connector = self.clone();
             async move {
                 let (remote, stream) = connector.accept_connection(socket).await?;

@@ -44,16 +44,22 @@ pub async fn run_metrics_upkeep() {
 }
 
 pub async fn serve_http(listener: TcpListener, tls_acceptor: Option<TlsAcceptor>, inboxes: Arc<[Arc<Inbox>]>) {
-    accept_connections(listener, "http", MAX_CONNECTION_COUNT, |socket, permit| {
-        let (tls_acceptor, inboxes) = (tls_acceptor.clone(), inboxes.clone());
-        async move {
-            let _permit = permit;
-            match tls_acceptor {
-                Some(acceptor) => serve_connection(acceptor.accept(socket).await?, &inboxes).await,
-                None => serve_connection(socket, &inboxes).await,
+    accept_connections(
+        listener,
+        "http",
+        MAX_CONNECTION_COUNT,
+        || (),
+        |socket, permit| {
+            let (tls_acceptor, inboxes) = (tls_acceptor.clone(), inboxes.clone());
+            async move {
+                let _permit = permit;
+                match tls_acceptor {
+                    Some(acceptor) => serve_connection(acceptor.accept(socket).await?, &inboxes).await,
+                    None => serve_connection(socket, &inboxes).await,
+                }
             }
-        }
-    })
+        },
+    )
     .await;
 }
 

@@ -47,6 +47,7 @@ pub async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send + 
     listener: TcpListener,
     listener_name: &'static str,
     max_connection_count: usize,
+    report_accept_failure: impl Fn(),
     handle_connection: impl Fn(TcpStream, OwnedSemaphorePermit) -> F,
 ) {
     let permits = Arc::new(Semaphore::new(max_connection_count));
@@ -57,6 +58,7 @@ pub async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send + 
             Ok(connection) => connection,
             Err(error) => {
                 tracing::warn!(listener = listener_name, %error, "cannot accept a connection");
+                report_accept_failure();
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             }
@@ -85,21 +87,27 @@ pub async fn accept_clients(
     inboxes: Arc<[Arc<Inbox>]>,
 ) {
     let workers: Vec<_> = inboxes.iter().map(|inbox| (inbox.clone(), Arc::new(()))).collect();
-    accept_connections(listener, "client", max_connection_count, |socket, node_permit| {
-        let least_loaded = workers.iter().min_by_key(|(_, reference)| Arc::strong_count(reference));
-        let (inbox, worker_reference) = least_loaded.expect("a node has at least one worker").clone();
-        let permit = ClientPermit { _node_permit: node_permit, _worker_reference: worker_reference };
-        let tls_acceptor = tls_acceptor.clone();
-        async move {
-            configure_socket(&socket, CLIENT_STALL_TIMEOUT)?;
-            socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
-            let stream = match tls_acceptor {
-                Some(acceptor) => Stream::from_tls(acceptor.accept(socket).await?.into())?,
-                None => Stream::from_tcp(socket)?,
-            };
-            inbox.send_command(Command::AddClient { stream, permit });
-            Ok(())
-        }
-    })
+    accept_connections(
+        listener,
+        "client",
+        max_connection_count,
+        || (),
+        |socket, node_permit| {
+            let least_loaded = workers.iter().min_by_key(|(_, reference)| Arc::strong_count(reference));
+            let (inbox, worker_reference) = least_loaded.expect("a node has at least one worker").clone();
+            let permit = ClientPermit { _node_permit: node_permit, _worker_reference: worker_reference };
+            let tls_acceptor = tls_acceptor.clone();
+            async move {
+                configure_socket(&socket, CLIENT_STALL_TIMEOUT)?;
+                socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
+                let stream = match tls_acceptor {
+                    Some(acceptor) => Stream::from_tls(acceptor.accept(socket).await?.into())?,
+                    None => Stream::from_tcp(socket)?,
+                };
+                inbox.send_command(Command::AddClient { stream, permit });
+                Ok(())
+            }
+        },
+    )
     .await;
 }
