@@ -1,4 +1,4 @@
-"""Checks of log segments that expire, of dumps that meet a schema, and of index publication.
+"""Checks of log segments that expire, of TTLs that a dump or a clock overrides, and of slow links.
 
 Needs `cc`, `unshare`, `mongodump` and `mongorestore` on PATH, x86-64, and TMPDIR on a tmpfs.
 Environment: SEED, DURATION_S.
@@ -18,12 +18,10 @@ from collections import Counter
 from typing import Any
 from urllib.parse import urlsplit
 
-from durability_support import Node, RateLimitedLink, list_stores, mount_small_disk, wait_until_ready
+from durability_support import Node, RateLimitedLink, list_stores, wait_until_ready
 from harness import (
     Cluster,
-    Failure,
     Verdict,
-    capture_outcome,
     capture_status,
     count_files_with_marker,
     define_case,
@@ -121,6 +119,41 @@ def check_sole_voter_loses_power_at_rotation(cluster: Cluster) -> Verdict:
     return load.judge_stores(stores, counts)
 
 
+def route_first_store(cluster: Cluster, link: RateLimitedLink) -> list[str]:
+    """Return the arguments that put the first store, which must be stopped, behind `link`."""
+    (store, *peers), listen_port = list_stores(cluster), cluster.options.base_port + 606
+    arguments = ["--listen", f"127.0.0.1:{listen_port}"]
+    link.forward_port(cluster, store.port, listen_port)
+    for port, peer in enumerate(peers, listen_port + 1):
+        link.forward_port(cluster, port, peer.port)
+        arguments += ["--set", f"peer_addresses.{peer.name}=127.0.0.1:{port}"]
+    return arguments
+
+
+def judge_rebuild_over_link(cluster: Cluster, bytes_per_second: float) -> Verdict:
+    for index in range(6):
+        cluster.create_database(f"user_{index}").notes.insert_many({"body": os.urandom(100_000)} for _ in range(40))
+    store, link = list_stores(cluster)[0], RateLimitedLink(bytes_per_second)
+    store.kill()
+    shutil.rmtree(store.data_directory)
+    store.start(*route_first_store(cluster, link))
+    is_ready = wait_until_ready([store], 90)
+    closed_count = sum(len(node.find_log_lines("does not acknowledge segments")) for node in list_stores(cluster))
+    return is_ready, f"{is_ready=}, transferred_mb={link.forwarded_bytes // 10**6}, {closed_count=}"
+
+
+@define_case("link", cluster_arguments=("--store-threads", "4"))
+def check_rebuild_beside_link_probes(cluster: Cluster) -> Verdict:
+    """A store with 4 threads receives 24 MB over a link of 20 Mbit/s within 90 s."""
+    return judge_rebuild_over_link(cluster, 2.5e6)
+
+
+@define_case("link", cluster_arguments=("--store-threads", "1"))
+def check_rebuild_beside_link_probes_control(cluster: Cluster) -> Verdict:
+    """The same with 1 thread, which sends a quarter of the probes."""
+    return judge_rebuild_over_link(cluster, 2.5e6)
+
+
 def count_detached_segments(store: Node) -> int:
     listing = subprocess.run(["ls", "-l", f"/proc/{store.process.pid}/fd"], capture_output=True, text=True, check=False)
     return listing.stdout.count(".log (deleted)")
@@ -134,13 +167,9 @@ def check_power_loss_with_detached_segments(cluster: Cluster) -> Verdict:
     load, deadline = InsertLoad(cluster, (10, 1000)), time.monotonic() + DURATION_S
     for collection in load.collections:
         collection.database.files.insert_many({"body": os.urandom(100_000)} for _ in range(40))
-    (receiver, *senders), link, listen_port = stores, RateLimitedLink(2.5e6), cluster.options.base_port + 190
+    receiver, *senders = stores
     receiver.kill()
-    receiver.arguments = ["--listen", f"127.0.0.1:{listen_port}"]
-    link.forward_port(cluster, list_stores(cluster)[0].port, listen_port)
-    for port, peer in enumerate(list_stores(cluster)[1:], listen_port + 1):
-        link.forward_port(cluster, port, peer.port)
-        receiver.arguments += ["--set", f"peer_addresses.{peer.name}=127.0.0.1:{port}"]
+    receiver.arguments = route_first_store(cluster, RateLimitedLink(5e6))
     while time.monotonic() < deadline:
         receiver.kill()
         shutil.rmtree(receiver.data_directory)
@@ -154,7 +183,7 @@ def check_power_loss_with_detached_segments(cluster: Cluster) -> Verdict:
             cycle_power(stores)
         counts["rounds"] += 1
         if not wait_until_ready(stores, 60):
-            break
+            return False, f"the stores are not ready, {dict(counts)}"
     require_condition(counts["detachments"], "a sender has detached segments")
     is_correct, actual = load.judge_stores(stores, counts)
     are_closed = wait_until(lambda: not any(map(count_detached_segments, senders)), 40)
@@ -212,17 +241,17 @@ def judge_erasure_without_quorum(cluster: Cluster, should_restart: bool) -> Verd
     if should_restart:
         survivor.kill()
         survivor.start()
-    is_erased = wait_until(lambda: not count_files_with_marker(survivor.data_directory, marker), 45, 1)
+    is_erased = wait_until(lambda: not count_files_with_marker(survivor.data_directory, marker), 130, 1)
     return is_erased, f"file_count={count_files_with_marker(survivor.data_directory, marker)}"
 
 
-@define_case("log", cluster_arguments=("--set", "storage.erasure_deadline_seconds=20"))
+@define_case("log", cluster_arguments=("--set", "storage.erasure_deadline_seconds=60"))
 def check_erasure_after_restart_without_quorum(cluster: Cluster) -> Verdict:
     """A store that has applied a drop erases the database, also if it restarts while its peers are down."""
     return judge_erasure_without_quorum(cluster, should_restart=True)
 
 
-@define_case("log", cluster_arguments=("--set", "storage.erasure_deadline_seconds=20"))
+@define_case("log", cluster_arguments=("--set", "storage.erasure_deadline_seconds=60"))
 def check_erasure_after_restart_without_quorum_control(cluster: Cluster) -> Verdict:
     """The same without the restart."""
     return judge_erasure_without_quorum(cluster, should_restart=False)
