@@ -1,5 +1,7 @@
 """A session's requests keep their identity across fronts, and across the replacement of their user or database."""
 
+from contextlib import nullcontext
+
 import pytest
 from bson import Int64
 from pymongo.client_session import ClientSession
@@ -106,6 +108,30 @@ def test_statement_that_fails_on_another_front_aborts_its_transaction(
         send_command(second, build_insert(2) | fields)
     with expect_error(251):
         commit_transaction(first.client, fields)
+
+
+def test_fifth_diverted_later_statement_ends_the_reruns(cluster: Cluster, database: Database) -> None:
+    first, second = (cluster.connect_client(front_index=index)[database.name] for index in range(2))
+    fields = generate_transaction_fields()
+    for number, expected_code in enumerate([251, 251, 251, 251, 117], start=1):
+        fields["txnNumber"] = Int64(number)
+        send_command(first, build_insert(1) | fields | FIRST)
+        with expect_error(expected_code):
+            send_command(second, build_insert(2) | fields)
+        with expect_error(251):
+            commit_transaction(first.client, fields)
+
+
+@pytest.mark.parametrize("ending", ["commitTransaction", "abortTransaction"])
+def test_other_front_knows_the_outcome_of_a_transaction_without_changes(
+    cluster: Cluster, database: Database, ending: str
+) -> None:
+    first, second = (cluster.connect_client(front_index=index)[database.name] for index in range(2))
+    fields, update = generate_transaction_fields(), {"update": "entries", "updates": [{"q": {}, "u": {"count": 1}}]}
+    fields["recoveryToken"] = send_command(first, update | fields | FIRST)["recoveryToken"]
+    send_command(first.client.admin, {ending: 1, **fields})
+    with expect_error(251) if ending == "abortTransaction" else nullcontext():
+        commit_transaction(second.client, fields)
 
 
 def test_every_statement_may_be_marked_as_the_first(cluster: Cluster, database: Database) -> None:

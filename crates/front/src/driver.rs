@@ -7,8 +7,8 @@ const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-drive
 
 /// A driver's name is followed by those of the libraries around it. One that contains any of these, in any case, tracks
 /// the changes of documents.
-const MAPPER_NAMES: [&str; 10] =
-    ["mongoose", "beanie", "bunnet", "odmantic", "mongoengine", "mongoid", "mikroorm", "doctrine", "laravel", "efcore"];
+const MAPPER_NAMES: [&str; 8] =
+    ["mongoose", "beanie", "mongoengine", "mongoid", "mikroorm", "doctrine", "laravel", "efcore"];
 
 /// With this as its `driverInfo`, an application declares that its callbacks load every document that they save.
 pub const STATELESS_CALLBACKS_NAME: &str = "stateless-callbacks";
@@ -22,10 +22,12 @@ pub enum ObjectMapper {
 
 impl ObjectMapper {
     fn from_driver_name(name: &str) -> Option<Self> {
-        if name.split('|').any(|library| library == STATELESS_CALLBACKS_NAME) {
+        // The PHP driver separates names with slashes, and pads some with spaces.
+        let mut libraries = name.split(['|', '/']).skip(1).map(str::trim);
+        if libraries.clone().any(|library| library == STATELESS_CALLBACKS_NAME) {
             return None;
         }
-        let library = name.split('|').skip(1).find(|library| {
+        let library = libraries.find(|library| {
             let library = library.to_ascii_lowercase();
             MAPPER_NAMES.iter().any(|mapper_name| library.contains(mapper_name))
         })?;
@@ -69,6 +71,19 @@ mod tests {
     fn take_no_stateless_library_for_a_mapper() {
         assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|Flask-PyMongo"), None);
         assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|async|Beanie"), Some(ObjectMapper::Other));
+    }
+
+    #[test]
+    fn recognize_the_libraries_of_the_php_driver() {
+        for (suffix, expected) in [
+            ("", None),
+            ("/laravel-mongodb", Some(ObjectMapper::Other)),
+            ("/doctrine-odm", Some(ObjectMapper::Other)),
+            ("/doctrine-odm/stateless-callbacks", None),
+        ] {
+            let name = format!("mongoc / ext-mongodb:PHP / PHPLIB{suffix} ");
+            assert_eq!(ObjectMapper::from_driver_name(&name), expected, "name={name}");
+        }
     }
 
     #[test]

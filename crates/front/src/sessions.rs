@@ -104,6 +104,8 @@ pub struct Attempt {
 pub struct Session {
     id: TransactionId,
     last_use_time: Instant,
+    /// This front has also received the `txnNumber` before `id.number`.
+    has_previous_number: bool,
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
     attempt: Option<Box<Attempt>>,
@@ -198,6 +200,7 @@ impl SessionTable {
             let session = entries.entry(key).or_insert_with(|| Session {
                 id: derive_transaction_id(&user.name, request),
                 last_use_time: now,
+                has_previous_number: false,
                 transaction: None,
                 attempt: None,
                 queue: StatementQueue::default(),
@@ -213,6 +216,9 @@ impl SessionTable {
             }
             session.abort_transaction(&mut self.releases);
             session.queue.clear_tickets();
+            if request.number > session.id.number {
+                session.has_previous_number = request.number - session.id.number == 1;
+            }
             session.id.number = request.number;
             session.last_use_time = now;
             session.attempt = database_name.is_some().then(Box::default);
@@ -315,7 +321,8 @@ impl SessionTable {
                     }
                     if session.attempt.as_ref().is_some_and(|attempt| !attempt.writes.has_required_writes()) {
                         transaction.close(Phase::Aborted, releases);
-                        let message = "the transaction omits a write that its aborted attempt had made";
+                        let message = "the transaction omits a write that its aborted attempt had made, or the writes of \
+                                       the session's previous transaction are unknown";
                         return Some(Err(Failure::new(ErrorCode::WriteConflict, message).forbid_rerun()));
                     }
                 }
@@ -358,6 +365,11 @@ impl SessionTable {
             request_time.and_then(|time| time.lock().ok().map(|time| *time)).max(Some(session.last_use_time))
         });
         result.ok()?
+    }
+
+    /// Returns whether this front has received the `txnNumber` before that of `request`.
+    pub fn has_previous_number(&mut self, user: UserId, request: SessionNumber) -> bool {
+        matches!(self.update_session(user, request, |session, _| Some(session.has_previous_number)), Ok(Some(true)))
     }
 
     /// Returns false only if this front knows that the transaction has not committed.

@@ -52,7 +52,14 @@ pub enum SessionFact {
     FollowsUsedNumber,
     /// Every lower `txnNumber`, from 1 on, has `UsedNumber`.
     FollowsAllNumbers,
+    /// A lower `txnNumber` has `Started`.
+    FollowsStart,
+    /// A front has acknowledged the commit by itself. A transaction that changed nothing has no outcome record.
+    Committed,
 }
+
+/// Stands for required writes that are unknown. No transaction meets it.
+pub const UNKNOWN_REQUIREMENT: SessionFact = SessionFact::RequiresWrite { hash: 0, count: u32::MAX };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionRecord {
@@ -86,13 +93,13 @@ impl SessionRecord {
         self.facts.iter().filter_map(move |fact| match *fact {
             SessionFact::Ended => Some(SessionFact::FollowsEnd),
             SessionFact::UsedInRegion { .. } => Some(*fact),
+            SessionFact::Started { .. } | SessionFact::FollowsStart => Some(SessionFact::FollowsStart),
             SessionFact::UsedNumber => Some(SessionFact::FollowsUsedNumber),
             SessionFact::FollowsAllNumbers if is_used => Some(*fact),
             _ if has_ended => None,
             SessionFact::Wrote { hash, count } => Some(SessionFact::RequiresWrite { hash, count }),
             SessionFact::RequiresWrite { .. } if is_rerun => Some(*fact),
-            // No transaction meets this requirement.
-            SessionFact::HasUntrackedWrites => Some(SessionFact::RequiresWrite { hash: 0, count: u32::MAX }),
+            SessionFact::HasUntrackedWrites => Some(UNKNOWN_REQUIREMENT),
             _ => None,
         })
     }

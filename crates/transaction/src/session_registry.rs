@@ -2,9 +2,10 @@
 
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
-use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
+use hearthdb_protocol::session_registry::{SessionFact, SessionRecord, UNKNOWN_REQUIREMENT};
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Above this a table forgets its least recently used sessions. It holds about 150,000 ordinary ones.
@@ -13,10 +14,14 @@ const MAX_REGISTRY_BYTES: usize = 32 << 20;
 const ENTRY_BYTES: usize = 144;
 /// Bounds a client that repeats one `txnNumber` indefinitely.
 const MAX_FACT_COUNT: usize = 4096;
+/// A record with more statement hashes belongs to `large_transactions`.
+const MAX_ORDINARY_HASH_COUNT: usize = 4;
 
-/// The large records of object mappers' transactions do not evict those of retryable writes.
+/// Transactions do not evict retryable writes, and the large records of object mappers evict neither.
 pub struct SessionRegistry {
     transactions: RecordTable,
+    /// An evicted record moves to `transactions` without its statement hashes, so its transaction can still commit.
+    large_transactions: RecordTable,
     writes: RecordTable,
 }
 
@@ -38,13 +43,32 @@ fn compute_memory_bytes(record: &SessionRecord) -> usize {
     ENTRY_BYTES + size_of_val(&record.facts[..])
 }
 
+fn is_statement_hash(fact: &SessionFact) -> bool {
+    use SessionFact::{PreviousRan, Ran, RequiresWrite, Wrote};
+    matches!(fact, Wrote { .. } | RequiresWrite { .. } | Ran { .. } | PreviousRan { .. })
+}
+
+/// Replaces the lists of writes in `record` with facts that refuse every rerun.
+fn discard_statement_hashes(record: &mut SessionRecord) {
+    let facts = record.facts.iter().filter_map(|fact| match fact {
+        SessionFact::Wrote { .. } => Some(SessionFact::HasUntrackedWrites),
+        SessionFact::RequiresWrite { .. } => Some(UNKNOWN_REQUIREMENT),
+        _ => (!is_statement_hash(fact)).then_some(*fact),
+    });
+    record.facts = Vec::from_iter(BTreeSet::from_iter(facts));
+}
+
 impl SessionRegistry {
     pub fn new(now: Instant) -> Self {
-        Self { transactions: RecordTable::new(now), writes: RecordTable::new(now) }
+        Self {
+            transactions: RecordTable::new(now),
+            large_transactions: RecordTable::new(now),
+            writes: RecordTable::new(now),
+        }
     }
 
     /// Returns the session's record after `record` is merged into it, and for how long no fact of it has been lost.
-    pub fn add_record(&mut self, record: SessionRecord, now: Instant) -> (SessionRecord, Duration) {
+    pub fn add_record(&mut self, mut record: SessionRecord, now: Instant) -> (SessionRecord, Duration) {
         let is_write = self.writes.records.contains(&record.id.session)
             || matches!(
                 record.facts.first(),
@@ -56,7 +80,27 @@ impl SessionRegistry {
                         | SessionFact::UsedNumber
                 )
             );
-        if is_write { &mut self.writes } else { &mut self.transactions }.add_record(record, now)
+        let session = record.id.session;
+        let table = if is_write { &mut self.writes } else { &mut self.transactions };
+        let mut complete_since = table.complete_since;
+        if let Some(known_entry) = table.remove_entry(session).or_else(|| self.large_transactions.remove_entry(session))
+        {
+            record.merge_record(known_entry.record);
+            complete_since = known_entry.complete_since;
+        }
+        record.facts.truncate(MAX_FACT_COUNT);
+        let entry = Entry { record: record.clone(), complete_since, last_use_time: now };
+        if record.facts.iter().filter(|fact| is_statement_hash(fact)).count() > MAX_ORDINARY_HASH_COUNT {
+            self.large_transactions.insert_entry(entry);
+        } else {
+            table.insert_entry(entry);
+        }
+        while let Some(mut entry) = self.large_transactions.evict_excess_entry() {
+            discard_statement_hashes(&mut entry.record);
+            self.transactions.insert_entry(entry);
+        }
+        while self.transactions.evict_excess_entry().or_else(|| self.writes.evict_excess_entry()).is_some() {}
+        (record, now - complete_since)
     }
 }
 
@@ -65,23 +109,20 @@ impl RecordTable {
         Self { records: LruCache::unbounded_with_hasher(FxBuildHasher), memory_bytes: 0, complete_since: now }
     }
 
-    fn add_record(&mut self, mut record: SessionRecord, now: Instant) -> (SessionRecord, Duration) {
-        let mut complete_since = self.complete_since;
-        if let Some(known_entry) = self.records.pop(&record.id.session) {
-            self.memory_bytes -= compute_memory_bytes(&known_entry.record);
-            record.merge_record(known_entry.record);
-            complete_since = known_entry.complete_since;
-        }
-        record.facts.truncate(MAX_FACT_COUNT);
-        self.memory_bytes += compute_memory_bytes(&record);
-        self.records.put(record.id.session, Entry { record: record.clone(), complete_since, last_use_time: now });
-        while self.memory_bytes > MAX_REGISTRY_BYTES
-            && let Some((_, evicted_entry)) = self.records.pop_lru()
-        {
-            self.memory_bytes -= compute_memory_bytes(&evicted_entry.record);
-            self.complete_since = evicted_entry.last_use_time;
-        }
-        (record, now - complete_since)
+    fn insert_entry(&mut self, entry: Entry) {
+        self.memory_bytes += compute_memory_bytes(&entry.record);
+        self.records.put(entry.record.id.session, entry);
+    }
+
+    fn remove_entry(&mut self, session: SessionKey) -> Option<Entry> {
+        self.records.pop(&session).inspect(|entry| self.memory_bytes -= compute_memory_bytes(&entry.record))
+    }
+
+    /// Removes the least recently used entry if the table exceeds `MAX_REGISTRY_BYTES`.
+    fn evict_excess_entry(&mut self) -> Option<Entry> {
+        let (&session, entry) = self.records.peek_lru().filter(|_| self.memory_bytes > MAX_REGISTRY_BYTES)?;
+        self.complete_since = self.complete_since.max(entry.last_use_time);
+        self.remove_entry(session)
     }
 }
 
@@ -136,6 +177,24 @@ mod tests {
             add_record(&mut registry, SessionRecord { facts: Vec::new(), ..build_record(0, 1, 1) }).facts,
             facts
         );
+    }
+
+    #[test]
+    fn keep_the_starts_of_open_transactions_beside_large_transactions() {
+        let mut registry = SessionRegistry::new(Instant::default());
+        add_record(&mut registry, build_record(0, 1, 1));
+        for session in 1..=10_000 {
+            let mut record = build_record(session, 1, 1);
+            record.facts.extend((0..256).map(|hash| SessionFact::Wrote { hash, count: 1 }));
+            add_record(&mut registry, record);
+        }
+        let mut get_facts = |session, number| {
+            add_record(&mut registry, SessionRecord { facts: Vec::new(), ..build_record(session, number, 1) }).facts
+        };
+        let start = SessionFact::Started { owner: 1 };
+        assert_eq!(get_facts(0, 1), [start]);
+        assert_eq!(get_facts(1, 1), [start, SessionFact::HasUntrackedWrites]);
+        assert_eq!(get_facts(1, 2), [UNKNOWN_REQUIREMENT, SessionFact::FollowsStart]);
     }
 
     #[test]

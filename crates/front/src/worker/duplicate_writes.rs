@@ -8,10 +8,11 @@
 
 use super::FrontWorker;
 use super::forwarding::Operation;
+use crate::command::SessionNumber;
 use crate::failure::{Failure, RequestKind};
 use crate::sessions::derive_numbering_id;
 use hearthdb_base::Instant;
-use hearthdb_protocol::data::TransactionId;
+use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use std::time::Duration;
@@ -32,7 +33,6 @@ pub struct WriteAttempt {
 
 pub struct DuplicateCheck {
     write: WriteAttempt,
-    driver_id: TransactionId,
     has_other_attempt: bool,
 }
 
@@ -68,7 +68,6 @@ impl FrontWorker {
     pub(super) fn start_duplicate_check(
         &mut self,
         operation: &mut Operation,
-        driver_id: TransactionId,
         write: WriteAttempt,
         record: &SessionRecord,
     ) {
@@ -79,7 +78,7 @@ impl FrontWorker {
             return self.report_disconnect(request.connection);
         }
         let has_other_attempt = record.id == write.id && write.list_other_attempts(record).next().is_some();
-        operation.duplicate_check = Some(DuplicateCheck { write, driver_id, has_other_attempt });
+        operation.duplicate_check = Some(DuplicateCheck { write, has_other_attempt });
     }
 
     /// Called when the connection's latest request is answered with an error.
@@ -104,7 +103,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         operation: Box<Operation>,
-        DuplicateCheck { write, driver_id, has_other_attempt }: DuplicateCheck,
+        DuplicateCheck { write, has_other_attempt }: DuplicateCheck,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
         let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
@@ -117,10 +116,12 @@ impl FrontWorker {
             }
         });
         if !has_other_attempt {
-            self.register_used_number(context, driver_id, |_, _, _| {});
             return resume(self, context, operation);
         }
-        self.register_used_number(context, driver_id, move |worker, context, facts| {
+        let record = self.build_numbering_record(&operation).expect("a write with a duplicate check has a txnNumber");
+        let id = record.id;
+        self.register_session(context, record, self.now + DISCONNECT_TIMEOUT, move |worker, context, record| {
+            let facts = record.filter(|record| record.id == id).map(|record| record.facts).unwrap_or_default();
             if facts.contains(&SessionFact::FollowsAllNumbers) {
                 resume(worker, context, operation);
             } else if facts.contains(&SessionFact::FollowsUsedNumber) {
@@ -131,24 +132,27 @@ impl FrontWorker {
         });
     }
 
-    /// `resume` gets the facts about the numbering up to `id`, or none if they are unknown.
-    pub(super) fn register_used_number(
-        &mut self,
-        context: &mut dyn Context,
-        id: TransactionId,
-        resume: impl FnOnce(&mut Self, &mut dyn Context, Vec<SessionFact>) + 'static,
-    ) {
-        let id = derive_numbering_id(id);
+    /// Registers the `txnNumber` of `operation` as used, whatever its outcome will be.
+    pub(super) fn register_used_number(&mut self, context: &mut dyn Context, operation: &Operation) {
+        if let Some(record) = self.build_numbering_record(operation) {
+            self.register_session(context, record, self.now + DISCONNECT_TIMEOUT, |_, _, _| {});
+        }
+    }
+
+    /// Returns `None` unless `operation` takes a `txnNumber` from a driver that can reuse it.
+    fn build_numbering_record(&mut self, operation: &Operation) -> Option<SessionRecord> {
+        let (DataOperation::Begin { id, .. } | DataOperation::Write { id, has_driver_id: true, .. }) = operation.action
+        else {
+            return None;
+        };
+        let session = operation.session.filter(|_| operation.request.driver.reuses_numbers)?;
         let mut facts = vec![SessionFact::UsedNumber];
+        // The stores may have restarted since the previous number.
+        if self.sessions.has_previous_number(operation.user.id, SessionNumber { session, number: id.number }) {
+            facts.push(SessionFact::FollowsUsedNumber);
+        }
         facts.extend((id.number == 1).then_some(SessionFact::FollowsAllNumbers));
-        let deadline = self.now + DISCONNECT_TIMEOUT;
-        self.register_session(context, SessionRecord { id, facts }, deadline, move |worker, context, record| {
-            resume(
-                worker,
-                context,
-                record.filter(|record| record.id == id).map(|record| record.facts).unwrap_or_default(),
-            );
-        });
+        Some(SessionRecord { id: derive_numbering_id(id), facts })
     }
 
     fn await_other_attempts(

@@ -18,6 +18,7 @@ mod region_notices;
 mod registry;
 mod reply;
 mod reply_memory;
+mod rerun_history;
 mod session_checks;
 mod session_commands;
 mod shard_calls;

@@ -15,6 +15,7 @@ use crate::command::{Command, SessionNumber};
 use crate::driver::ObjectMapper;
 use crate::failure::Failure;
 use crate::sessions::{Attempt, derive_transaction_id, derive_write_id, list_requirements};
+use bson::raw::RawDocumentBuf;
 use hearthdb_base::ShardId;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User};
@@ -34,14 +35,11 @@ const START_RENEWAL_AGE: Duration = Duration::from_millis(250);
 const MAX_START_REPLY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the time from the client's sending of a first statement until its registration.
 const MAX_STATEMENT_DELAY: Duration = Duration::from_secs(60);
-const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
+pub(super) const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
 
 /// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
 fn judge_start(attempt: &mut Attempt, id: TransactionId, owner: u64, record: &SessionRecord) -> Result<(), Failure> {
-    let get_split_count = |fact: &SessionFact| {
-        if let SessionFact::FollowsAbort { split_count, .. } = fact { Some(*split_count) } else { None }
-    };
-    let split_count = record.facts.iter().filter_map(get_split_count).max();
+    let split_count = find_split_count(record);
     attempt.owner = None;
     attempt.split_count = if record.id.number == id.number {
         attempt.split_count = attempt.split_count.max(split_count.unwrap_or(0));
@@ -57,12 +55,23 @@ fn judge_start(attempt: &mut Attempt, id: TransactionId, owner: u64, record: &Se
             Failure::new(ErrorCode::TransactionTooOld, message)
         })?
     };
+    Err(build_split_failure(attempt.split_count))
+}
+
+fn find_split_count(record: &SessionRecord) -> Option<u8> {
+    let get_split_count = |fact: &SessionFact| {
+        if let SessionFact::FollowsAbort { split_count, .. } = fact { Some(*split_count) } else { None }
+    };
+    record.facts.iter().filter_map(get_split_count).max()
+}
+
+fn build_split_failure(split_count: u8) -> Failure {
     let message = "the transaction was aborted: its statements did not all pass through one front; await its first \
                    statement before sending others, and make a load balancer keep each client on one front";
-    Err(match attempt.split_count {
+    match split_count {
         ..MAX_SPLIT_COUNT => Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, message),
         _ => Failure::new(ErrorCode::ConflictingOperationInProgress, message),
-    })
+    }
 }
 
 fn is_sole_owner(id: TransactionId, own: u64, record: &SessionRecord) -> bool {
@@ -84,18 +93,20 @@ impl FrontWorker {
         mut operation: Box<Operation>,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
+        self.register_used_number(context, &operation);
         let (&DataOperation::Begin { id, .. }, false) = (&operation.action, operation.request.driver.is_sequential)
         else {
             return resume(self, context, operation);
         };
         let shard = ShardId::for_directory(self.shared.settings.region);
-        if operation.request.driver.reuses_numbers {
-            self.register_used_number(context, id, |_, _, _| {});
-        }
         let owner = *operation.local_owner.insert(context.generate_random());
-        self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| match result {
-            Ok(()) => resume(worker, context, operation),
-            Err(failure) => worker.fail_operation(context, &operation, failure),
+        self.ensure_rerun_requirements(context, operation, id, move |worker, context, operation| {
+            worker.register_start(context, operation, shard, id, owner, |worker, context, operation, result| {
+                match result {
+                    Ok(()) => resume(worker, context, operation),
+                    Err(failure) => worker.fail_operation(context, &operation, failure),
+                }
+            });
         });
     }
 
@@ -267,6 +278,29 @@ impl FrontWorker {
         Ok(())
     }
 
+    /// Routes `operation`, a `Recover` of the transaction `id`, unless the registry knows that it has committed.
+    pub(super) fn recover_transaction(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        id: TransactionId,
+    ) {
+        if operation.is_abort || operation.request.driver.is_sequential {
+            return self.route_operation(context, operation);
+        }
+        let query = SessionRecord { id, facts: Vec::new() };
+        let deadline = self.get_deadline(&operation).min(self.now + ABORT_REGISTRATION_TIMEOUT);
+        self.register_session(context, query, deadline, move |worker, context, record| {
+            if !record.is_some_and(|record| record.id == id && record.facts.contains(&SessionFact::Committed)) {
+                return worker.route_operation(context, operation);
+            }
+            match worker.recheck_credential(&operation.request) {
+                Ok(()) => worker.send_success(context, &operation.request, RawDocumentBuf::new()),
+                Err(failure) => worker.fail_operation(context, &operation, failure),
+            }
+        });
+    }
+
     fn resume_transaction_end(
         &mut self,
         context: &mut dyn Context,
@@ -291,10 +325,8 @@ impl FrontWorker {
         number: SessionNumber,
         failure: Failure,
     ) {
-        let (owner, split_count) = self
-            .sessions
-            .update_attempt(user.id, number, |attempt| (attempt.owner, attempt.split_count))
-            .unwrap_or_default();
+        let attempt = self.sessions.update_attempt(user.id, number, |attempt| (attempt.owner, attempt.split_count));
+        let (owner, split_count) = attempt.unwrap_or_default();
         // No other front can commit a transaction that this one has registered.
         if owner.is_some() && !needs_requirements(&request, &failure) {
             return self.send_error_reply(context, &request, failure);
@@ -305,8 +337,41 @@ impl FrontWorker {
         }
         let record = SessionRecord { id, facts: vec![SessionFact::Aborted] };
         self.notify_regions(context, record, 0, move |worker, context, _| {
-            worker.register_local_abort(context, request, id, split_count, failure);
+            if attempt.is_none() && request.transaction.is_some() && failure.error.code == ErrorCode::NoSuchTransaction
+            {
+                worker.register_diverted_statement(context, request, id, failure);
+            } else {
+                worker.register_local_abort(context, request, id, split_count, failure);
+            }
         });
+    }
+
+    /// Aborts the transaction `id`, which this front does not know. Counts it as split if another front has started it.
+    fn register_diverted_statement(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        id: TransactionId,
+        failure: Failure,
+    ) {
+        let record = SessionRecord { id, facts: vec![SessionFact::Aborted] };
+        self.register_session(
+            context,
+            record,
+            self.now + ABORT_REGISTRATION_TIMEOUT,
+            move |worker, context, record| {
+                let is_start = |fact: &SessionFact| matches!(fact, SessionFact::Started { .. });
+                let split_count = match record {
+                    Some(record) if record.id == id && record.facts.iter().any(is_start) => {
+                        find_split_count(&record).unwrap_or(0).saturating_add(1)
+                    }
+                    Some(record) if record.id.number == id.number + 1 => find_split_count(&record).unwrap_or(0),
+                    _ => 0,
+                };
+                let failure = if split_count < MAX_SPLIT_COUNT { failure } else { build_split_failure(split_count) };
+                worker.register_local_abort(context, request, id, split_count, failure);
+            },
+        );
     }
 
     fn register_local_abort(
@@ -321,8 +386,9 @@ impl FrontWorker {
         let deadline = self.now + ABORT_REGISTRATION_TIMEOUT;
         let next_id = TransactionId { number: id.number + 1, ..id };
         let register_next = move |worker: &mut Self, context: &mut dyn Context, record: Option<SessionRecord>| {
-            let requirements =
-                record.filter(|record| record.id == id).and_then(|record| list_requirements(&record.facts));
+            let requirements = record
+                .filter(|record| record.id == id && !worker.is_own_registry_silent())
+                .and_then(|record| list_requirements(&record.facts));
             let mut facts = vec![SessionFact::FollowsAbort { split_count, allows_rerun: requirements.is_some() }];
             facts.extend(requirements.into_iter().flatten());
             worker.register_session(
@@ -363,8 +429,7 @@ impl FrontWorker {
         let DataOperation::Write { id, has_driver_id: true, statement, .. } = &operation.action else {
             return resume(self, context, operation, false);
         };
-        let driver_id = *id;
-        let (id, own_attempt) = (derive_write_id(driver_id, &operation.database_name), statement.cursor_id as u64);
+        let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
         let database = route.map(|route| route.database);
         let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
         let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
@@ -373,7 +438,7 @@ impl FrontWorker {
             let Some(record) = record else {
                 return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
             };
-            worker.start_duplicate_check(&mut operation, driver_id, WriteAttempt { id, attempt: own_attempt }, &record);
+            worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
             let was_sent_elsewhere = record.id == id
                 && record.facts.iter().any(|fact| {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt

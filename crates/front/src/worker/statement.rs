@@ -18,6 +18,7 @@ use bson::raw::RawDocumentBuf;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, STAGED_NAME_PREFIX, User, UserId};
 use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
+use hearthdb_protocol::session_registry::SessionFact;
 use hearthdb_protocol::worker::Context;
 use hearthdb_query::{CommandClass, classify_command};
 use std::sync::Arc;
@@ -259,6 +260,10 @@ impl FrontWorker {
             }
             EndAction::ReplyOk => {
                 self.metrics.commits.increment(is_commit.into());
+                if is_commit && !request.driver.is_sequential {
+                    let id = derive_transaction_id(&user.name, number);
+                    self.announce_fact(context, id, SessionFact::Committed);
+                }
                 self.send_success(context, &request, RawDocumentBuf::new());
             }
             EndAction::SendCommit { database_name, store, is_repeated } => {
@@ -289,7 +294,7 @@ impl FrontWorker {
                 let mut operation = Operation::new(request, user, token.database_name.into(), action, &command.generic);
                 operation.required_database = Some(token.database);
                 (operation.is_abort, operation.may_have_applied) = (!is_commit, is_commit);
-                self.route_operation(context, operation);
+                self.recover_transaction(context, operation, id);
             }
         }
         Ok(())

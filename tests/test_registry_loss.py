@@ -1,0 +1,103 @@
+"""Reruns and retries are judged correctly although the session registry lacks the session's earlier requests."""
+
+from contextlib import nullcontext
+
+import pytest
+from bson import Int64
+from pymongo.client_session import ClientSession
+from pymongo.driver_info import DriverInfo
+from pymongo.errors import OperationFailure
+
+from control import expect_error, send_command
+from harness import Cluster, Database, generate_name
+from test_reruns import connect_asynchronous_driver, connect_mapper
+from test_session_identity import INCREMENT, generate_write_fields
+
+
+def list_store_names(cluster: Cluster) -> list[str]:
+    return [node.name for node in cluster.list_nodes("store", "us-east")]
+
+
+def restart_nodes(cluster: Cluster, names: list[str]) -> None:
+    cluster.kill_nodes(*names)
+    for name in names:
+        cluster.restart_node(name)
+    cluster.wait_for_replicas("us-east")
+
+
+@pytest.mark.parametrize("fault", ["restart_before_rerun", "outage_before_rerun", "outage_before_commit"])
+def test_rerun_does_not_commit_without_its_save(private_cluster: Cluster, fault: str) -> None:
+    database = private_cluster.create_database("us-east" if fault == "restart_before_rerun" else "eu-west")
+    client = private_cluster.connect_client(front_index=0, driver=DriverInfo("async"), connect=False)
+    client.append_metadata(DriverInfo("beanie"))
+    entries, store_names = client[database.name].entries, list_store_names(private_cluster)
+    entries.insert_one({"_id": 1})
+    unsaved_changes, pending_faults = [{"status": "published"}], [fault]
+
+    def inject_fault() -> None:
+        if pending_faults.pop() == "restart_before_rerun":
+            restart_nodes(private_cluster, store_names)
+        else:
+            private_cluster.kill_nodes(*store_names)
+
+    def publish_entry(session: ClientSession) -> None:
+        if pending_faults and not unsaved_changes:
+            inject_fault()
+        entries.find_one(session=session)
+        if unsaved_changes:
+            entries.update_one({"_id": 1}, {"$set": unsaved_changes.pop()}, session=session)
+            database.entries.update_one({"_id": 1}, {"$set": {"count": 1}})
+            if fault == "outage_before_commit":
+                inject_fault()
+
+    with client.start_session() as session, pytest.raises(OperationFailure, match="no automatic retry"):
+        session.with_transaction(publish_entry)
+    assert not pending_faults
+
+
+@pytest.mark.parametrize("store_count", [1, 3])
+def test_session_object_outlasts_a_restart(private_cluster: Cluster, store_count: int) -> None:
+    entries = connect_mapper(private_cluster, private_cluster.create_database()).entries
+
+    def insert_entry(session: ClientSession) -> None:
+        entries.insert_one({}, session=session)
+
+    with entries.database.client.start_session() as session:
+        session.with_transaction(insert_entry)
+        insert_entry(session)
+        restart_nodes(private_cluster, list_store_names(private_cluster)[:store_count])
+        with expect_error(112, "are unknown") if store_count == 3 else nullcontext():
+            session.with_transaction(insert_entry)
+        session.with_transaction(insert_entry)
+    assert entries.count_documents({}) == 3 + (store_count == 1)
+
+
+def test_retry_follows_a_write_from_before_a_restart(private_cluster: Cluster) -> None:
+    database, write = private_cluster.create_database(), INCREMENT | generate_write_fields()
+    first, second = (
+        private_cluster.connect_client(front_index=index, driver=DriverInfo("async"))[database.name]
+        for index in range(2)
+    )
+    send_command(first, write)
+    restart_nodes(private_cluster, list_store_names(private_cluster))
+    write["txnNumber"] = Int64(2)
+    send_command(first, write)
+    disconnect_client(first)
+    send_command(second, write)
+    assert database.entries.distinct("count") == [2]
+
+
+def disconnect_client(database: Database) -> None:
+    """Closes the pooled connections without `endSessions`, which would show that the last reply had arrived."""
+    for server in database.client._topology._servers.values():
+        server.pool.reset()
+
+
+def test_retry_follows_a_failed_write(cluster: Cluster, database: Database) -> None:
+    target, write = connect_asynchronous_driver(cluster, database), INCREMENT | generate_write_fields()
+    with expect_error(26):
+        send_command(target.client[generate_name()], write)
+    write["txnNumber"] = Int64(2)
+    send_command(target, write)
+    send_command(connect_asynchronous_driver(cluster, database), write)
+    assert database.entries.distinct("count") == [1]
