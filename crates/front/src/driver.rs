@@ -27,9 +27,11 @@ impl ObjectMapper {
         if libraries.clone().any(|library| library == STATELESS_CALLBACKS_NAME) {
             return None;
         }
+        // Mongoose omits its name if the application sets `driverInfo`, so any Node.js library may stand for it.
+        let is_nodejs = name.starts_with("nodejs|");
         let library = libraries.find(|library| {
             let library = library.to_ascii_lowercase();
-            MAPPER_NAMES.iter().any(|mapper_name| library.contains(mapper_name))
+            (is_nodejs && library != "mongosh") || MAPPER_NAMES.iter().any(|mapper_name| library.contains(mapper_name))
         })?;
         Some(if library == "Mongoose" { Self::Mongoose } else { Self::Other })
     }
@@ -83,6 +85,14 @@ mod tests {
         ] {
             let name = format!("mongoc / ext-mongodb:PHP / PHPLIB{suffix} ");
             assert_eq!(ObjectMapper::from_driver_name(&name), expected, "name={name}");
+        }
+    }
+
+    #[test]
+    fn take_an_unknown_nodejs_library_for_a_mapper() {
+        assert_eq!(ObjectMapper::from_driver_name("nodejs|journal-service"), Some(ObjectMapper::Other));
+        for name in ["nodejs", "nodejs|mongosh", "nodejs|stateless-callbacks"] {
+            assert_eq!(ObjectMapper::from_driver_name(name), None, "name={name}");
         }
     }
 

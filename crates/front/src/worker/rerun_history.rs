@@ -30,7 +30,9 @@ impl FrontWorker {
             if is_known {
                 return resume(worker, context, operation);
             }
-            let record = SessionRecord { id, facts: vec![UNKNOWN_REQUIREMENT] };
+            // A `FollowsEnd` would void the requirement, although the previous commit may have failed.
+            let facts = vec![SessionFact::FollowsAbort { split_count: 0, allows_rerun: true }, UNKNOWN_REQUIREMENT];
+            let record = SessionRecord { id, facts };
             worker.register_session(context, record, deadline, |worker, context, record| match record {
                 Some(_) => resume(worker, context, operation),
                 None => worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE),
@@ -48,12 +50,15 @@ impl FrontWorker {
     ) {
         let query = SessionRecord { id, facts: Vec::new() };
         self.register_session(context, query.clone(), deadline, move |worker, context, record| {
-            let has_predecessor = record.iter().flat_map(|record| &record.facts).any(|fact| match fact {
-                SessionFact::FollowsAbort { allows_rerun: true, .. } | SessionFact::FollowsEnd => true,
-                SessionFact::FollowsStart => !worker.is_own_registry_silent(),
-                _ => false,
+            let has_predecessor = record.iter().flat_map(|record| &record.facts).any(|fact| {
+                matches!(
+                    fact,
+                    SessionFact::FollowsStart
+                        | SessionFact::FollowsEnd
+                        | SessionFact::FollowsAbort { allows_rerun: true, .. }
+                )
             });
-            if has_predecessor {
+            if has_predecessor && !worker.is_own_registry_silent() {
                 return resume(worker, context, true);
             }
             let shard = ShardId::for_directory(worker.shared.settings.region);
