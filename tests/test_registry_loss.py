@@ -1,5 +1,6 @@
 """Reruns and retries are judged correctly although the session registry lacks the session's earlier requests."""
 
+import time
 from contextlib import nullcontext
 
 import pytest
@@ -8,10 +9,16 @@ from pymongo.client_session import ClientSession
 from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
-from control import expect_error, send_command
+from control import expect_error, generate_session_id, send_command
 from harness import Cluster, Database, generate_name
 from test_reruns import connect_asynchronous_driver, connect_mapper
-from test_session_identity import INCREMENT, generate_write_fields
+from test_session_identity import (
+    FIRST,
+    INCREMENT,
+    commit_transaction,
+    generate_transaction_fields,
+    generate_write_fields,
+)
 
 
 def list_store_names(cluster: Cluster) -> list[str]:
@@ -101,3 +108,43 @@ def test_retry_follows_a_failed_write(cluster: Cluster, database: Database) -> N
     send_command(target, write)
     send_command(connect_asynchronous_driver(cluster, database), write)
     assert database.entries.distinct("count") == [1]
+
+
+def test_new_session_does_not_await_other_regions(cluster: Cluster, database: Database) -> None:
+    def measure_transaction_s(target: Database) -> float:
+        start_time = time.monotonic()
+        with target.client.start_session() as session:
+            assert isinstance(session.session_id, dict)
+            session.session_id.update(generate_session_id())
+            session.with_transaction(lambda session: target.entries.find_one(session=session))
+        return time.monotonic() - start_time
+
+    local, remote = (
+        connect_asynchronous_driver(cluster, target) for target in (database, cluster.create_database("eu-west"))
+    )
+    local_duration_s, remote_duration_s = (
+        min(measure_transaction_s(target) for _ in range(5)) for target in (local, remote)
+    )
+    # The remote transaction takes three round trips between the regions.
+    assert local_duration_s < remote_duration_s / 4
+
+
+def test_recovered_region_learns_of_a_failed_statement(private_cluster: Cluster) -> None:
+    first = private_cluster.create_database("ap-south")
+    first = private_cluster.connect_client("ap-south", front_index=0)[first.name]
+    second = private_cluster.connect_client(front_index=0)[first.name]
+    stores = private_cluster.list_nodes("store", "ap-south")
+    for store in stores:
+        private_cluster.pause_node(store.name)
+    with expect_error(251):
+        send_command(second, INCREMENT | generate_transaction_fields())
+    for store in stores:
+        private_cluster.resume_node(store.name)
+    time.sleep(2.5)
+
+    fields = generate_transaction_fields()
+    send_command(first, INCREMENT | fields | FIRST)
+    with expect_error(251):
+        send_command(second, INCREMENT | fields)
+    with expect_error(251):
+        commit_transaction(first.client, fields)

@@ -1,9 +1,11 @@
 //! Registers a transaction in the other regions, whose fronts may have received statements of it too.
 //!
 //! # Invariants
-//! - Of two connected regions that start one transaction, at least one notifies the other before it runs the statement.
-//!   A region omits the notice only if it has sent one for an earlier transaction, and has received none since.
-//! - A silent region is notified, but not awaited.
+//! - A start awaits only the regions that are known to have used its session, so a session that stays in one region
+//!   depends on no other. The remaining regions are notified in the background.
+//! - Once a session's first notice has arrived, of two connected regions that start one transaction, at least one awaits
+//!   the other. A region omits the notice only if it has sent one for an earlier transaction, and has received none since.
+//! - A region that has just been silent is notified, but not awaited.
 
 use super::FrontWorker;
 use super::continuation::split_continuation;
@@ -33,8 +35,16 @@ fn find_notified_regions(facts: &[SessionFact], own_region: RegionId) -> u64 {
     }
 }
 
+/// Returns the bits of the regions that have started a transaction of the session with `facts`.
+fn find_used_regions(facts: &[SessionFact]) -> u64 {
+    facts.iter().fold(0, |bits, fact| match *fact {
+        SessionFact::UsedInRegion { region, .. } => bits | get_region_bit(region),
+        _ => bits,
+    })
+}
+
 impl FrontWorker {
-    /// Registers `start` in the regions that need it according to `local_record`. `resume` gets their records.
+    /// Registers `start` in the regions that need it according to `local_record`. `resume` gets the awaited records.
     pub(super) fn announce_start(
         &mut self,
         context: &mut dyn Context,
@@ -47,12 +57,20 @@ impl FrontWorker {
         let build_fact =
             move |notified_regions| SessionFact::UsedInRegion { region, number: id.number, notified_regions };
         start.facts.push(build_fact(0));
-        self.notify_regions(context, start, skipped_regions, move |worker, context, answers| {
-            if !answers.is_empty() {
-                let notified_regions =
-                    answers.iter().fold(skipped_regions, |bits, (region, _)| bits | get_region_bit(*region));
-                worker.announce_fact(context, id, build_fact(notified_regions));
-            }
+        let record_answers =
+            move |worker: &mut Self, context: &mut dyn Context, answers: &[(RegionId, SessionRecord)]| {
+                if !answers.is_empty() {
+                    let notified_regions =
+                        answers.iter().fold(skipped_regions, |bits, (region, _)| bits | get_region_bit(*region));
+                    worker.announce_fact(context, id, build_fact(notified_regions));
+                }
+            };
+        let used_regions = find_used_regions(&local_record.facts);
+        self.notify_regions(context, start.clone(), skipped_regions | used_regions, move |worker, context, answers| {
+            record_answers(worker, context, &answers);
+        });
+        self.notify_regions(context, start, skipped_regions | !used_regions, move |worker, context, answers| {
+            record_answers(worker, context, &answers);
             resume(worker, context, answers.into_iter().map(|(_, record)| record).collect());
         });
     }
@@ -69,7 +87,7 @@ impl FrontWorker {
         let regions = self.router.get_topology().regions.iter().map(|region| region.id);
         let (silent_regions, awaited_regions): (Vec<_>, Vec<_>) = regions
             .filter(|region| skipped_regions & get_region_bit(*region) == 0)
-            .partition(|region| self.registry.is_region_silent(*region));
+            .partition(|region| self.registry.was_region_silent_recently(*region, self.now));
         let deadline = self.now + NOTICE_TIMEOUT;
         for region in silent_regions {
             self.register_in_region(context, ShardId::for_directory(region), record.clone(), deadline, |_, _, _| {});

@@ -11,12 +11,14 @@ use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
 use smallvec::{SmallVec, smallvec};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const FIRST_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(250);
 const DIRECTORY_MAJORITY_TIMEOUT: Duration = Duration::from_millis(400);
+/// A region that was last found silent this long ago may have recovered.
+const MAX_SILENCE_AGE: Duration = Duration::from_secs(2);
 
 /// What a store must still remember to count toward a majority.
 #[derive(Clone, Copy)]
@@ -54,8 +56,8 @@ struct Registration {
 #[derive(Default)]
 pub struct RegistryClient {
     registrations: BTreeMap<CallId, Registration>,
-    /// The regions whose directory has no answering majority.
-    silent_regions: BTreeSet<RegionId>,
+    /// The regions whose directory has no answering majority, and when each was last found silent.
+    silent_regions: BTreeMap<RegionId, Instant>,
 }
 
 impl RegistryClient {
@@ -64,7 +66,11 @@ impl RegistryClient {
     }
 
     pub fn is_region_silent(&self, region: RegionId) -> bool {
-        self.silent_regions.contains(&region)
+        self.silent_regions.contains_key(&region)
+    }
+
+    pub fn was_region_silent_recently(&self, region: RegionId, now: Instant) -> bool {
+        self.silent_regions.get(&region).is_some_and(|time| now - *time < MAX_SILENCE_AGE)
     }
 }
 
@@ -183,7 +189,7 @@ impl FrontWorker {
                     (registration.resume)(self, context, Err(RegistryError::Incomplete));
                     continue;
                 }
-                self.registry.silent_regions.insert(registration.shard.region);
+                self.registry.silent_regions.insert(registration.shard.region, self.now);
                 if self.check_majority(context, &registration) {
                     (registration.resume)(self, context, Ok(registration.record));
                     continue;
@@ -221,7 +227,7 @@ impl FrontWorker {
     fn list_registry_groups(&mut self, context: &mut dyn Context, shard: ShardId) -> SmallVec<[NodeList; 1]> {
         let region = shard.region;
         let mut groups = smallvec![self.list_directory_voters(context, region)];
-        if !self.registry.silent_regions.contains(&region) {
+        if !self.registry.is_region_silent(region) {
             return groups;
         }
         groups.push(self.router.list_voters(context, shard));
