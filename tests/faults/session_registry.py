@@ -5,6 +5,7 @@ Some cases need `node` with `mongoose`, or PHP with ext-mongodb.
 
 import asyncio
 import json
+import signal
 import subprocess
 import sys
 import time
@@ -15,8 +16,9 @@ import pymongo
 from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
-from drivers import build_uri, run_node_script, start_proxy
+from drivers import build_uri, run_node_script, start_load_balancer, start_proxy
 from drivers_proxy import DROP_REPLY, FORWARD, Command
+from durability_support import list_stores
 from harness import PASSWORD, REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases
 from history_wire import Connection, build_transaction_fields, create_session_id, get_code
 
@@ -253,6 +255,49 @@ def check_save_with_custom_driver_info(cluster: Cluster) -> Verdict:
 def check_save_with_custom_driver_info_control(cluster: Cluster) -> Verdict:
     """The same with Mongoose's driverInfo."""
     return run_conflicting_save(cluster)
+
+
+def run_split_transfers(cluster: Cluster) -> Verdict:
+    entries, uri = cluster.create_database().create_collection("entries"), start_load_balancer(cluster)
+    front, stores = cluster.processes[1], list_stores(cluster)[:3]
+    options = json.dumps({"scenario": "runTransfers", "driverInfo": {"name": "stateless-callbacks"}})
+    for round_index in range(6):
+        time.sleep(STORE_WARMUP_S)
+        entries.delete_many({})
+        command = ["node", Path(__file__).with_suffix(".js"), uri, options]
+        client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        cluster.cleanup.callback(client.kill)
+        require_condition(client.stdout.readline(), "the Node.js client connects")
+        front.send_signal(signal.SIGSTOP)
+        print(file=client.stdin, flush=True)
+        time.sleep(0.3)
+        for store in stores:
+            store.kill()
+        front.send_signal(signal.SIGCONT)
+        # The front waits 400 ms for its own directory.
+        time.sleep(0.7)
+        for store in stores:
+            store.start()
+        committed_ids = json.loads(client.communicate(timeout=90)[0])
+        partial_ids = [value for value in committed_ids if len(entries.distinct("side", {"transfer_id": value})) < 2]
+        if partial_ids:
+            return (
+                False,
+                f"{round_index=}: {len(partial_ids)} of {len(committed_ids)} committed transfers lack an insert",
+            )
+    return True, "every committed transfer has both inserts"
+
+
+@define_case("session_registry", region_count=3)
+def check_split_transaction_across_restart_with_regions(cluster: Cluster) -> Verdict:
+    """Behind a load balancer, Promise.all commits both inserts, also if one region's stores are down for 0.7 s."""
+    return run_split_transfers(cluster)
+
+
+@define_case("session_registry")
+def check_split_transaction_across_restart_with_regions_control(cluster: Cluster) -> Verdict:
+    """The same in a cluster without other regions."""
+    return run_split_transfers(cluster)
 
 
 if __name__ == "__main__":
