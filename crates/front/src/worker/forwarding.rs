@@ -61,6 +61,8 @@ pub struct Operation {
     pub mapper: Option<ObjectMapper>,
     /// The `owner` of a first statement, until the database's home region has it too.
     pub local_owner: Option<u64>,
+    /// The first statement was registered while the directory of the front's region was silent.
+    pub has_substitute_registration: bool,
     pub comment: Option<Arc<str>>,
     pub first_send_time: Option<Instant>,
     /// From the last response that had one.
@@ -103,6 +105,7 @@ impl Operation {
             may_be_rerun: generic.read_concern.is_some_and(follows_transaction),
             mapper: request.driver.mapper,
             local_owner: None,
+            has_substitute_registration: false,
             comment: generic.comment.clone(),
             first_send_time: None,
             trace: None,

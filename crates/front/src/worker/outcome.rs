@@ -57,7 +57,7 @@ impl FrontWorker {
             });
         }
         if let (Some(owner), &DataOperation::Begin { id, .. }) = (operation.local_owner.take(), &operation.action)
-            && self.needs_home_registration(&operation.request, route.home.shard)
+            && self.needs_home_registration(&operation, route.home.shard)
         {
             let shard = route.home.shard;
             return self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| {

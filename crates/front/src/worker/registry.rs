@@ -235,7 +235,8 @@ impl FrontWorker {
         groups.extend(
             topology.get_region(region).map(|region| region.stores.iter().map(|store| store.get_id()).collect()),
         );
-        if region == self.shared.settings.region {
+        // Another region has not been sent the facts about the databases of this one.
+        if shard == ShardId::for_directory(self.shared.settings.region) {
             let other_regions =
                 Vec::from_iter(topology.regions.iter().map(|other| other.id).filter(|id| *id != region));
             groups.extend(other_regions.into_iter().map(|other| self.list_directory_voters(context, other)));

@@ -101,9 +101,12 @@ impl FrontWorker {
         let shard = ShardId::for_directory(self.shared.settings.region);
         let owner = *operation.local_owner.insert(context.generate_random());
         self.ensure_rerun_requirements(context, operation, id, move |worker, context, operation| {
-            worker.register_start(context, operation, shard, id, owner, |worker, context, operation, result| {
+            worker.register_start(context, operation, shard, id, owner, |worker, context, mut operation, result| {
                 match result {
-                    Ok(()) => resume(worker, context, operation),
+                    Ok(()) => {
+                        operation.has_substitute_registration = worker.is_own_registry_silent();
+                        resume(worker, context, operation);
+                    }
                     Err(failure) => worker.fail_operation(context, &operation, failure),
                 }
             });
@@ -169,9 +172,11 @@ impl FrontWorker {
         }
     }
 
-    /// Returns whether the first statement `request`, which has run at `home`, must register there before its reply.
-    pub(super) fn needs_home_registration(&self, request: &ClientRequest, home: ShardId) -> bool {
+    /// Returns whether the first statement `operation`, which has run at `home`, must register there before its reply.
+    pub(super) fn needs_home_registration(&self, operation: &Operation, home: ShardId) -> bool {
+        let request = &operation.request;
         home.region != self.shared.settings.region
+            || operation.has_substitute_registration
             || (!request.driver.has_single_first_statement && self.now - request.arrival_time > START_RENEWAL_AGE)
     }
 

@@ -56,6 +56,21 @@ fn serve_another_region_while_the_local_stores_are_silent() {
 }
 
 #[test]
+fn let_no_other_region_confirm_a_start_on_a_local_database() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.advance_time(300);
+    front.unreachable_nodes.push("local");
+    front.answer_call(build_open(true));
+    front.advance_time(700);
+    assert!(front.poll_reply(connection).is_none());
+    front.unreachable_nodes.clear();
+    front.memory_age_ms = 0;
+    front.advance_time(300);
+    assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
+}
+
+#[test]
 fn never_commit_a_transaction_that_the_registry_has_lost() {
     let (mut front, connection) = start_front();
     assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
@@ -76,20 +91,23 @@ fn never_commit_after_a_front_of_another_region_has_refused_a_statement() {
 }
 
 #[test]
-fn await_another_region_only_for_the_first_transaction_of_a_session() {
+fn await_no_region_that_a_session_has_not_used() {
     let (mut front, connection) = start_front();
+    front.unreachable_nodes.push("remote");
     for number in 1..=3 {
         assert_success(&front.forward_command(connection, begin_transaction(build_insert(), number), build_open(true)));
         assert_success(&front.forward_command(connection, build_commit(number), DataResponse::Committed));
-        front.unreachable_nodes = vec!["remote"];
     }
 }
 
 #[test]
 fn await_a_silent_region_only_once() {
     let (mut front, connection) = start_front();
+    let mut remote_front = front.start_remote_front();
+    let remote_connection = remote_front.connect_user("alice");
+    remote_front.send_command(remote_connection, begin_transaction(build_insert(), 1));
     front.unreachable_nodes.push("remote");
-    for (number, delay_ms) in [(1, 1100), (2, 0)] {
+    for (number, delay_ms) in [(2, 1100), (3, 0)] {
         front.send_command(connection, begin_transaction(build_insert(), number));
         assert_eq!(front.store_calls.is_empty(), delay_ms > 0);
         front.advance_time(delay_ms);
