@@ -29,6 +29,7 @@ One attempt took any next command of the same kind for the repetition. The simul
 - A refusal that reached the application left a reserved position. The application's next command took it, which let a
   late drop through, and it blocked retries on other connections and a slow bulk repetition. Now only a driver's own
   repetition of a single command gets one.
+- The switch of a restore was not checked at all.
 - The delay was measured from the last bytes read, not from the last reply, and a login's allowance applied without a login.
 
 **Tests.** `tests/test_delayed_commands.py` and the fault cases of `command_order`. The simulator times out the drops of all its clients.

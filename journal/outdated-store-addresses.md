@@ -16,7 +16,7 @@ record never replaces a live store's address.
 
 **Second fix.** A front that restarted while the catalog and every configured store were down knew no running node. It now
 saves the stores of each new topology in a file, and adds them to its configuration's at the next start. A damaged file, or one
-for another configuration, is ignored. `operations.front_restart_after_store_replacement` passes unchanged.
+for a configuration without a common node, is ignored. `operations.front_restart_after_store_replacement` passes unchanged.
 
 **Remains.** A front without that file, such as a new one, needs the current stores in its configuration. Two live stores of
 one name in different regions are not refused.

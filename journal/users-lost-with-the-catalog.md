@@ -14,11 +14,11 @@ minority; they now only have it executed.
 
 **Cost.** `createUser` takes one more round trip between regions.
 
-**Second fix.** An acknowledged database could still lose its name in the same way. The application created it again, and
-its writes were hidden in `NAME*ID`, which its roles do not cover. `createDatabase` now waits for a majority too, which
-costs the same round trip. `a_database_is_acknowledged_only_once_a_majority_of_the_regions_holds_it` shows it. Three tests
-awaited a create or a switch in a minority; they now only have it executed.
+**Remains.** A database that only an unreachable region knows can lose its name. The application creates it again, and the
+earlier writes are in `NAME*ID`. Roles on `NAME` do not cover that on purpose: the name may have a new owner.
+`a_database_that_only_an_unreachable_region_knows_keeps_its_name` is expected to fail.
 
-**Remains.** A database accepts writes before its creation returns, and those can end in `NAME*ID`. Roles on `NAME` do not
-cover it on purpose: the name may have a new owner. Creating the database only after a majority holds its route would
-close this, and was not tried. One test is expected to fail.
+- Making `createDatabase` wait for a majority closed this for acknowledged databases, and was undone. A model-run test showed
+  that full disks in the first of two regions then stopped all creates in the second.
+- Refusing new names after a loss until every region has answered was not built. A catalog on old disks does not see a loss
+  that only the unreachable region could show, so it would have to refuse them after every election during an outage.

@@ -5,7 +5,7 @@
 
 use hearthdb_base::Instant;
 use hearthdb_front::FrontWorker;
-use hearthdb_protocol::topology::{RegionDescriptor, Topology};
+use hearthdb_protocol::topology::{NodeDescriptor, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{Context, Event, Worker, WorkerStatus};
 use serde::{Deserialize, Serialize};
 use std::io::{ErrorKind, Write};
@@ -14,7 +14,7 @@ use std::sync::mpsc::{Sender, channel};
 
 #[derive(Serialize, Deserialize)]
 struct CacheFile {
-    /// A file for another configuration may name the stores of another cluster, and is ignored.
+    /// A file whose configuration has no node in common with the front's may belong to another cluster, and is ignored.
     configured_topology: Topology,
     regions: Vec<RegionDescriptor>,
 }
@@ -22,6 +22,10 @@ struct CacheFile {
 pub struct AddressCache {
     path: PathBuf,
     content: CacheFile,
+}
+
+fn iterate_nodes(topology: &Topology) -> impl Iterator<Item = &NodeDescriptor> {
+    topology.regions.iter().flat_map(|region| &region.stores).chain(&topology.catalog_nodes)
 }
 
 /// Returns the configured regions, with the stores that `current_regions` adds or has at other addresses.
@@ -48,7 +52,12 @@ impl AddressCache {
         };
         let path = std::path::absolute(path).ok()?;
         let regions = match std::fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<CacheFile>(&bytes)?)) {
-            Ok(file) if file.configured_topology == *topology => file.regions,
+            Ok(file)
+                if iterate_nodes(topology)
+                    .any(|node| iterate_nodes(&file.configured_topology).any(|old| old == node)) =>
+            {
+                file.regions
+            }
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 tracing::warn!(?path, %error, "cannot read the addresses of the current stores");
                 Vec::new()

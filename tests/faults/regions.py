@@ -733,8 +733,7 @@ def run_return_of_two_regions(cluster: Cluster, misses_creation: bool) -> Verdic
     time.sleep(0.5)
     if misses_creation:
         partition_network({"us-east", "eu-west"}, {"catalog", "ap-south"}, {"sa-east"})
-    # A minority of the regions executes the creation, but cannot acknowledge it.
-    capture_status(lambda: client.admin.command("createDatabase", "user_a", region="ap-south", maxTimeMS=1500))
+    client.admin.command("createDatabase", "user_a", region="ap-south")
     client.user_a.entries.insert_one({"_id": "acknowledged"})
     time.sleep(0.5)
     for name in catalog_names:

@@ -22,8 +22,10 @@ const EXPECTED_EVENTS: &[&str] = &[
     "Error462",
     "Error14031",
 ];
-/// The search for an event or a planted bug ends once a seed shows it, so this limit costs time only if the test fails.
-const MAX_SEARCH_SEED_COUNT: u64 = 500;
+/// The search for a planted bug ends at the first failing seed, so this limit costs time only if the test fails.
+const MAX_SEARCH_SEED_COUNT: u64 = 300;
+/// Only 3% of the seeds have this, and any change of a node shuffles them. So it may occur on a later seed.
+const RARE_EVENT: &str = "Error462";
 
 /// Panics unless all of `seeds` pass, and adds their events to `counts`.
 fn check_seeds(seeds: Range<u64>, counts: &mut BTreeMap<String, u64>) {
@@ -42,9 +44,8 @@ fn keep_every_promise_on_fixed_seeds() {
     assert!(counts["Committed"] > 10_000, "the faults starve the workload: {counts:?}");
     let fault_names = Fault::VARIANTS.iter().map(|fault| format!("{fault:?}"));
     for name in fault_names.chain(EXPECTED_EVENTS.iter().chain(COVERAGE_COUNTERS).map(ToString::to_string)) {
-        // Any change of a node shuffles the schedules, and some events occur in only 3% of them.
         while counts.get(&name).is_none_or(|count| *count == 0) {
-            assert!(seed_count < MAX_SEARCH_SEED_COUNT, "{name} never occurred: {counts:?}");
+            assert!(name == RARE_EVENT && seed_count < MAX_SEARCH_SEED_COUNT, "{name} never occurred: {counts:?}");
             check_seeds(seed_count..seed_count + 20, &mut counts);
             seed_count += 20;
         }

@@ -61,18 +61,6 @@ fn may_revoke_credential(command: &Command) -> bool {
     matches!(command, Command::ChangeUser { change: UserChange::Update { .. } | UserChange::Drop, .. })
 }
 
-/// Returns whether `result` tells the client that it can write to a database. A catalog that lost the database's name
-/// afterwards would give it to another database, which would hide those writes.
-fn confirms_database_name(command: &Command, result: &Result<Reply, Refusal>) -> bool {
-    matches!(
-        command,
-        Command::CreateDatabase { .. } | Command::CreateDatabaseForWrite { .. } | Command::CommitStagedDatabase { .. }
-    ) && match result {
-        Ok(reply) => matches!(reply, Reply::Database(_)),
-        Err(refusal) => refusal.code == ErrorCode::NamespaceExists.get_number(),
-    }
-}
-
 impl Catalog {
     /// `id.generation` must be retained. `age` is how long this delivery has been waiting.
     pub(super) fn execute_command_once(
@@ -110,9 +98,6 @@ impl Catalog {
         if is_user_change && !matches!(outcome.result, Ok(Reply::Resubmit(_))) {
             // A refusal waits too: a client that repeats `dropUser` takes "not found" as its acknowledgement.
             outcome.conditions.push(Condition::ControlAcknowledged(self.state.get_last_sequence(Feed::Control)));
-        }
-        if confirms_database_name(command, &outcome.result) {
-            outcome.conditions.push(Condition::InMajority(self.state.get_last_sequence(Feed::Names)));
         }
         self.record_drop_during_scan(&outcome);
         self.state.put_row(table, key, &outcome);

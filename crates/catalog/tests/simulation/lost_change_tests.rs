@@ -188,17 +188,6 @@ fn a_move_that_only_its_target_knows_is_found() {
 }
 
 #[test]
-fn a_database_is_acknowledged_only_once_a_majority_of_the_regions_holds_it() {
-    let mut cluster = Cluster::new(3, 5);
-    cluster.isolated_regions.extend([0, 3]);
-    execute_commands(&mut cluster, 3, [3, 3, 1].map(|region| build_create("journal", region)));
-    assert_eq!(cluster.get_front(3).commands.len(), 3);
-    cluster.isolated_regions.clear();
-    cluster.run_for_ms(3000);
-    assert!(cluster.get_front(3).commands.is_empty());
-}
-
-#[test]
 fn a_description_names_the_target_of_a_lost_move_before_the_scan() {
     let mut cluster = Cluster::new(3, 6);
     cluster.copy_completion_probability = 1.0;
@@ -245,7 +234,7 @@ fn the_scan_does_not_wait_for_a_shard_that_its_region_has_given_up() {
 /// An open bug: see `journal/users-lost-with-the-catalog.md`.
 #[test]
 #[should_panic(expected = "a database that has served has lost its name")]
-fn a_database_that_has_served_before_its_acknowledgement_keeps_its_name() {
+fn a_database_that_only_an_unreachable_region_knows_keeps_its_name() {
     let mut cluster = Cluster::new(3, 6);
     cluster.isolated_regions.extend([0, 3]);
     execute_commands(&mut cluster, 3, [build_create("journal", 3)]);

@@ -70,10 +70,9 @@ fn changes_that_only_an_unreachable_directory_holds_are_merged_when_it_returns()
     cluster.run_for_ms(1000);
     let surviving_index = cluster.get_applied_index(ShardId::CATALOG);
     cluster.isolated_regions.extend([0, 3]);
-    for command in [build_create("kept", 3), build_create("taken", 3)] {
-        cluster.start_command(3, command);
+    for command in [build_create("kept", 3), build_create("taken", 3), build_drop("obsolete")] {
+        cluster.run_command(3, command).unwrap();
     }
-    cluster.run_command(3, build_drop("obsolete")).unwrap();
     cluster.start_command(3, build_create_user("new", 1));
     cluster.run_for_ms(1000);
     let lost_route = cluster.resolve_route(3, "taken").unwrap().unwrap();

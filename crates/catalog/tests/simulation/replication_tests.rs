@@ -39,7 +39,8 @@ fn only_the_majority_side_of_a_partition_keeps_its_proof() {
 fn restarted_nodes_serve_new_names_during_a_catalog_outage() {
     let mut cluster = Cluster::new(3, 2);
     cluster.isolated_regions.extend([2, 3]);
-    execute_commands(&mut cluster, 1, [build_create("journal", 1), build_create_user("app", 1)]);
+    cluster.run_command(1, build_create("journal", 1)).unwrap();
+    execute_commands(&mut cluster, 1, [build_create_user("app", 1)]);
     cluster.stop_leader(ShardId::CATALOG);
     cluster.isolated_regions.clear();
     for region in 1..=3 {

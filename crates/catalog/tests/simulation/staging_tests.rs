@@ -1,7 +1,6 @@
 //! Staged databases, and their switch to the final name.
 
 use crate::cluster::Cluster;
-use crate::lost_change_tests::execute_commands;
 use crate::recovery_tests::stop_catalog;
 use crate::requests::{build_create, build_drop, build_move};
 use hearthdb_base::ShardId;
@@ -122,8 +121,7 @@ fn a_switch_that_only_an_unreachable_directory_holds_is_repeated() {
             let Ok(Reply::Database(staged)) = cluster.run_command(3, build_stage("journal", true)) else { panic!() };
             *staged
         });
-        execute_commands(&mut cluster, 3, [build_commit(&staged)]);
-        cluster.restart_front(3, 3);
+        cluster.run_command(3, build_commit(&staged)).unwrap();
         stop_catalog(&mut cluster);
         cluster.isolated_regions.remove(&0);
         cluster.roll_back(ShardId::CATALOG, surviving_index);

@@ -20,7 +20,8 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 /// These are checked however short their delay may have been.
-const STRICT_COMMANDS: [&str; 5] = ["dropDatabase", "createUser", "createUsers", "updateUser", "dropUser"];
+const STRICT_COMMANDS: [&str; 6] =
+    ["dropDatabase", "commitStagedDatabase", "createUser", "createUsers", "updateUser", "dropUser"];
 /// Applications send these from several clients at once, so `MAX_IGNORED_DELAY` applies to them.
 const CONCURRENT_COMMANDS: [&str; 6] =
     ["createDatabase", "createDatabases", "moveDatabase", "moveDatabases", "cancelMove", "applySchema"];
