@@ -1,6 +1,6 @@
 //! Messages between store workers that belong neither to Raft nor to a shard's service.
 
-use crate::region_map::DiskId;
+use crate::region_map::{DiskId, NodeList};
 use crate::replication::{LogPosition, SnapshotMetadata};
 use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
@@ -86,7 +86,8 @@ pub enum StoreMessage {
         id: u64,
         /// By `ShardId::index`.
         positions: Vec<(u32, LogPosition)>,
-        is_catalog_leader: bool,
+        /// Set by the leader of the catalog.
+        catalog_voters: Option<NodeList>,
     },
 }
 

@@ -28,8 +28,8 @@ pub(crate) struct FoundingGuard {
 impl FoundingGuard {
     /// Blocks.
     pub fn load(host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
-        let file = BackgroundFile::new(directory, FILE_NAME);
-        host.founding_id = file.read_value()?;
+        let mut file = BackgroundFile::new(directory, FILE_NAME);
+        host.founding_id = file.read_or_create_value(host, (!host.is_empty()).then_some(0))?.flatten();
         host.replication.set_founding_id(host.founding_id);
         Ok(Self { file, last_conflict: None })
     }
@@ -39,14 +39,21 @@ impl FoundingGuard {
         let Some(founding_id) = host.founding_id.or(host.get_map().founding_id) else { return };
         self.file.needs_write |= host.founding_id.replace(founding_id).is_none();
         host.replication.set_founding_id(host.founding_id);
-        self.file.start_due_write(context, host, JobOwner::FoundingGuard, &founding_id);
+        self.file.start_due_write(context, host, JobOwner::FoundingGuard, &Some(founding_id));
     }
 
     /// Returns whether the worker may handle `message`.
     pub fn admit_message(&mut self, context: &dyn Context, host: &Host, sender: NodeId, message: &Message) -> bool {
         let sender_id = match message {
             Message::Replication(batch) => batch.founding_id,
-            Message::MapReply { region, delta } if *region == host.region => delta.changes.founding_id,
+            Message::MapReply { region, delta } if *region == host.region => {
+                // The sender's file may be damaged, and its map that of another founding.
+                if delta.changes.founding_id.is_none() && host.founding_id.is_some() && !delta.changes.shards.is_empty()
+                {
+                    return false;
+                }
+                delta.changes.founding_id
+            }
             Message::Response { response: Response::Placement(PlacementResponse::Map(delta)), .. } => {
                 delta.changes.founding_id
             }

@@ -96,7 +96,7 @@ impl StoreWorker {
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             view_cache,
-            store_registry: StoreRegistry::load(directory, now)?,
+            store_registry: StoreRegistry::load(&host, directory, now)?,
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
             shutdown: None,
@@ -136,7 +136,9 @@ impl StoreWorker {
                 self.handle_replication_events(context);
             }
             Message::MapQuery { region, known_version } if region == host.region => {
-                let delta = Box::new(host.get_map().compute_delta(known_version));
+                let mut delta = Box::new(host.get_map().compute_delta(known_version));
+                // A map from the `cluster-view` file has no id of its own.
+                delta.changes.founding_id = host.founding_id.or(delta.changes.founding_id);
                 context.send_message(from, &Message::MapReply { region, delta });
             }
             Message::RegisterSession { call, record } => {

@@ -117,12 +117,7 @@ impl Operation {
 
     /// Returns `None` unless the operation starts new work.
     fn get_schema_hint(&mut self) -> Option<&mut SchemaHint> {
-        match &mut self.action {
-            DataOperation::Read { schema, .. }
-            | DataOperation::Write { schema, .. }
-            | DataOperation::Begin { schema, .. } => Some(schema),
-            _ => None,
-        }
+        self.action.get_schema_hint_mut()
     }
 
     /// Tells `quarantine` how the operation's call has ended. Returns whether that convicts its statement.

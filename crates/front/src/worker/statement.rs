@@ -186,6 +186,7 @@ impl FrontWorker {
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        statement.is_from_owner = user.get_role(&database_name) >= Some(Role::DbOwner);
         statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
         // A send queue or a wait can hold the command after its request has timed out.
         if let Some(charge) =

@@ -52,10 +52,11 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
     }
     let metadata = statement.get_metadata();
     // Only `mongorestore` sends `idIndex`. It sends the dump's other indexes after the documents.
+    // The collection need not be empty, because an application may have written since the `drop`.
     if !get_option(command, "idIndex").is_missing()
+        && statement.context.is_from_owner
         && let Some(existing) = metadata.find_collection(name)
         && existing.indexes.iter().any(|index| index.is_from_schema && index.expire_after_ms.is_some())
-        && is_only_declared(statement, existing.record)?
     {
         statement.start_expiry_hold(existing.record.id)?;
     }

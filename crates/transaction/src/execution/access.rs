@@ -100,6 +100,8 @@ impl<'a> Access<'a> {
             is_retryable_write: program.is_retryable_write,
             cursor_id: program.cursor_id,
             schema: program.schema,
+            is_from_owner: program.is_from_owner,
+            pending_schema_version: program.pending_schema_version,
             limits: QueryLimits {
                 max_document_bytes: limits.max_document_bytes,
                 max_document_depth: limits.max_document_depth,

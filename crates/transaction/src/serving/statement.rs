@@ -44,6 +44,8 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         is_retryable_write: false,
         reply_session: None,
         schema: Default::default(),
+        is_from_owner: false,
+        pending_schema_version: None,
     }
 }
 

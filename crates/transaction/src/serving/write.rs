@@ -76,6 +76,8 @@ impl ServingCopy {
         self.refresh_reply_size(shard, &view)?;
 
         let program = Program {
+            is_from_owner: statement.is_from_owner,
+            pending_schema_version: self.schema.get_pending_version(),
             is_retryable_write: has_driver_id,
             reply_session: Some(id.session),
             schema: self.build_expiry_context(),
