@@ -1,6 +1,7 @@
 //! Drives a router with scripted messages in virtual time.
 
-use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId, UserId};
+use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{DataOperation, DataRequest, SchemaHint, Statement};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
