@@ -12,11 +12,10 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 
-import pymongo
 from pymongo import MongoClient
 
 from durability_support import Node, wait_until_ready
-from harness import REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
+from harness import REGIONS, Cluster, Verdict, define_case, require_condition, run_cases, wait_until
 from operations import create_databases, create_deployment, read_ids
 from operations_deployment import Deployment
 
