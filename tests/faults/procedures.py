@@ -248,6 +248,15 @@ def return_catalog_disk(cluster: Cluster, returns_disk: bool) -> Verdict:
     client.admin.command("dropUser", "alice")
     create_databases(client, other_names)
     exited_nodes = mount_volumes_in_turn(deployment, catalog_nodes[:1] if returns_disk else [])
+    if deployment.processes[catalog_nodes[0]].poll() is not None:
+        last_lines = deployment.read_log(catalog_nodes[0])[-5:]
+        if exited_nodes != catalog_nodes[:1] or not any("lacks entry" in line for line in last_lines):
+            return False, f"undocumented exit: {exited_nodes=}, {last_lines=}"
+        # docs/recovery.md prescribes an empty data directory after this exit.
+        deployment.erase_disks(exited_nodes)
+        deployment.start_nodes(exited_nodes)
+        if not deployment.wait_until_healthy():
+            return False, f"{catalog_nodes[0]} is not rebuilt on an empty data directory"
     # The restarts make the first node the leader at some time.
     for name in catalog_nodes[1:] * 3:
         restart_in_turn(deployment, [name])
