@@ -18,6 +18,7 @@ from durability_support import Node, wait_until_ready
 from harness import REGIONS, Cluster, Verdict, define_case, require_condition, run_cases, wait_until
 from operations import create_databases, create_deployment, read_ids
 from operations_deployment import Deployment
+from procedures import mount_volumes_in_turn, start_without_volumes
 
 GROUP = "region_copies"
 SINGLE_STORE = ("--stores", "1")
@@ -236,6 +237,36 @@ def check_old_sole_voter_beside_rebuilt_catalog_leader(cluster: Cluster) -> Verd
 def check_old_sole_voter_beside_rebuilt_catalog_leader_control(cluster: Cluster) -> Verdict:
     """A sole voter serves no old disk while all catalog nodes have its later report."""
     return judge_old_disk_of_sole_voter(cluster, replaces_catalog_disk=False)
+
+
+def judge_return_of_catalog_disk(cluster: Cluster, restart_count: int) -> Verdict:
+    """Recover the catalog on empty disks, and give one node its old disk, whose term `restart_count` has raised."""
+    deployment = create_deployment(cluster)
+    first_node, *other_nodes = catalog_nodes = deployment.list_nodes("catalog")
+    create_databases(deployment.create_client(), DATABASE_NAMES)
+    for _ in range(restart_count):
+        deployment.stop_nodes(catalog_nodes)
+        deployment.start_nodes(catalog_nodes)
+        require_condition(deployment.wait_until_healthy(), "the catalog is healthy after a restart")
+    require_condition(start_without_volumes(deployment, catalog_nodes), "the catalog recovers from the directory")
+    create_databases(deployment.create_client(), [f"other_{index}" for index in range(10)])
+    exited_nodes = mount_volumes_in_turn(deployment, [first_node])
+    exit_codes = [deployment.processes[name].poll() for name in other_nodes]
+    return not set(exited_nodes) & set(other_nodes), (
+        f"{exited_nodes=}; after their restart {exit_codes=}, last_line={deployment.read_log(other_nodes[0])[-1]}"
+    )
+
+
+@define_case(GROUP)
+def check_catalog_disk_with_higher_term(cluster: Cluster) -> Verdict:
+    """Two healthy catalog nodes keep running when the third returns with an earlier history that has a higher term."""
+    return judge_return_of_catalog_disk(cluster, restart_count=3)
+
+
+@define_case(GROUP)
+def check_catalog_disk_with_higher_term_control(cluster: Cluster) -> Verdict:
+    """Two healthy catalog nodes keep running when the third returns with an earlier history that has an equal term."""
+    return judge_return_of_catalog_disk(cluster, restart_count=0)
 
 
 if __name__ == "__main__":
