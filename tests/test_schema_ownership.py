@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pytest
 from pymongo.errors import OperationFailure
 
-from control import expect_error
+from control import PASSWORD, create_user, expect_error
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
 from test_fault_cases import BrokenPromiseError
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
@@ -144,6 +144,50 @@ def test_dump_keeps_its_documents_and_its_longer_ttl(database: Database, schema:
         assert database.entries.distinct("code") == [2 * HOUR_S]
     assert database.entries.index_information()["code_1"]["unique"]
     apply_indexes(database.client, schema, build_ttl_index(HOUR_S + 1))
+    assert database.entries.count_documents({}) == 0
+
+
+def test_dump_commands_change_no_ttl_without_db_owner(cluster: Cluster, database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), build_ttl_index(HOUR_S))
+    user = create_user(database.client, "readWrite", database.name)
+    user_database = cluster.connect_client(username=user, password=PASSWORD)[database.name]
+    for creator, expected_count in [(user_database, 0), (database, 1)]:
+        user_database.entries.drop()
+        creator.command("create", "entries", idIndex=ID_INDEX)
+        user_database.entries.insert_one(build_entry(2 * HOUR_S))
+        assert database.entries.count_documents({}) == expected_count
+        with expect_error(85, "TTL deletes documents"):
+            user_database.command(command)
+
+
+def test_dump_keeps_its_documents_beside_a_writer(database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), build_ttl_index(HOUR_S))
+    database.entries.drop()
+    database.entries.insert_one({"code": 1, **build_entry(0)})
+    database.command("create", "entries", idIndex=ID_INDEX)
+    database.entries.insert_one({"code": 2, **build_entry(2 * HOUR_S)})
+    database.command(command)
+    assert database.entries.count_documents({}) == 2
+
+
+def test_dump_keeps_its_ttl_if_an_earlier_version_is_adopted_later(database: Database, schema: str) -> None:
+    apply_indexes(database.client, schema, build_ttl_index(YEAR_S))
+    database.entries.insert_many([{"day": 1}, {"day": 1}])
+    version, unique_index = get_adopted_version(database), DAY_INDEX | {"unique": True}
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S), unique_index)
+    database.command("create", "entries", idIndex=ID_INDEX)
+    database.entries.insert_one({**build_entry(2 * HOUR_S), "day": 2})
+    database.command("createIndexes", "entries", indexes=[build_ttl_index(YEAR_S)], ignoreUnknownIndexOptions=True)
+    assert get_adopted_version(database) == version
+    database.entries.delete_many({"day": 1})
+
+    def is_adopted() -> bool:
+        database.entries.find_one()
+        return get_adopted_version(database) > version
+
+    wait_until(is_adopted, "the database adopts the version")
+    assert database.entries.count_documents({}) == 1
+    apply_indexes(database.client, schema, build_ttl_index(HOUR_S + 1), unique_index)
     assert database.entries.count_documents({}) == 0
 
 

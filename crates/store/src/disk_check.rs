@@ -4,8 +4,8 @@
 //! gained voters. It therefore reports its position to the catalog nodes, and asks them for it after each start.
 //!
 //! # Invariants
-//! - A restarted sole voter elects itself only after a majority of the catalog nodes, or their leader, has answered, and
-//!   none knows an entry beyond its log. The only exception is a quorum override that names the node itself.
+//! - A restarted sole voter elects itself only after a majority of the catalog nodes, or of their voters, has answered,
+//!   and none knows an entry beyond its log. The only exception is a node that names itself in `--lost-nodes`.
 //! - Only a recovered replica reports, and only entries that its disk holds.
 
 use crate::host::Host;
@@ -19,8 +19,12 @@ use std::time::Duration;
 
 /// Unchanged positions are repeated at this interval, for catalog nodes that have missed or lost them.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a node that names itself in `--lost-nodes` waits for the catalog nodes. It ends before a quorum override
+/// starts, after which the shards would need the catalog to serve.
+const DECLARED_CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct DiskCheck {
+    start_time: Instant,
     disk: DiskId,
     query_id: u64,
     answered_nodes: BTreeSet<NodeId>,
@@ -39,6 +43,7 @@ impl DiskCheck {
         let shards = Vec::from_iter(shards.filter(|shard| is_sole_voter(host, *shard)));
         shards.iter().for_each(|shard| host.replication.set_self_election_blocked(*shard, true));
         Self {
+            start_time: context.get_time(),
             disk,
             query_id: context.generate_random(),
             answered_nodes: BTreeSet::new(),
@@ -51,6 +56,11 @@ impl DiskCheck {
 
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
         self.unblock_shards(host, |host, shard, _| is_recovered(host, shard));
+        if host.settings.lost_nodes.contains(&host.settings.node.name)
+            && now - self.start_time >= DECLARED_CATALOG_TIMEOUT
+        {
+            self.unblock_shards(host, |_, _, missing_position| missing_position.is_none());
+        }
         if self.blocked_shards.values().any(Option::is_none) {
             host.send_to_catalog_nodes(context, StoreMessage::PositionQuery { id: self.query_id, disk: self.disk });
         }
@@ -75,7 +85,7 @@ impl DiskCheck {
 
     /// Handles `StoreMessage::PositionReply`.
     pub fn handle_reply(&mut self, host: &mut Host, node: NodeId, reply: StoreMessage) {
-        let StoreMessage::PositionReply { id, positions, is_catalog_leader } = reply else { return };
+        let StoreMessage::PositionReply { id, positions, catalog_voters } = reply else { return };
         if id != self.query_id {
             return;
         }
@@ -89,7 +99,10 @@ impl DiskCheck {
         }
         self.answered_nodes.insert(node);
         // After a quorum override, the catalog runs without a majority of its configured nodes.
-        if is_catalog_leader || 2 * self.answered_nodes.len() > host.router.get_topology().catalog_nodes.len() {
+        let has_voter_majority = catalog_voters.is_some_and(|voters| {
+            2 * voters.iter().filter(|voter| self.answered_nodes.contains(voter)).count() > voters.len()
+        });
+        if has_voter_majority || 2 * self.answered_nodes.len() > host.router.get_topology().catalog_nodes.len() {
             self.unblock_shards(host, |_, _, missing_position| missing_position.is_none());
         }
     }

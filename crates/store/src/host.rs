@@ -206,6 +206,11 @@ impl Host {
         }
     }
 
+    /// Returns whether the worker holds neither a replica nor a map.
+    pub fn is_empty(&self) -> bool {
+        self.replicas.is_empty() && self.orphaned_shards.is_empty() && self.get_map().version == 0
+    }
+
     pub fn is_leader(&self, shard: ShardId) -> bool {
         self.replication.get_leader(shard) == Some(self.address.node)
     }

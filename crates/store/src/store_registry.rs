@@ -49,10 +49,19 @@ pub(crate) struct StoreRegistry {
 
 impl StoreRegistry {
     /// Blocks.
-    pub fn load(directory: WorkerDirectory, now: Instant) -> io::Result<Self> {
-        let file = BackgroundFile::new(directory, FILE_NAME);
+    pub fn load(host: &Host, directory: WorkerDirectory, now: Instant) -> io::Result<Self> {
+        let mut file = BackgroundFile::new(directory, FILE_NAME);
+        // An earlier release recorded no regions, so any of them may have held data.
+        let regions = host.router.get_topology().regions.iter().filter(|_| !host.is_empty());
+        let region_names = regions.map(|region| region.name.clone()).collect();
+        let reports = match host.settings.node.role {
+            NodeRole::Catalog => {
+                file.read_or_create_value(host, StoredReports { region_names, ..Default::default() })?
+            }
+            _ => None,
+        };
         Ok(Self {
-            reports: file.read_value()?.unwrap_or_default(),
+            reports: reports.unwrap_or_default(),
             file,
             announced_stores: BTreeMap::new(),
             first_answer_time: now + LISTENING_DURATION,
@@ -110,7 +119,8 @@ impl StoreRegistry {
         let positions = (self.reports.positions.range((disk.0, 0)..=(disk.0, u32::MAX)))
             .map(|(&(_, shard_index), &(term, index))| (shard_index, LogPosition { term, index }))
             .collect();
-        StoreMessage::PositionReply { id, positions, is_catalog_leader: host.is_leader(ShardId::CATALOG) }
+        let status = host.replication.get_status(ShardId::CATALOG).filter(|_| host.is_leader(ShardId::CATALOG));
+        StoreMessage::PositionReply { id, positions, catalog_voters: status.map(|status| status.membership.voters) }
     }
 
     /// Returns `None` unless this is a catalog node that has listened for long enough.

@@ -35,7 +35,9 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     if is_from_dump && requested.len() >= MAX_INDEXES_PER_COLLECTION {
         fail!(CannotCreateIndex, "collection {name:?} can have at most {MAX_INDEXES_PER_COLLECTION} indexes");
     }
-    if is_from_dump && metadata.find_expiry_hold(collection_id).is_some() {
+    let ends_hold =
+        is_from_dump && statement.context.is_from_owner && metadata.find_expiry_hold(collection_id).is_some();
+    if ends_hold {
         adopt_longer_ttls(&mut record.indexes, &requested)?;
     }
     let mut expiry_conflict = Ok(());
@@ -76,7 +78,10 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         let output = StatementOutput::from_error(&CommandError::new(error.code, message));
         return Ok(StatementOutput { keeps_writes: true, ..output });
     }
-    statement.end_expiry_holds(|hold| is_from_dump && hold.collection_id == collection_id)?;
+    if ends_hold {
+        statement.end_expiry_holds(|hold| hold.collection_id == collection_id)?;
+        statement.set_restored_version(collection_id, statement.context.pending_schema_version)?;
+    }
     Ok(StatementOutput::from_reply(reply))
 }
 

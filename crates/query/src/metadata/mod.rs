@@ -2,7 +2,7 @@
 //!
 //! The stored form is a format version, the postcard encoding of the records, sorted by name, and that of the `Progress`
 //! unless it is empty. Nothing else is specific to one database, so those with equal definitions share one cache entry.
-//! Version 2 is written only during a `mongorestore`: it always has the `Progress`, and then the `ExpiryHold`s.
+//! Version 2 is written only for `mongorestore`: it always has the `Progress`, the `ExpiryHold`s and the restored versions.
 
 mod collection;
 mod index;
@@ -85,14 +85,20 @@ pub(crate) struct Definitions {
     pub collections: Vec<CollectionRecord>,
     pub progress: Progress,
     pub expiry_holds: Vec<ExpiryHold>,
+    /// The ids of restored collections, each with the schema version that was waiting for its adoption then.
+    pub restored_versions: Vec<(u16, u64)>,
 }
 
 impl Definitions {
     pub fn encode(&self) -> Result<Vec<u8>> {
         let encoded = match self.progress == Progress::default() {
-            _ if !self.expiry_holds.is_empty() => {
-                postcard::to_stdvec(&(HOLD_FORMAT_VERSION, &self.collections, &self.progress, &self.expiry_holds))
-            }
+            _ if !self.expiry_holds.is_empty() || !self.restored_versions.is_empty() => postcard::to_stdvec(&(
+                HOLD_FORMAT_VERSION,
+                &self.collections,
+                &self.progress,
+                &self.expiry_holds,
+                &self.restored_versions,
+            )),
             true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
             false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, &self.progress)),
         };
@@ -114,14 +120,20 @@ impl Definitions {
             Ok(Self {
                 collections,
                 progress: if rest.is_empty() { Progress::default() } else { postcard::from_bytes(rest)? },
-                expiry_holds: Vec::new(),
+                ..Self::default()
             })
         };
         let result = match encoded {
             [] => Ok(Self::default()),
             [FORMAT_VERSION, fields @ ..] => decode_fields(fields),
-            [HOLD_FORMAT_VERSION, fields @ ..] => postcard::from_bytes(fields)
-                .map(|(collections, progress, expiry_holds)| Self { collections, progress, expiry_holds }),
+            [HOLD_FORMAT_VERSION, fields @ ..] => {
+                postcard::from_bytes(fields).map(|(collections, progress, expiry_holds, restored_versions)| Self {
+                    collections,
+                    progress,
+                    expiry_holds,
+                    restored_versions,
+                })
+            }
             [version, ..] => {
                 fail!(InternalError, "the collection definitions have format version {version}, not 1 or 2")
             }
@@ -149,6 +161,10 @@ impl Metadata {
     #[inline]
     pub fn get_progress(&self) -> &Progress {
         &self.borrow_owner().progress
+    }
+
+    pub fn find_restored_version(&self, collection_id: u16) -> Option<u64> {
+        self.borrow_owner().restored_versions.iter().find(|(id, _)| *id == collection_id).map(|(_, version)| *version)
     }
 
     pub fn find_expiry_hold(&self, collection_id: u16) -> Option<&ExpiryHold> {

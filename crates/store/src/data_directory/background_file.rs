@@ -32,6 +32,23 @@ impl BackgroundFile {
         }
     }
 
+    /// Like `read_value`, but creates a missing file with `initial_value`. That succeeds before the worker has any data, so
+    /// a worker with data lacks the file only after an upgrade.
+    pub fn read_or_create_value<T: Serialize + DeserializeOwned>(
+        &mut self,
+        host: &Host,
+        initial_value: T,
+    ) -> io::Result<Option<T>> {
+        if !self.directory.read_value::<T>(self.name).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            return self.read_value();
+        }
+        match host.is_empty() {
+            true => self.directory.write_value(self.name, &initial_value)?,
+            false => self.write_value(&initial_value),
+        }
+        Ok(Some(initial_value))
+    }
+
     /// Blocks. After a failure, `start_due_write` tries again.
     pub fn write_value(&mut self, value: &impl Serialize) {
         self.needs_write = self.directory.write_value(self.name, value).is_err();
