@@ -1,6 +1,7 @@
 """Reruns and retries are judged correctly although the session registry lacks the session's earlier requests."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 
 import pytest
@@ -10,7 +11,8 @@ from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
 from control import expect_error, generate_session_id, send_command
-from harness import Cluster, Database, generate_name
+from harness import Cluster, Database, generate_name, run_cluster
+from journal_writers import check_entries, write_entry
 from test_reruns import connect_asynchronous_driver, connect_mapper
 from test_session_identity import (
     FIRST,
@@ -148,3 +150,17 @@ def test_recovered_region_learns_of_a_failed_statement(private_cluster: Cluster)
         send_command(second, INCREMENT | fields)
     with expect_error(251):
         commit_transaction(first.client, fields)
+
+
+def test_requests_outlast_a_slow_restart_of_all_stores() -> None:
+    with run_cluster(["us-east"]) as cluster, ThreadPoolExecutor() as executor:
+        database, store_names = cluster.create_database(), list_store_names(cluster)
+        first_entry = write_entry(database)
+        cluster.kill_nodes(*store_names)
+        second_entry, profile = executor.submit(write_entry, database), executor.submit(database.profile.find_one)
+        # A router takes a region for unreachable after 1.6 s.
+        time.sleep(2.2)
+        for name in store_names:
+            cluster.restart_node(name)
+        assert profile.result()
+        check_entries(database, [first_entry, second_entry.result()])

@@ -12,6 +12,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 const ANSWERED_QUERY_INTERVAL: Duration = Duration::from_millis(300);
 /// Rounds are counted instead of time, so that a pause of this process does not make a region look unreachable.
 const MAX_UNANSWERED_ROUND_COUNT: u32 = 16;
+/// Within this many unanswered rounds, about 5 s, a supervisor can restart all stores of a region.
+const MAX_RESTART_ROUND_COUNT: u32 = 50;
 /// Longer than an attempt to connect.
 const ROUNDS_PER_ADDRESS_SOURCE: u32 = 24;
 /// The nodes tried at once for a shard that the map does not list, and in a region that does not answer.
@@ -69,6 +71,10 @@ impl Region {
 
     pub fn is_reachable(&self) -> bool {
         self.unanswered_round_count <= MAX_UNANSWERED_ROUND_COUNT
+    }
+
+    pub fn may_be_restarting(&self) -> bool {
+        !self.is_reachable() && self.unanswered_round_count <= MAX_RESTART_ROUND_COUNT
     }
 
     pub fn record_answer(&mut self) {

@@ -277,6 +277,11 @@ impl<T> Router<T> {
         self.regions.iter().find(|known| known.id == region).is_none_or(Region::is_reachable)
     }
 
+    /// Returns whether `region` is unreachable, but for no longer than a restart of its stores takes.
+    pub fn may_region_be_restarting(&self, region: RegionId) -> bool {
+        self.regions.iter().any(|known| known.id == region && known.may_be_restarting())
+    }
+
     /// Returns the cached map of `region`, which may be stale or empty.
     pub fn get_region_map(&self, region: RegionId) -> Option<&RegionMap> {
         self.regions.iter().find(|known| known.id == region).map(|known| &known.map)

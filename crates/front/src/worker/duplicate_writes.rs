@@ -77,7 +77,8 @@ impl FrontWorker {
         if connection.is_closed {
             return self.report_disconnect(request.connection);
         }
-        let has_other_attempt = record.id == write.id && write.list_other_attempts(record).next().is_some();
+        // The record of a higher number has replaced the attempts of this one.
+        let has_other_attempt = record.id != write.id || write.list_other_attempts(record).next().is_some();
         operation.duplicate_check = Some(DuplicateCheck { write, has_other_attempt });
     }
 

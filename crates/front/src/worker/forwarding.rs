@@ -495,7 +495,7 @@ impl FrontWorker {
     }
 
     /// The database may have left an unreachable region, which cannot send a redirect.
-    fn handle_missing_response(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Route) {
+    fn handle_missing_response(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
         // The request may end first, but the next one then has the new route.
         let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
         if self.now >= self.get_deadline(&operation) {
@@ -506,12 +506,23 @@ impl FrontWorker {
         {
             return self.fail_operation(context, &operation, failure);
         }
+        let should_resend = operation.get_schema_hint().is_some() && self.should_await_restart(route.home.shard.region);
         self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context, result| match &result {
             Ok(new_route) if new_route.as_ref().is_none_or(|new_route| new_route.is_newer_than(&route)) => {
                 worker.handle_route(context, operation, result);
             }
+            _ if should_resend => {
+                worker.continuations.await_time(worker.now + RETRY_DELAY, |worker, context| {
+                    worker.admit_operation(context, operation, route);
+                });
+            }
             _ => worker.fail_unanswered_operation(context, &operation, route.home.shard),
         });
+    }
+
+    /// The front's own region falls silent through a restart more often than through a partition.
+    pub(super) fn should_await_restart(&self, region: RegionId) -> bool {
+        region == self.shared.settings.region && self.router.may_region_be_restarting(region)
     }
 
     fn fail_unanswered_operation(&mut self, context: &mut dyn Context, operation: &Operation, shard: ShardId) {

@@ -207,7 +207,9 @@ impl FrontWorker {
             .regions
             .iter()
             .filter(|region| is_local || region.id == registration.shard.region);
-        if self.now >= registration.deadline || !regions.any(|region| self.router.is_region_reachable(region.id)) {
+        let may_answer =
+            regions.any(|region| self.router.is_region_reachable(region.id) || self.should_await_restart(region.id));
+        if self.now >= registration.deadline || !may_answer {
             return (registration.resume)(self, context, Err(RegistryError::Silent));
         }
         let message = Message::RegisterSession { call, record: registration.record.clone() };

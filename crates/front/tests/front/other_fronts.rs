@@ -128,6 +128,19 @@ fn acknowledge_the_retry_of_a_rejected_write_after_an_unused_number() {
 }
 
 #[test]
+fn refuse_an_equal_write_whose_record_a_higher_number_has_replaced() {
+    let (mut front, connection) = start_front();
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_user("alice");
+    front.run_command(connection, build_handshake("nodejs"));
+    other_front.run_command(other_connection, build_handshake("nodejs"));
+    let build_write = |number| add_transaction_number(build_insert(), number);
+    assert_success(&front.forward_command(connection, build_write(2), build_closed()));
+    front.send_command(connection, build_write(3));
+    assert_failure(&other_front.forward_command(other_connection, build_write(2), build_closed()), 6, &[]);
+}
+
+#[test]
 fn refuse_a_first_statement_that_may_be_older_than_the_registry() {
     let (mut front, connection) = start_front();
     front.advance_time(3000);
