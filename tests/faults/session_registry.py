@@ -13,14 +13,16 @@ from pathlib import Path
 from typing import Any
 
 import pymongo
+from bson import Int64
 from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
-from drivers import build_uri, run_node_script, start_load_balancer, start_proxy
+from drivers import build_uri, run_node_script, start_load_balancer, start_proxy, start_second_front
 from drivers_proxy import DROP_REPLY, FORWARD, Command
 from durability_support import list_stores
 from harness import PASSWORD, REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases
 from history_wire import Connection, build_transaction_fields, create_session_id, get_code
+from leads import SLOW_FILTER
 
 # A store counts for a new connection's transaction only after it has run for 1 s.
 STORE_WARMUP_S = 2
@@ -298,6 +300,51 @@ def check_split_transaction_across_restart_with_regions(cluster: Cluster) -> Ver
 def check_split_transaction_across_restart_with_regions_control(cluster: Cluster) -> Verdict:
     """The same in a cluster without other regions."""
     return run_split_transfers(cluster)
+
+
+def run_equal_writes(cluster: Cluster, has_later_write: bool) -> Verdict:
+    database = cluster.create_database()
+    database.texts.insert_many([{"length": 2000} for _ in range(2000)])
+    cluster.create_user("alice", "readWrite", "user_a")
+    ports, session_id = start_second_front(cluster), create_session_id()
+
+    def build_increment(collection_name: str, query: Command, number: int) -> Command:
+        updates = [{"q": query, "u": {"$inc": {"value": 1}}}]
+        return {"update": collection_name, "updates": updates, "lsid": session_id, "txnNumber": Int64(number)}
+
+    async def send_writes() -> list[int]:
+        connections = [Connection(port, "alice", PASSWORD) for port in (ports[0], *ports)]
+        for connection in connections:
+            await connection.run_command("admin", {"hello": 1, "client": {"driver": {"name": "nodejs"}}})
+        increment = build_increment("entries", {"_id": 0}, 2)
+        codes = [get_code(await connections[0].run_command("user_a", increment))]
+        slow_query = {"$and": [SLOW_FILTER, {"$nor": [SLOW_FILTER]}]}
+        command = (
+            build_increment("texts", slow_query, 3) if has_later_write else {"find": "texts", "filter": slow_query}
+        )
+        reply = await connections[2].run_command("user_a", command | {"maxTimeMS": 20})
+        require_condition(get_code(reply) == 50, f"the slow request times out, but {reply=}")
+        codes.append(get_code(await connections[1].run_command("user_a", increment)))
+        for connection in connections:
+            connection.close()
+        return codes
+
+    database.entries.insert_one({"_id": 0, "value": 0})
+    codes = asyncio.run(send_writes())
+    values = database.entries.distinct("value")
+    return values == [codes.count(0)], f"{codes=}, {values=}"
+
+
+@define_case("session_registry")
+def check_equal_writes_beside_later_write(cluster: Cluster) -> Verdict:
+    """Each acknowledged write with txnNumber 2 is stored, although txnNumber 3 times out on another front."""
+    return run_equal_writes(cluster, has_later_write=True)
+
+
+@define_case("session_registry")
+def check_equal_writes_beside_later_write_control(cluster: Cluster) -> Verdict:
+    """The same if a read times out instead."""
+    return run_equal_writes(cluster, has_later_write=False)
 
 
 if __name__ == "__main__":
