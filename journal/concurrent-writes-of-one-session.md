@@ -19,7 +19,12 @@
   unused, it gets 6. Only after an older gap does the disconnect decide, and an open connection then always gives 6.
   Attempts that got an error do not count. Tests: `test_late_equal_write_is_not_acknowledged` and the one before it.
 - **Its cost.** One more message to each voter per write or transaction of these drivers, and a second record per session.
-  A real retry gets 6 if it follows an empty transaction, a failed write, a change of region or the loss of the record.
+  A real retry gets 6 if it follows an empty transaction or a change of region, or if the record is lost and the previous
+  number went to another front than its attempts.
+- **Fourth fix.** A model-run check got 6 for retries after a failed write and after a rolling restart. A number now counts
+  as used on arrival, and a front adds its own knowledge of the previous one (`tests/test_registry_loss.py`). The same
+  check lost an equal write whose record a third write had replaced. A superseded write now counts as a second attempt
+  (`refuse_an_equal_write_whose_record_a_higher_number_has_replaced`), so it can get 6 although it is stored.
 - **Not covered.** Equal writes after an older gap, if the first one's connection closes or its front fails: a real retry
   in a session that once ran an empty transaction sends the same. Refusing both would end the retries of that session,
   and of every session after a rolling restart. By reading, also equal writes through fronts of two regions.

@@ -20,7 +20,16 @@
   A store now reports since when its record is complete. For a start, only stores count whose memory predates the
   connection's previous reply by 1 s, and for a commit only those that still have the start. Without such a majority the
   error is 251. A slow first statement registers again before its reply.
-- **Their cost.** That first transaction waits for the farthest region, and for up to 1 s when a region has just fallen
+- **Later fixes,** each after a model-run check:
+  - In a cluster of several regions, another region's directory stood in for the restarting stores, and confirmed a start
+    that it had never been sent. A start on a local database now needs stores of the own region
+    (`let_no_other_region_confirm_a_start_on_a_local_database`).
+  - A region counted as silent long after its outage, so the next notice was not awaited. That mark now expires after 2 s
+    (`test_recovered_region_learns_of_a_failed_statement`).
+  - Node.js 4 to 6 mark one statement as the first, and never got 117. A diverted later statement now counts as a split,
+    and the commit reports the 117 too (`test_fifth_diverted_later_statement_ends_the_reruns`).
+  - A new session [no longer awaits its notice](local-transactions-awaiting-other-regions.md).
+- **Their cost.** A session that changes its region waits for the previous ones, and for up to 1 s when one is
   silent. A restart of most stores, or an eviction, can abort the next transaction on an idle connection once.
   Synchronous PyMongo, which marks one statement as the first, pays neither. A refused statement with a higher
   `txnNumber` aborts the session's open transaction.

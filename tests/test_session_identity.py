@@ -136,7 +136,7 @@ def test_fifth_diverted_later_statement_ends_the_reruns(cluster: Cluster, databa
         send_command(first, build_insert(1) | fields | FIRST)
         with expect_error(expected_code):
             send_command(second, build_insert(2) | fields)
-        with expect_error(251):
+        with expect_error(expected_code):
             commit_transaction(first.client, fields)
 
 
@@ -150,6 +150,19 @@ def test_other_front_knows_the_outcome_of_a_transaction_without_changes(
     send_command(first.client.admin, {ending: 1, **fields})
     with expect_error(251) if ending == "abortTransaction" else nullcontext():
         commit_transaction(second.client, fields)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: no outcome record without a change")
+def test_other_region_knows_the_commit_of_a_transaction_without_changes(cluster: Cluster, database: Database) -> None:
+    target, fields = cluster.connect_client(front_index=0)[database.name], generate_transaction_fields()
+    fields["recoveryToken"] = send_command(target, {"find": "entries"} | fields | FIRST)["recoveryToken"]
+    commit_transaction(target.client, fields)
+    try:
+        commit_transaction(cluster.connect_client("eu-west"), fields)
+    except OperationFailure as error:
+        if error.code != 251:
+            raise
+        pytest.fail("the committed transaction is reported as aborted")
 
 
 def test_every_statement_may_be_marked_as_the_first(cluster: Cluster, database: Database) -> None:

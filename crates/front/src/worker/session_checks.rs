@@ -248,6 +248,13 @@ impl FrontWorker {
             if records.iter().any(|record| !record.as_ref().is_ok_and(|record| is_sole_owner(id, owner, record))) {
                 worker.sessions.abort_transaction(user.id, number);
             }
+            // The callback may have caught the error of the diverted statement.
+            let next_records = records.iter().flatten().filter(|record| record.id.number == id.number + 1);
+            if next_records.filter_map(find_split_count).any(|count| count >= MAX_SPLIT_COUNT)
+                && !worker.sessions.may_have_committed(user.id, number)
+            {
+                return worker.send_failure(context, &request, build_split_failure(MAX_SPLIT_COUNT));
+            }
             command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
         });
         for (shard, part) in shards.into_iter().zip(parts) {
