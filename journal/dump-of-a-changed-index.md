@@ -21,7 +21,11 @@
   `crates/query/tests/expiry_holds.rs`, and the real tools in `tests/external/check_tools.py`.
 - **Its cost:** A dump without secondary indexes sends nothing after its documents, so it looks like a slow restore, and expired
   documents stay visible for the hold's limit of one hour. A TTL that was shortened on purpose is longer again in that database.
+- **Third fix:** A model-run check found that `readWrite` could lengthen a schema's TTL with those two commands, so both now have that
+  effect only with `dbOwner`. An insert between `drop` and `create` prevented the hold, which no longer needs an empty collection. A
+  version that had failed before the restore shortened the TTL afterwards, so the collection records that version until the next adoption.
+  The three tests follow `test_dump_keeps_its_documents_and_its_longer_ttl`.
 - **Remains:** The schema's TTL deletes restored documents without `--drop` (as an existing TTL index does in MongoDB), with
-  `--noOptionsRestore`, after that hour, and if the dump has no TTL for the same field and filter. In the first two the inserts
+  `--noOptionsRestore`, without `dbOwner`, after that hour, and if the dump has no TTL for the same field and filter. In the first two the inserts
   are the commands of any application. `mongorestore` fails if the indexes conflict, and skips the remaining collections' indexes.
   `test_dump_keeps_its_documents_in_an_existing_collection` is expected to fail.

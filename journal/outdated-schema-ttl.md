@@ -21,3 +21,5 @@
   still confirmed its old version, because the directory was recovering too. The version now carries the front's time, and
   confirms only documents that were due up to 1 s after it. `delete_nothing_by_the_version_of_a_request_from_before_the_due_time`
   shows it. If a front's clock is over 1 s behind, only the directory confirms the latest documents, and requests wait up to 1 s.
+- **Third fix:** A model-run check showed that a front whose clock was 30 s ahead still confirmed the old version. The router now clears the time
+  in a request that it has held for 1 s by its monotonic clock (`clear_the_time_of_a_schema_hint_in_a_late_resend`).

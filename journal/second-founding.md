@@ -22,6 +22,8 @@ those, which nearly exhausted a test's timeout. It no longer waits for a list th
 If the founders are empty, all catalog disks are empty or that old, and the real stores are down or silent for those 2 s, the
 region is still created again. A model-run test then started the real stores: they deleted the second copy's replicas, or exited as superseded.
 Each founding now draws a random id, which its workers store. A worker takes no Raft message, map or heartbeat with another id, so both copies keep their data.
+A model-run check found two gaps. A restarted store sent its cached map without the id, and the other copy deleted replicas by it. And after an
+upgrade, disks took the first id that they heard, and the catalog nodes knew of no used region. Such disks now have id 0, and such nodes count every region as used.
 
 **Open.** The second creation itself. The running nodes have the disks, configuration and messages of a first start. Only an explicit
 initialization command could separate the two, and the documented first start has none.

@@ -213,7 +213,8 @@ def test_both_copies_of_a_region_that_was_created_twice_keep_their_data(
         check_entries(first_database, first_entries)
 
 
-def test_empty_stores_do_not_create_a_region_that_has_held_data(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_empty_stores_do_not_create_a_region_that_has_held_data(is_upgrade: bool, tmp_path: Path) -> None:
     with run_region() as cluster:
         database, stores = cluster.create_database(), list_stores(cluster)
         acknowledged = [write_entry(database)]
@@ -221,6 +222,13 @@ def test_empty_stores_do_not_create_a_region_that_has_held_data(tmp_path: Path) 
         cluster.kill_nodes(*stores)
         for store in stores:
             shutil.move(cluster.get_node(store).data_dir, tmp_path / store)
+        if is_upgrade:
+            # Earlier releases wrote no `store-reports`.
+            catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+            cluster.kill_nodes(*catalog_nodes)
+            for name in catalog_nodes:
+                Path(cluster.get_node(name).data_dir, "worker-0", "store-reports").unlink()
+            restart_nodes(cluster, *catalog_nodes)
         restart_nodes(cluster, *stores)
 
         def is_refusing() -> bool:

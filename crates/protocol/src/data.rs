@@ -44,6 +44,8 @@ pub struct Statement {
     /// It also identifies the first statement of a transaction.
     pub cursor_id: i64,
     pub user: UserId,
+    /// The user has `dbOwner` on the database.
+    pub is_from_owner: bool,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
     /// The client named the database by its staged name.
@@ -65,7 +67,16 @@ pub struct RetryIdentity {
 
 impl Statement {
     pub fn new(command: Bytes, cursor_id: i64, user: UserId, origin: Bytes) -> Self {
-        Self { command, cursor_id, user, origin, uses_staged_name: false, copy_token: 0, retry_identity: None }
+        Self {
+            command,
+            cursor_id,
+            user,
+            is_from_owner: false,
+            origin,
+            uses_staged_name: false,
+            copy_token: 0,
+            retry_identity: None,
+        }
     }
 }
 
@@ -80,8 +91,14 @@ pub struct SchemaHint {
     pub version: u64,
     /// The `collections` document of that version. Sent only in response to `DataResponse::SchemaRequired`.
     pub collections: Option<Bytes>,
-    /// The front's wall clock when it knew no newer version. A resend of the request does not advance it.
+    /// The front's wall clock when it knew no newer version. A resend of the request does not advance it, and sets
+    /// it to 0 after `LIFETIME_MS`, because that clock may be ahead of the leader's.
     pub unix_time_ms: i64,
+}
+
+impl SchemaHint {
+    /// How long a hint confirms its version. It covers the way to the leader, and a small clock offset.
+    pub const LIFETIME_MS: i64 = 1000;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,6 +138,14 @@ pub enum DataOperation {
 }
 
 impl DataOperation {
+    /// Returns `None` unless the operation starts new work.
+    pub fn get_schema_hint_mut(&mut self) -> Option<&mut SchemaHint> {
+        match self {
+            Self::Read { schema, .. } | Self::Write { schema, .. } | Self::Begin { schema, .. } => Some(schema),
+            _ => None,
+        }
+    }
+
     pub fn get_statement(&self) -> Option<&Statement> {
         match self {
             Self::Read { statement, .. }

@@ -111,6 +111,10 @@ pub struct StatementContext<'a> {
     pub cursor_id: i64,
     pub limits: QueryLimits,
     pub schema: SchemaContext,
+    /// A write outside a transaction, from a user with `dbOwner`.
+    pub is_from_owner: bool,
+    /// For such a write, the newest known version of the schema, if the database has not adopted it.
+    pub pending_schema_version: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -74,7 +74,7 @@ fn find_hold_end_ms(metadata: &Metadata, collection: &Collection<'_>, index: &In
 }
 
 impl Statement<'_> {
-    /// As long as the hold is stored, the schema's indexes have deleted no document of the collection.
+    /// As long as the hold is stored, the schema's indexes delete no document of the collection.
     pub fn start_expiry_hold(&self, collection_id: u16) -> Result<()> {
         self.end_expiry_holds(|hold| hold.collection_id == collection_id)?;
         let hold = ExpiryHold { collection_id, end_time_ms: self.context.now_ms.saturating_add(EXPIRY_HOLD_MS) };
@@ -86,6 +86,17 @@ impl Statement<'_> {
             return Ok(());
         }
         self.change_definitions(|definitions| definitions.expiry_holds.retain(|hold| !has_ended(hold)))
+    }
+
+    /// Records the unadopted schema version that preceded the restore of a collection's TTLs, and so does not shorten them.
+    pub fn set_restored_version(&self, collection_id: u16, version: Option<u64>) -> Result<()> {
+        if self.borrow_metadata().find_restored_version(collection_id) == version {
+            return Ok(());
+        }
+        self.change_definitions(|definitions| {
+            definitions.restored_versions.retain(|(id, _)| *id != collection_id);
+            definitions.restored_versions.extend(version.map(|version| (collection_id, version)));
+        })
     }
 
     /// A newer version may also have declared one of the database's own indexes, and lengthened its TTL.

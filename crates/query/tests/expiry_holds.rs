@@ -12,6 +12,7 @@ fn resume_expiry_if_the_indexes_of_a_dump_do_not_arrive() {
     let mut database = Database::default();
     let schema = parse_document("{notes: {indexes: [{key: {at: 1}, name: 'ttl', expireAfterSeconds: 1}]}}");
     database.adopt_schema(&schema.to_vec().unwrap()).unwrap();
+    database.context.is_from_owner = true;
     let initial_rows = database.keyspace.rows.clone();
     database.run_command("{create: 'notes', idIndex: {key: {_id: 1}, name: '_id_'}}");
     database.run_command("{insert: 'notes', documents: [{at: {$date: {$numberLong: '0'}}}]}");

@@ -57,8 +57,7 @@ impl Founding {
                 (ShardId::CATALOG, &topology.catalog_nodes, voters, Vec::new())
             }
         };
-        let is_empty = host.replicas.is_empty() && host.orphaned_shards.is_empty() && host.get_map().version == 0;
-        (is_empty && host.address.worker == shard.worker && voters.contains(&host.address.node)).then(|| Self {
+        (host.is_empty() && host.address.worker == shard.worker && voters.contains(&host.address.node)).then(|| Self {
             shard,
             voters,
             query_id: context.generate_random(),

@@ -93,7 +93,8 @@ impl<'a> Update<'a> {
             UpdateKind::Operators(modifications) => modifications.apply(document, filter, scope)?,
             UpdateKind::Replacement(replacement) => {
                 let result = build_replacement(*replacement, id, filter.is_none(), scope)?;
-                UpdatedDocument { is_always_modified: replacement.as_bytes() != document.as_bytes(), ..result }
+                let is_always_modified = !replacement.is_empty() && replacement.as_bytes() != document.as_bytes();
+                UpdatedDocument { is_always_modified, ..result }
             }
             UpdateKind::Pipeline(pipeline) => {
                 let replacement = pipeline.transform_document(Bytes::copy_from_slice(document.as_bytes()), scope)?;

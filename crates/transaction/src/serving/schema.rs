@@ -148,6 +148,11 @@ impl SchemaAdoption {
         self.state.as_ref().map_or(0, |state| state.version)
     }
 
+    /// Returns the newest known version, unless it is adopted.
+    pub fn get_pending_version(&self) -> Option<u64> {
+        (self.newest_version > self.get_adopted_version()).then_some(self.newest_version)
+    }
+
     /// Returns whether no known version may keep documents longer than the stored definitions do.
     pub fn has_current_ttls(&self) -> bool {
         self.ttl_version >= self.newest_version

@@ -18,8 +18,6 @@ use std::time::Duration;
 
 /// A backlog that takes longer to delete stays visible meanwhile, so that the database stays available.
 const MAX_EXPIRY_WAIT: Duration = Duration::from_secs(1);
-/// How long a front's `SchemaHint` confirms its version. It covers the way to the leader, and a small clock offset.
-const HINT_LIFETIME_MS: i64 = 1000;
 
 #[derive(Default)]
 pub(super) struct DocumentExpiry {
@@ -124,7 +122,9 @@ impl ServingCopy {
                 progress.timer.received_at,
             );
             if lookup_deadline.is_none() {
-                self.confirm_schema_ttls(wait.arrival_time_ms.min(hint.unix_time_ms.saturating_add(HINT_LIFETIME_MS)));
+                self.confirm_schema_ttls(
+                    wait.arrival_time_ms.min(hint.unix_time_ms.saturating_add(SchemaHint::LIFETIME_MS)),
+                );
             }
         }
         if self.has_expiry_work(wait.arrival_time_ms) {
