@@ -29,8 +29,8 @@ def list_store_names(cluster: Cluster) -> list[str]:
 
 def restart_nodes(cluster: Cluster, names: list[str]) -> None:
     cluster.kill_nodes(*names)
-    for name in names:
-        cluster.restart_node(name)
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(cluster.restart_node, names))
     cluster.wait_for_replicas("us-east")
 
 
@@ -153,14 +153,14 @@ def test_recovered_region_learns_of_a_failed_statement(private_cluster: Cluster)
 
 
 def test_requests_outlast_a_slow_restart_of_all_stores() -> None:
-    with run_cluster(["us-east"]) as cluster, ThreadPoolExecutor() as executor:
+    with run_cluster(["us-east"]) as cluster, ThreadPoolExecutor(5) as executor:
         database, store_names = cluster.create_database(), list_store_names(cluster)
         first_entry = write_entry(database)
         cluster.kill_nodes(*store_names)
         second_entry, profile = executor.submit(write_entry, database), executor.submit(database.profile.find_one)
         # A router takes a region for unreachable after 1.6 s.
-        time.sleep(2.2)
-        for name in store_names:
-            cluster.restart_node(name)
+        time.sleep(2)
+        # Sequential restarts take 3 s each, so the fronts' revocation proofs of 8 s would expire.
+        list(executor.map(cluster.restart_node, store_names))
         assert profile.result()
         check_entries(database, [first_entry, second_entry.result()])

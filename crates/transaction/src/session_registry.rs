@@ -160,7 +160,8 @@ mod tests {
             [(5, 1, (5, 1)), (5, 1, (5, 1)), (5, 2, (5, 2)), (4, 3, (5, 2)), (6, 3, (6, 1))]
         {
             let record = add_record(&mut registry, build_record(0, number, owner));
-            assert_eq!((record.id.number, record.facts.len()), expected);
+            let own_fact_count = record.facts.iter().filter(|fact| **fact != SessionFact::FollowsStart).count();
+            assert_eq!((record.id.number, own_fact_count), expected);
         }
     }
 

@@ -245,17 +245,20 @@ impl FrontWorker {
         let remote_home = home.filter(|shard| shard.region != own_region);
         let shards = Vec::from_iter(remote_home.into_iter().chain([ShardId::for_directory(own_region)]));
         let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Result<SessionRecord, _>>| {
-            if records.iter().any(|record| !record.as_ref().is_ok_and(|record| is_sole_owner(id, owner, record))) {
-                worker.sessions.abort_transaction(user.id, number);
+            if records.iter().all(|record| record.as_ref().is_ok_and(|record| is_sole_owner(id, owner, record))) {
+                return command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
             }
-            // The callback may have caught the error of the diverted statement.
-            let next_records = records.iter().flatten().filter(|record| record.id.number == id.number + 1);
-            if next_records.filter_map(find_split_count).any(|count| count >= MAX_SPLIT_COUNT)
-                && !worker.sessions.may_have_committed(user.id, number)
-            {
-                return worker.send_failure(context, &request, build_split_failure(MAX_SPLIT_COUNT));
-            }
-            command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
+            worker.sessions.abort_transaction(user.id, number);
+            // The callback may have caught the error of a diverted statement, so the commit reports it too.
+            let (query, deadline) = (SessionRecord { id, facts: Vec::new() }, worker.now + ABORT_REGISTRATION_TIMEOUT);
+            worker.register_session(context, query, deadline, move |worker, context, record| {
+                let split_count =
+                    record.as_ref().filter(|record| record.id.number == id.number + 1).and_then(find_split_count);
+                if split_count >= Some(MAX_SPLIT_COUNT) && !worker.sessions.may_have_committed(user.id, number) {
+                    return worker.send_failure(context, &request, build_split_failure(MAX_SPLIT_COUNT));
+                }
+                command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
+            });
         });
         for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
