@@ -50,7 +50,9 @@ impl Group {
         recovered_incarnation: Incarnation,
     ) -> bool {
         let registration = self.entries.get_membership().find_superseding_registration(node, recovered_incarnation);
-        if let Some(&Registration { position, .. }) = registration.filter(|_| node != host.node) {
+        // A replica that has not recovered may hold a history that the group has lost, so it makes no other process exit.
+        let should_notify = node != host.node && self.state == ReplicaState::Recovered;
+        if let Some(&Registration { position, .. }) = registration.filter(|_| should_notify) {
             self.send_message(host, node, MessageBody::Supersession { incarnation: recovered_incarnation, position });
         }
         registration.is_some()

@@ -344,6 +344,36 @@ fn append_nothing_to_a_log_of_another_history_with_equal_terms() {
 }
 
 #[test]
+fn stop_only_the_replica_that_returns_with_another_history_and_a_higher_term() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::with_group(seed);
+        for _ in 0..4 {
+            [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
+            cluster.wait_for_convergence(SHARD);
+        }
+        let first_disk = cluster.get_node(C).disk.copy_disk();
+        [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
+        cluster.history = Default::default();
+        [A, B, C].into_iter().for_each(|node| cluster.replace_disk(node, Disk::new(0)));
+        cluster.create_group(SHARD, &[A, B, C]);
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 30);
+        cluster.wait_for_convergence(SHARD);
+        // C replays its own commits.
+        cluster.history = Default::default();
+        cluster.replace_disk(C, first_disk);
+        // If the leader has truncated its log, a snapshot replaces the whole replica instead.
+        cluster.wait_until(|cluster| {
+            cluster.counts.snapshot_count > 0 || [A, B, C].iter().any(|node| cluster.get_failure(*node).is_some())
+        });
+        assert_eq!([A, B].map(|node| cluster.get_failure(node)), [None; 2], "seed={seed}");
+        cluster.kill_node(C);
+        cluster.advance_time(2000);
+        cluster.commit_entries(SHARD, 1);
+    }
+}
+
+#[test]
 fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     let mut cluster = Cluster::with_group(13);
     cluster.update_replication(A, |replication| replication.transfer_leadership(SHARD, C).unwrap());
