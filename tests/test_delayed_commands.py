@@ -14,6 +14,7 @@ from pymongo.errors import NetworkTimeout
 from audit_log import list_audit_records
 from control import PASSWORD, create_user
 from harness import Client, Cluster, generate_name, run_cluster, wait_until
+from region_helpers import add_store, run_region, wait_until_ready
 from test_fault_cases import BrokenPromiseError
 
 REGION = "us-east"
@@ -121,6 +122,24 @@ def test_delayed_change_of_a_region_is_not_made(cluster: Cluster) -> None:
         admin.command("configureRegion", REGION, minShards=1)
     records = list_audit_records(cluster, command="configureRegion", outcome="ok")
     assert [record["user"] for record in records] == ["root"]
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="other drivers' commands on a region are not ordered")
+@pytest.mark.parametrize("command_name", ["configureRegion", "decommissionStore"])
+def test_delayed_change_of_a_region_by_another_driver_is_not_made(command_name: str) -> None:
+    with run_region("placement.replica_count=3") as cluster:
+        admin = cluster.connect_client().admin
+        admin.command("ping")
+        if command_name == "configureRegion":
+            delay = delay_command(cluster, "admin", command_name, REGION, b"Unknown", minShards=2)
+        else:
+            wait_until_ready(cluster, store := add_store(cluster))
+            delay = delay_command(cluster, "admin", command_name, store, b"Unknown", region=REGION)
+        with delay:
+            admin.command("configureRegion", REGION, minShards=1)
+        records = list_audit_records(cluster, command=command_name, outcome="ok")
+        if any(record["user"] != "root" for record in records):
+            raise BrokenPromiseError(f"the delayed {command_name} has taken effect after a later command")
 
 
 def test_repeated_bulk_command_runs_each_item_once(cluster: Cluster) -> None:

@@ -3,9 +3,12 @@
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import run_hearthdb, wait_until
 from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import create_databases, run_region, wait_until_ready
+from test_fault_cases import BrokenPromiseError
 from test_second_founding import restart_nodes
 
 
@@ -37,3 +40,42 @@ def test_catalog_node_with_a_disk_from_before_the_recovery_exits(tmp_path: Path)
         cluster.restart_node(node.name)
         wait_until_ready(cluster, node.name)
         assert set(databases[0].client.list_database_names()) == {database.name for database in databases}
+
+
+@pytest.mark.xfail(reason="a vote compares terms of two histories", raises=BrokenPromiseError, strict=True)
+def test_restarted_catalog_majority_outlasts_an_earlier_history_with_a_higher_term(tmp_path: Path) -> None:
+    with run_region(store_count=1) as cluster:
+        cluster.create_database()
+        nodes = cluster.list_nodes("catalog")
+        names = [node.name for node in nodes]
+
+        def start_catalog() -> None:
+            restart_nodes(cluster, *names)
+            for name in names:
+                wait_until_ready(cluster, name)
+
+        for _ in range(3):
+            cluster.kill_nodes(*names)
+            start_catalog()
+        cluster.kill_nodes(*names)
+        for node in nodes:
+            shutil.move(node.data_dir, tmp_path / node.name)
+        start_catalog()
+        wait_until_serving(cluster)
+        create_databases(cluster, 10)
+
+        cluster.kill_nodes(*names)
+        shutil.rmtree(nodes[-1].data_dir)
+        shutil.move(tmp_path / names[-1], nodes[-1].data_dir)
+        for name in names:
+            run_hearthdb("cluster", "restart", name, "--dir", cluster.directory, check=False)
+
+        def list_exited_nodes() -> list[str]:
+            return [name for name in names if cluster.get_node(name).state != "running"]
+
+        wait_until(
+            lambda: bool(list_exited_nodes()) or all(get_unreadiness(cluster, name) is None for name in names),
+            "the catalog has chosen a history",
+        )
+        if exited_nodes := set(list_exited_nodes()) - {names[-1]}:
+            raise BrokenPromiseError(f"{exited_nodes=} hold the current history")

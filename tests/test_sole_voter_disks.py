@@ -12,6 +12,7 @@ from pymongo.errors import PyMongoError
 from harness import Cluster, Database, Node, run_hearthdb, wait_until
 from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, add_store, run_region, wait_for_members, wait_until_ready
+from test_fault_cases import BrokenPromiseError
 from test_second_founding import restart_nodes
 
 FIRST_SEGMENT_BYTES = 256 << 10
@@ -110,6 +111,32 @@ def test_sole_voter_serves_an_old_disk_only_after_naming_itself_as_lost(tmp_path
         wait_until_ready(cluster, store.name)
         wait_until_serving(cluster)
         assert sorted(database.entries.distinct("_id")) == ["after_override", "before_copy"]
+
+
+@pytest.mark.xfail(reason="no catalog node has a report from after the copy", raises=BrokenPromiseError, strict=True)
+def test_sole_voter_refuses_a_disk_copy_that_is_newer_than_its_last_report(tmp_path: Path) -> None:
+    with run_region(store_count=1) as cluster:
+        [store], database = cluster.list_nodes("store"), cluster.create_database()
+        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+        database.entries.insert_one({"_id": "before_copy"})
+        cluster.kill_nodes(*catalog_nodes)
+        cluster.pause_node(store.name)
+        shutil.copytree(store.data_dir, tmp_path / store.name)
+        cluster.resume_node(store.name)
+        database.entries.insert_one({"_id": "after_copy"})
+        cluster.kill_nodes(store.name)
+        restore_disk(store, tmp_path / store.name)
+        restart_nodes(cluster, store.name, *catalog_nodes)
+
+        def get_decision() -> str | None:
+            reason = get_unreadiness(cluster, store.name)
+            return "accepted" if reason is None else "refused" if "its log lacks commits" in reason else None
+
+        if wait_until(get_decision, "the store has checked its disk") == "refused":
+            return check_unavailable(database)
+        wait_until_serving(cluster)
+        if "after_copy" not in (document_ids := database.entries.distinct("_id")):
+            raise BrokenPromiseError(f"{store.name} serves {document_ids=} without an acknowledged insert")
 
 
 def test_sole_voter_without_a_log_continues_from_its_checkpoint_after_naming_itself_as_lost(tmp_path: Path) -> None:
