@@ -88,3 +88,6 @@ fn describe_conflict(host: &Host, node: NodeId) -> String {
         host.get_node_name(node)
     )
 }
+
+#[cfg(test)]
+mod tests;
