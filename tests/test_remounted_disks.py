@@ -3,12 +3,9 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from harness import run_hearthdb, wait_until
 from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import create_databases, run_region, wait_until_ready
-from test_fault_cases import BrokenPromiseError
 from test_second_founding import restart_nodes
 
 
@@ -42,10 +39,9 @@ def test_catalog_node_with_a_disk_from_before_the_recovery_exits(tmp_path: Path)
         assert set(databases[0].client.list_database_names()) == {database.name for database in databases}
 
 
-@pytest.mark.xfail(reason="a vote compares terms of two histories", raises=BrokenPromiseError, strict=True)
 def test_restarted_catalog_majority_outlasts_an_earlier_history_with_a_higher_term(tmp_path: Path) -> None:
     with run_region(store_count=1) as cluster:
-        cluster.create_database()
+        databases = create_databases(cluster, 1)
         nodes = cluster.list_nodes("catalog")
         names = [node.name for node in nodes]
 
@@ -62,7 +58,7 @@ def test_restarted_catalog_majority_outlasts_an_earlier_history_with_a_higher_te
             shutil.move(node.data_dir, tmp_path / node.name)
         start_catalog()
         wait_until_serving(cluster)
-        create_databases(cluster, 10)
+        databases += create_databases(cluster, 10)
 
         cluster.kill_nodes(*names)
         shutil.rmtree(nodes[-1].data_dir)
@@ -77,5 +73,12 @@ def test_restarted_catalog_majority_outlasts_an_earlier_history_with_a_higher_te
             lambda: bool(list_exited_nodes()) or all(get_unreadiness(cluster, name) is None for name in names),
             "the catalog has chosen a history",
         )
-        if exited_nodes := set(list_exited_nodes()) - {names[-1]}:
-            raise BrokenPromiseError(f"{exited_nodes=} hold the current history")
+        assert set(list_exited_nodes()) <= {names[-1]}
+        if list_exited_nodes():
+            assert "have commits that this node's log lacks" in read_log(cluster, names[-1])
+            shutil.rmtree(nodes[-1].data_dir)
+            cluster.restart_node(names[-1])
+        for name in names:
+            wait_until_ready(cluster, name)
+        wait_until_serving(cluster)
+        assert set(databases[0].client.list_database_names()) == {database.name for database in databases}

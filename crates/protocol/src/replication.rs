@@ -269,4 +269,7 @@ pub struct VoteReply {
     pub state: ReplicaState,
     /// Whether the replica has ever received an entry or a snapshot.
     pub has_entries: bool,
+    /// The last entry that the replica knows to be committed, and `Membership::compute_history_id` there.
+    pub commit: LogPosition,
+    pub commit_history_id: u64,
 }

@@ -5,7 +5,7 @@
 //! the voters without entries are too few to have committed anything among themselves. One that knows where its discarded
 //! log ended is not among those if the candidate's log ends no earlier, because its data would not have changed its vote.
 
-use super::quorum_override::OverridePermission;
+use super::quorum_override::{OverridePermission, is_separated_by_override};
 use super::{Group, Role};
 use crate::host::Host;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -148,7 +148,8 @@ impl Group {
     }
 
     fn create_vote_reply(&self, campaign_id: u64, candidate_position: LogPosition, is_granted: bool) -> VoteReply {
-        let incarnation = self.incarnation;
+        let (incarnation, commit) = (self.incarnation, self.entries.get_position(self.commit_index));
+        let commit_history_id = self.entries.find_membership(commit.index).compute_history_id();
         if is_planted(PlantedBug::RecoveringReplicaVotes) {
             return VoteReply {
                 campaign_id,
@@ -156,11 +157,13 @@ impl Group {
                 incarnation,
                 state: ReplicaState::Recovered,
                 has_entries: true,
+                commit,
+                commit_history_id,
             };
         }
         let has_entries = self.entries.get_last_index() > 0
             || self.discarded_position.is_some_and(|position| position <= candidate_position);
-        VoteReply { campaign_id, is_granted, incarnation, state: self.state, has_entries }
+        VoteReply { campaign_id, is_granted, incarnation, state: self.state, has_entries, commit, commit_history_id }
     }
 
     pub(super) fn has_active_leader(&self, host: &Host) -> bool {
@@ -277,6 +280,9 @@ impl Group {
                 self.schedule_campaign(host, delay);
             }
         } else if let Some(victory) = self.count_votes(host) {
+            if matches!(victory, Victory::Quorum) && self.lacks_commits_of_majority() {
+                return self.stop_as_diverged(host);
+            }
             if !is_pre_vote {
                 return self.become_leader(host, victory);
             }
@@ -285,6 +291,30 @@ impl Group {
             }
             self.start_campaign(host, false);
         }
+    }
+
+    /// A log of another history can win an election by its terms. Most voters would then exit at its first append.
+    fn lacks_commits_of_majority(&self) -> bool {
+        let Role::Candidate(campaign) = &self.role else { return false };
+        let has_missing_commit = |&&VoteReply { commit, commit_history_id, .. }: &&VoteReply| {
+            commit.index >= self.entries.get_base_index().max(1)
+                && !is_separated_by_override(commit.term, self.term)
+                && (!self.entries.contains_position(commit) || self.has_other_history(commit, commit_history_id))
+        };
+        let voters = &self.entries.get_membership().voters;
+        voters.iter().filter_map(|node| campaign.replies.get(node)).filter(has_missing_commit).count()
+            > voters.len() / 2
+    }
+
+    fn stop_as_diverged(&mut self, host: &mut Host) {
+        self.become_follower(host, None);
+        host.failure.get_or_insert_with(|| {
+            format!(
+                "most voters of shard {} have commits that this node's log lacks, although it ends later; the shard has \
+                 run on other disks. Keep this data directory, and start the node on an empty one to follow those voters",
+                self.shard
+            )
+        });
     }
 
     /// Once the group has committed, a voter without entries may be a wiped disk on which it was created again.

@@ -343,24 +343,48 @@ fn append_nothing_to_a_log_of_another_history_with_equal_terms() {
     }
 }
 
+/// Runs the group on new disks. Returns the disk of C from before, which has a higher term.
+fn create_second_history(seed: u64, entry_count: usize) -> (Cluster, Disk) {
+    let mut cluster = Cluster::with_group(seed);
+    for _ in 0..4 {
+        [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.wait_for_convergence(SHARD);
+    }
+    let first_disk = cluster.get_node(C).disk.copy_disk();
+    [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.history = Default::default();
+    [A, B, C].into_iter().for_each(|node| cluster.replace_disk(node, Disk::new(0)));
+    cluster.create_group(SHARD, &[A, B, C]);
+    cluster.wait_for_convergence(SHARD);
+    cluster.commit_entries(SHARD, entry_count);
+    cluster.wait_for_convergence(SHARD);
+    // C replays its own commits.
+    cluster.history = Default::default();
+    (cluster, first_disk)
+}
+
+#[test]
+fn elect_no_replica_whose_log_lacks_the_commits_of_a_restarted_majority() {
+    for seed in 0..10 {
+        let (mut cluster, first_disk) = create_second_history(seed, if seed % 2 == 0 { 3 } else { 30 });
+        cluster.kill_node(C);
+        [A, B].into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.advance_time(1000);
+        cluster.history = Default::default();
+        cluster.replace_disk(C, first_disk);
+        cluster.wait_until(|cluster| [A, B, C].iter().any(|node| cluster.get_failure(*node).is_some()));
+        assert_eq!([A, B].map(|node| cluster.get_failure(node)), [None; 2], "seed={seed}");
+        cluster.history = Default::default();
+        cluster.replace_disk(C, Disk::new(0));
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 1);
+    }
+}
+
 #[test]
 fn stop_only_the_replica_that_returns_with_another_history_and_a_higher_term() {
     for seed in 0..10 {
-        let mut cluster = Cluster::with_group(seed);
-        for _ in 0..4 {
-            [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
-            cluster.wait_for_convergence(SHARD);
-        }
-        let first_disk = cluster.get_node(C).disk.copy_disk();
-        [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
-        cluster.history = Default::default();
-        [A, B, C].into_iter().for_each(|node| cluster.replace_disk(node, Disk::new(0)));
-        cluster.create_group(SHARD, &[A, B, C]);
-        cluster.wait_for_convergence(SHARD);
-        cluster.commit_entries(SHARD, 30);
-        cluster.wait_for_convergence(SHARD);
-        // C replays its own commits.
-        cluster.history = Default::default();
+        let (mut cluster, first_disk) = create_second_history(seed, 30);
         cluster.replace_disk(C, first_disk);
         // If the leader has truncated its log, a snapshot replaces the whole replica instead.
         cluster.wait_until(|cluster| {
