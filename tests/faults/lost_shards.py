@@ -1,0 +1,267 @@
+"""Checks drops, restores and moves of databases whose shard its region no longer lists. Needs harness.py."""
+
+import os
+import shutil
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+
+from harness import (
+    Cluster,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    count_files_with_marker,
+    define_case,
+    require_condition,
+    run_cases,
+    wait_until,
+)
+
+GROUP, REGION = "lost_shards", "us-east"
+SETTINGS = (
+    "--set=placement.dead_store_timeout_ms=5000",
+    "--set=placement.replica_count=3",
+    "--set=storage.erasure_deadline_seconds=4",
+    "--store-threads=1",
+)
+FOUR_STORES = ("--stores=4", "--zones=4", *SETTINGS)
+ERASURE_TIMEOUT_S = 40
+# Exceeds the 10 s for which the catalog resends one request to a shard.
+STEP_EXPIRY_S = 12
+
+
+def describe_region(cluster: Cluster) -> dict[str, Any]:
+    status = capture_outcome(cluster.client.admin.command, "describeRegion", REGION)
+    return status if isinstance(status, dict) else {"shards": [], "stores": []}
+
+
+def map_replica_nodes(cluster: Cluster) -> dict[str, set[str]]:
+    shards = describe_region(cluster)["shards"]
+    return {shard["id"]: {replica["node"] for replica in shard["replicas"]} for shard in shards}
+
+
+def wait_until_settled(cluster: Cluster) -> None:
+    def is_settled() -> bool:
+        status = describe_region(cluster)
+        states = {store["state"] for store in status["stores"]}
+        return states - {"decommissioned"} == {"up"} and not any(shard.get("waitingFor") for shard in status["shards"])
+
+    for _ in range(2):
+        time.sleep(2)
+        require_condition(wait_until(is_settled, 60, 0.5), f"the region is settled: {describe_region(cluster)}")
+
+
+def list_stores(cluster: Cluster) -> list[str]:
+    return [node["name"] for node in cluster.list_nodes() if node["name"].startswith(f"{REGION}-store")]
+
+
+def list_nodes_with_marker(cluster: Cluster, marker: bytes) -> list[str]:
+    names = [node["name"] for node in cluster.list_nodes()]
+    return [name for name in names if count_files_with_marker(cluster.directory / name, marker)]
+
+
+def insert_marker(cluster: Cluster, name: str) -> bytes:
+    marker = os.urandom(32)
+    cluster.client[name].entries.insert_one({"_id": 1, "body": os.urandom(64) + marker + os.urandom(64)})
+    require_condition(wait_until(lambda: list_nodes_with_marker(cluster, marker), 5), "a file has the marker")
+    return marker
+
+
+def create_databases(cluster: Cluster) -> dict[str, str]:
+    """Return the name of one new database for each shard."""
+    names = [f"user_{index}" for index in range(40)]
+    return {cluster.client.admin.command("createDatabase", name, region=REGION)["shard"]: name for name in names}
+
+
+@dataclass
+class Layout:
+    """`survivor` has replicas of the directory and the placement shard, but none of `shard`, the home of `name`."""
+
+    survivor: str
+    lost_stores: list[str]
+    shard: str
+    name: str
+
+
+def choose_layout(cluster: Cluster) -> Layout:
+    wait_until_settled(cluster)
+    nodes, names = map_replica_nodes(cluster), create_databases(cluster)
+    pairs = [(store, shard) for store in nodes["1-0"] & nodes["1-1"] for shard in names if store not in nodes[shard]]
+    require_condition(pairs, f"a store lacks only a data shard: {nodes}")
+    survivor, shard = min(pairs)
+    return Layout(survivor, [store for store in list_stores(cluster) if store != survivor], shard, names[shard])
+
+
+def replace_lost_stores(cluster: Cluster, layout: Layout) -> None:
+    cluster.kill_nodes(*layout.lost_stores)
+    cluster.run_cli("cluster", "restart", layout.survivor, "--lost-nodes", ",".join(layout.lost_stores))
+    require_condition(wait_until(lambda: describe_region(cluster)["stores"], 40), "the placement shard has a leader")
+    for _ in range(2):
+        cluster.run_cli("cluster", "add-store", REGION)
+
+    def decommission_stores() -> bool:
+        command = cluster.client.admin.command
+        return all(
+            capture_status(command, "decommissionStore", store, region=REGION) == "ok" for store in layout.lost_stores
+        )
+
+    require_condition(wait_until(decommission_stores, 30, 0.5), "the lost stores are decommissioned")
+    wait_until_settled(cluster)
+    require_condition(layout.shard not in map_replica_nodes(cluster), "the region no longer lists the shard")
+
+
+def restart_stores(cluster: Cluster, stores: list[str], shard: str) -> None:
+    for store in stores:
+        cluster.run_cli("cluster", "restart", store)
+    require_condition(wait_until(lambda: shard in map_replica_nodes(cluster), 40), "the region lists the shard again")
+    wait_until_settled(cluster)
+
+
+def judge_erasure(cluster: Cluster, marker: bytes) -> Verdict:
+    is_erased = wait_until(lambda: not list_nodes_with_marker(cluster, marker), ERASURE_TIMEOUT_S, 2)
+    return is_erased, f"nodes with the dropped document: {list_nodes_with_marker(cluster, marker)}"
+
+
+def run_drop_and_return(cluster: Cluster, drops_before_return: bool) -> Verdict:
+    layout = choose_layout(cluster)
+    marker = insert_marker(cluster, layout.name)
+    replace_lost_stores(cluster, layout)
+    if drops_before_return:
+        cluster.client.drop_database(layout.name)
+    time.sleep(STEP_EXPIRY_S)
+    restart_stores(cluster, layout.lost_stores, layout.shard)
+    if not drops_before_return:
+        if (ids := capture_outcome(cluster.client[layout.name].entries.distinct, "_id")) != [1]:
+            return False, f"after the return, {ids=}"
+        cluster.client.drop_database(layout.name)
+    return judge_erasure(cluster, marker)
+
+
+@define_case(GROUP, cluster_arguments=FOUR_STORES)
+def check_drop_before_lost_shard_returns(cluster: Cluster) -> Verdict:
+    """A database that was dropped while its stores were declared lost is erased after they return."""
+    return run_drop_and_return(cluster, drops_before_return=True)
+
+
+@define_case(GROUP, cluster_arguments=FOUR_STORES)
+def check_drop_before_lost_shard_returns_control(cluster: Cluster) -> Verdict:
+    """The database serves after their return, and a later drop erases it."""
+    return run_drop_and_return(cluster, drops_before_return=False)
+
+
+def run_drop_on_forgotten_shard(cluster: Cluster, drops_before_return: bool) -> Verdict:
+    survivor, *lost_stores = founders = list_stores(cluster)
+    wait_until_settled(cluster)
+    old_shards = set(map_replica_nodes(cluster))
+    cluster.kill_nodes(survivor)
+    for _ in range(4):
+        cluster.run_cli("cluster", "add-store", REGION)
+    new_stores = [store for store in list_stores(cluster) if store not in founders]
+    time.sleep(8)
+    cluster.client.admin.command("configureRegion", REGION, minShards=30)
+    time.sleep(12)
+    nodes, names = map_replica_nodes(cluster), create_databases(cluster)
+    shards = [shard for shard in names if shard not in old_shards and nodes[shard] <= set(new_stores)]
+    require_condition(shards, "a new shard is on new stores only")
+    name = names[shards[0]]
+    marker = insert_marker(cluster, name)
+    cluster.kill_nodes(*lost_stores, *new_stores)
+    cluster.run_cli("cluster", "restart", survivor, "--lost-nodes", ",".join(lost_stores))
+    require_condition(wait_until(lambda: describe_region(cluster)["stores"], 40), "the placement shard has a leader")
+    for store in lost_stores:
+        shutil.rmtree(cluster.directory / store)
+        cluster.run_cli("cluster", "restart", store)
+    wait_until_settled(cluster)
+    statuses = [capture_status(cluster.client.drop_database, name)] if drops_before_return else []
+    time.sleep(STEP_EXPIRY_S)
+    for store in new_stores:
+        cluster.run_cli("cluster", "restart", store)
+    require_condition(wait_until(lambda: shards[0] in map_replica_nodes(cluster), 40), "the region lists the shard")
+    statuses.append(capture_status(cluster.client.drop_database, name))
+    is_erased, actual = judge_erasure(cluster, marker)
+    return is_erased, f"drops: {statuses}; {actual}"
+
+
+@define_case(GROUP, cluster_arguments=SETTINGS)
+def check_drop_on_forgotten_shard(cluster: Cluster) -> Verdict:
+    """A drop erases a database whose stores were only down, and unknown to the survivor of an override."""
+    return run_drop_on_forgotten_shard(cluster, drops_before_return=True)
+
+
+@define_case(GROUP, cluster_arguments=SETTINGS)
+def check_drop_on_forgotten_shard_control(cluster: Cluster) -> Verdict:
+    """The same if the drop follows their return."""
+    return run_drop_on_forgotten_shard(cluster, drops_before_return=False)
+
+
+def run_restore_on_lost_shard(cluster: Cluster, queues_move: bool) -> Verdict:
+    layout, admin = choose_layout(cluster), cluster.client.admin
+    insert_marker(cluster, layout.name)
+    cluster.kill_nodes(*layout.lost_stores)
+    if queues_move:
+        cluster.create_client("eu-west").admin.command("moveDatabase", layout.name, toRegion="eu-west", wait=False)
+    replace_lost_stores(cluster, layout)
+    cancel_status = capture_status(admin.command, "cancelMove", layout.name)
+    staged_name = admin.command("stageDatabase", layout.name, replace=True)["stagedName"]
+    status = capture_status(admin.command, "commitStagedDatabase", staged_name)
+    drop_status = capture_status(cluster.client.drop_database, layout.name)
+    return status == drop_status == "ok", f"cancelMove: {cancel_status}; switch: {status}; drop: {drop_status}"
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=10-20"))
+def check_restore_on_lost_shard_with_queued_move(cluster: Cluster) -> Verdict:
+    """A database on a lost shard can be replaced after cancelMove of a move that was queued during the outage."""
+    return run_restore_on_lost_shard(cluster, queues_move=True)
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=10-20"))
+def check_restore_on_lost_shard_with_queued_move_control(cluster: Cluster) -> Verdict:
+    """The same without the move."""
+    return run_restore_on_lost_shard(cluster, queues_move=False)
+
+
+def run_moves_into_lost_shard(cluster: Cluster, awaits_moves: bool) -> Verdict:
+    layout, client = choose_layout(cluster), cluster.create_client("eu-west")
+    names = [f"moved_{index}" for index in range(60)]
+    client.admin.command("createDatabases", names, region="eu-west")
+    for name in names:
+        client[name].entries.insert_one({"_id": 1})
+    with ThreadPoolExecutor(len(names)) as executor:
+        for name in names:
+            executor.submit(client.admin.command, "moveDatabase", name, toRegion=REGION, wait=False)
+            time.sleep(0.02)
+        if awaits_moves:
+            time.sleep(10)
+        cluster.kill_nodes(*layout.lost_stores)
+    replace_lost_stores(cluster, layout)
+    time.sleep(10)
+
+    def drop_database(name: str) -> str:
+        read = capture_outcome(client[name].entries.distinct, "_id", maxTimeMS=3000)
+        return f"read: {getattr(read, 'code', read)}, drop: {capture_status(client.drop_database, name)}"
+
+    with ThreadPoolExecutor(len(names)) as executor:
+        outcomes = dict(zip(names, executor.map(drop_database, names), strict=True))
+        failed_names = [name for name, outcome in outcomes.items() if not outcome.endswith("ok")]
+        retries = Counter(executor.map(drop_database, failed_names))
+    return not failed_names, f"first attempts: {dict(Counter(outcomes.values()))}; second attempts: {dict(retries)}"
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=140-150"))
+def check_moves_into_lost_shard(cluster: Cluster) -> Verdict:
+    """Databases that were moving to a shard when it lost all its stores can be dropped."""
+    return run_moves_into_lost_shard(cluster, awaits_moves=False)
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=140-150"))
+def check_moves_into_lost_shard_control(cluster: Cluster) -> Verdict:
+    """The same if the moves had finished."""
+    return run_moves_into_lost_shard(cluster, awaits_moves=True)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
