@@ -61,6 +61,7 @@ pub fn create_store_factory(
         storage,
         memory: hearthdb_store::StoreMemory::new(config.storage.memory_budget_bytes),
         unwritten_bytes: Arc::default(),
+        link_meter: Default::default(),
         placement: config.placement.clone(),
         log: config.raft_log.clone(),
         lost_nodes,

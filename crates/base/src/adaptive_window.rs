@@ -3,6 +3,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// Keeps a link that is congested from counting as a distant one.
+const MAX_BASE_ROUND_TRIP: Duration = Duration::from_millis(600);
+
 pub struct AdaptiveWindow {
     size_bytes: usize,
     size_range: RangeInclusive<usize>,
@@ -12,8 +15,7 @@ pub struct AdaptiveWindow {
 
 impl AdaptiveWindow {
     pub fn new(size_bytes: usize, size_range: RangeInclusive<usize>, max_queue_delay: Duration) -> Self {
-        // The initial round trip keeps a link that is congested from the start from counting as a distant one.
-        Self { size_bytes, size_range, max_queue_delay, min_round_trip: Duration::from_millis(400) }
+        Self { size_bytes, size_range, max_queue_delay, min_round_trip: MAX_BASE_ROUND_TRIP }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -23,6 +25,10 @@ impl AdaptiveWindow {
     /// Doubles a used window in each timely round trip, and halves it in each late one. `in_flight_bytes` includes
     /// `acknowledged_bytes`.
     pub fn record_acknowledgement(&mut self, acknowledged_bytes: usize, in_flight_bytes: usize, round_trip: Duration) {
+        // The smallest window causes no queue, so a longer round trip then shows a change of the route.
+        if in_flight_bytes <= *self.size_range.start() * 2 && self.size_bytes == *self.size_range.start() {
+            self.min_round_trip = MAX_BASE_ROUND_TRIP;
+        }
         self.min_round_trip = self.min_round_trip.min(round_trip);
         if round_trip > self.min_round_trip + self.max_queue_delay {
             self.size_bytes = self.size_bytes.saturating_sub(acknowledged_bytes / 2).max(*self.size_range.start());
@@ -46,6 +52,16 @@ mod tests {
             round_trip
         });
         (round_trips.max().unwrap(), window.get_size_bytes())
+    }
+
+    #[test]
+    fn grow_again_after_the_round_trip_has_increased() {
+        let mut window = AdaptiveWindow::new(64 << 10, 64 << 10..=8 << 20, Duration::from_millis(250));
+        for round_trip_ms in [[60; 20], [400; 20]].concat() {
+            let size_bytes = window.get_size_bytes();
+            window.record_acknowledgement(size_bytes, size_bytes, Duration::from_millis(round_trip_ms));
+        }
+        assert_eq!(window.get_size_bytes(), 8 << 20);
     }
 
     #[test]

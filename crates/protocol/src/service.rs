@@ -41,6 +41,8 @@ pub enum WritePressure {
     None,
     /// Replication or checkpoints lag: background copies must wait.
     Elevated,
+    /// A voter behind a slow link is absent: new commits must wait briefly, but those in progress continue.
+    Throttled,
     /// Their backlog is at its bound: new writes must wait or be rejected.
     Overloaded,
     DiskFull,

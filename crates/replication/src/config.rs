@@ -1,5 +1,6 @@
 //! Timing and size settings.
 
+use crate::LinkMeter;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -36,6 +37,7 @@ pub struct ReplicationConfig {
     pub paces_outages: bool,
     /// The workers of the node, which share its links.
     pub worker_count: u8,
+    pub link_meter: LinkMeter,
 }
 
 impl ReplicationConfig {
@@ -58,6 +60,7 @@ impl ReplicationConfig {
             max_sync_interval: Duration::from_millis(2),
             paces_outages: false,
             worker_count: 1,
+            link_meter: LinkMeter::default(),
         }
     }
 

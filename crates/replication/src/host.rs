@@ -87,6 +87,10 @@ impl Host {
         Instant::default() + (worker_time - (Instant::default() + self.stalled_duration))
     }
 
+    pub fn get_node_time(&self) -> Instant {
+        self.now + self.stalled_duration
+    }
+
     pub fn update_time(&mut self, worker_time: Instant) {
         let now = self.convert_time(worker_time);
         let latest_expected = self.timer_deadline + self.config.heartbeat_interval / 2;

@@ -14,6 +14,7 @@ use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::service::WritePressure;
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 const PROBE_BYTES: usize = 1 << 20;
@@ -37,10 +38,12 @@ const ADMISSION_DURATION: Duration = Duration::from_millis(20);
 const OUTAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The probes since the peer's last disconnection.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Measurement {
-    /// Probes are empty until the peer has answered one.
-    is_connected: bool,
+    /// The fastest empty probe. It is subtracted from the others, so that distance does not count as a lack of bandwidth.
+    min_round_trip: Option<Duration>,
+    /// A full probe follows each answered empty one.
+    is_probe_full: bool,
     next_probe_time: Instant,
     /// The id and the send time of the unanswered probe.
     pending_probe: Option<(u64, Instant)>,
@@ -67,53 +70,65 @@ impl Outage {
     }
 }
 
-#[derive(Default)]
-struct Link {
-    measurement: Measurement,
-    /// The time for `PROBE_BYTES`, if the last complete measurement found the link slow.
+/// The result of the last complete measurement.
+#[derive(Clone, Copy, Debug, Default)]
+struct Bandwidth {
+    /// The time for `PROBE_BYTES`, if the link is slow.
     slow_probe_duration: Option<Duration>,
-    /// Whether that measurement found it fast.
     is_fast: bool,
-    /// The peer's last report of `is_faster_than`.
-    is_peer_faster: bool,
-    outage: Option<Outage>,
 }
 
-#[derive(Default)]
-pub struct OutagePacer {
-    links: BTreeMap<NodeId, Link>,
+#[derive(Debug, Default)]
+struct NodeMeasurements {
+    links: BTreeMap<NodeId, (Measurement, Bandwidth)>,
     postponed_until: Instant,
 }
 
-impl OutagePacer {
-    /// Keeps probes from competing with a replica copy.
-    pub fn postpone_probes(&mut self, now: Instant) {
-        self.postponed_until = now + PROBE_DELAY;
+/// A handle that the workers of a store share, so that each link carries one probe at a time. Its times are those of
+/// the node's clock, which includes the stalls of workers.
+#[derive(Clone, Debug, Default)]
+pub struct LinkMeter(Arc<Mutex<NodeMeasurements>>);
+
+impl LinkMeter {
+    fn lock_state(&self) -> MutexGuard<'_, NodeMeasurements> {
+        self.0.lock().expect("no code panics while it holds this lock")
+    }
+
+    /// Keeps probes from competing with a replica copy or a catch-up.
+    pub(crate) fn postpone_probes(&self, now: Instant) {
+        self.lock_state().postponed_until = now + PROBE_DELAY;
     }
 
     /// Returns the id and the size of a probe to send to `node`, if one is due.
-    pub fn start_probe(&mut self, node: NodeId, now: Instant, random: &mut impl Rng) -> Option<(u64, usize)> {
-        let Link { measurement, outage, .. } = self.links.entry(node).or_default();
+    pub(crate) fn start_probe(&self, node: NodeId, now: Instant, random: &mut impl Rng) -> Option<(u64, usize)> {
+        let NodeMeasurements { links, postponed_until } = &mut *self.lock_state();
+        let (measurement, _) = links.entry(node).or_default();
         if now < measurement.next_probe_time
-            || (measurement.is_connected && now < self.postponed_until)
+            || (measurement.is_probe_full && now < *postponed_until)
             || measurement.min_duration.is_some_and(|duration| duration <= MAX_FAST_PROBE_DURATION)
-            || outage.as_ref().is_some_and(|outage| outage.is_reported(now))
         {
             return None;
         }
         let (timeout, size_bytes) =
-            if measurement.is_connected { (MAX_PROBE_INTERVAL, PROBE_BYTES) } else { (PROBE_DELAY, 0) };
+            if measurement.is_probe_full { (MAX_PROBE_INTERVAL, PROBE_BYTES) } else { (PROBE_DELAY, 0) };
         measurement.next_probe_time = now + timeout;
         Some((measurement.pending_probe.insert((random.random(), now)).0, size_bytes))
     }
 
-    pub fn handle_probe_reply(&mut self, node: NodeId, id: u64, now: Instant) {
-        let Some(Link { measurement, slow_probe_duration, is_fast, .. }) = self.links.get_mut(&node) else { return };
+    pub(crate) fn handle_probe_reply(&self, node: NodeId, id: u64, now: Instant) {
+        let mut state = self.lock_state();
+        let Some((measurement, Bandwidth { slow_probe_duration, is_fast })) = state.links.get_mut(&node) else {
+            return;
+        };
         let Some((_, send_time)) = measurement.pending_probe.take_if(|probe| probe.0 == id) else { return };
-        if !std::mem::replace(&mut measurement.is_connected, true) {
-            return measurement.next_probe_time = now + PROBE_DELAY;
+        let round_trip = measurement.min_round_trip.unwrap_or(Duration::MAX).min(now - send_time);
+        let is_first_reply = measurement.min_round_trip.replace(round_trip).is_none();
+        measurement.is_probe_full = !measurement.is_probe_full && !is_first_reply;
+        // The first reply has also waited for the connection, so another empty probe follows it.
+        if measurement.is_probe_full || is_first_reply {
+            return measurement.next_probe_time = if is_first_reply { now + PROBE_DELAY } else { now };
         }
-        let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(now - send_time);
+        let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(now - send_time - round_trip);
         measurement.min_duration = Some(duration);
         measurement.sample_count += 1;
         let mut interval = (MIN_PROBE_INTERVAL * (1 << measurement.sample_count.min(8))).min(MAX_PROBE_INTERVAL);
@@ -131,13 +146,42 @@ impl OutagePacer {
         }
     }
 
+    /// Starts a new measurement, because the next connection may use another link.
+    pub(crate) fn handle_disconnection(&self, node: NodeId) {
+        // Each failed connection attempt is a disconnection too, and must not hasten the next probe.
+        if let Some((measurement, _)) =
+            self.lock_state().links.get_mut(&node).filter(|link| link.0.min_round_trip.is_some())
+        {
+            *measurement = Measurement::default();
+        }
+    }
+}
+
+#[derive(Default)]
+struct Link {
+    bandwidth: Bandwidth,
+    /// The peer's last report of `is_faster_than`.
+    is_peer_faster: bool,
+    outage: Option<Outage>,
+}
+
+#[derive(Default)]
+pub struct OutagePacer {
+    links: BTreeMap<NodeId, Link>,
+}
+
+impl OutagePacer {
+    pub fn update_bandwidth(&mut self, node: NodeId, meter: &LinkMeter) {
+        self.links.entry(node).or_default().bandwidth = meter.lock_state().links.entry(node).or_default().1;
+    }
+
     /// Returns whether the link to `node` is slow at its end. Both ends measure, so that one busy worker proves nothing.
     pub fn is_faster_than(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.slow_probe_duration.is_some()) && self.has_fast_link()
+        self.links.get(&node).is_some_and(|link| link.bandwidth.slow_probe_duration.is_some()) && self.has_fast_link()
     }
 
     fn has_fast_link(&self) -> bool {
-        self.links.values().any(|link| link.is_fast)
+        self.links.values().any(|link| link.bandwidth.is_fast)
     }
 
     pub fn record_peer_report(&mut self, node: NodeId, is_peer_faster: bool) {
@@ -146,16 +190,8 @@ impl OutagePacer {
 
     /// Returns whether the link to `node` is slow at this end: `node` has a fast link, and this worker has none.
     pub fn is_slower_than(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.slow_probe_duration.is_some() && link.is_peer_faster)
+        self.links.get(&node).is_some_and(|link| link.bandwidth.slow_probe_duration.is_some() && link.is_peer_faster)
             && !self.has_fast_link()
-    }
-
-    /// Starts a new measurement, because the next connection may use another link.
-    pub fn handle_disconnection(&mut self, node: NodeId) {
-        // Each failed connection attempt is a disconnection too, and must not hasten the next probe.
-        if let Some(link) = self.links.get_mut(&node).filter(|link| link.measurement.is_connected) {
-            link.measurement = Measurement::default();
-        }
     }
 
     /// Reports that `node` is unreachable or recovering, and misses another `entry_bytes`. `sender_count` workers
@@ -170,7 +206,7 @@ impl OutagePacer {
             admission_time: now,
         });
         outage.report_time = now;
-        let Some(probe_duration) = link.slow_probe_duration else { return };
+        let Some(probe_duration) = link.bandwidth.slow_probe_duration else { return };
         outage.recovery_duration += probe_duration.mul_f64((entry_bytes * sender_count) as f64 / PROBE_BYTES as f64);
         let excess = outage.recovery_duration.saturating_sub(outage.get_max_recovery_duration(now));
         if !excess.is_zero() && entry_bytes > 0 && now >= outage.admission_time + ADMISSION_DURATION {
@@ -186,7 +222,7 @@ impl OutagePacer {
             Some(outage) if !outage.is_reported(now) || now - outage.start_time >= MAX_PACED_OUTAGE_DURATION => {
                 WritePressure::None
             }
-            Some(outage) if now < outage.admission_time => WritePressure::Overloaded,
+            Some(outage) if now < outage.admission_time => WritePressure::Throttled,
             Some(outage) if outage.recovery_duration > outage.get_max_recovery_duration(now) / 2 => {
                 WritePressure::Elevated
             }

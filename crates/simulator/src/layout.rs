@@ -162,6 +162,7 @@ impl Layout {
             storage: self.storage.clone(),
             memory: hearthdb_store::StoreMemory::new(self.storage.memory_budget_bytes),
             unwritten_bytes: Default::default(),
+            link_meter: Default::default(),
             placement: self.placement.clone(),
             log: self.log.clone(),
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),

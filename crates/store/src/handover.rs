@@ -193,6 +193,9 @@ impl Handover {
             .filter(|node| self.refusals.get(node).is_none_or(|refusal| is_stopping && !refusal.is_stopping))
             .filter(|node| !arbiter.is_replica_damaged(shard, *node))
             .collect();
+        if successors.iter().any(|node| !self.refusals.contains_key(node)) {
+            successors.retain(|node| !self.refusals.contains_key(node));
+        }
         successors.sort_by_key(|node| target.iter().position(|other| other == node).unwrap_or(usize::MAX));
         let is_unusable = self.condition >= Condition::DiskFull || host.is_damaged(shard);
         let is_replaced = !target.contains(&host.address.node) && is_target_voting(&status.membership, target);

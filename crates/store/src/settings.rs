@@ -4,7 +4,7 @@ use hearthdb_catalog::CatalogSettings;
 use hearthdb_placement::PlacementSettings;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
-use hearthdb_replication::ReplicationConfig;
+use hearthdb_replication::{LinkMeter, ReplicationConfig};
 use hearthdb_storage::StorageSettings;
 use hearthdb_transaction::StoreMemory;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ pub struct StoreSettings {
     pub memory: StoreMemory,
     /// The changes that the node's workers have yet to checkpoint. It starts at 0.
     pub unwritten_bytes: Arc<AtomicU64>,
+    /// Shared by the node's workers.
+    pub link_meter: LinkMeter,
     pub placement: PlacementSettings,
     pub log: LogSettings,
     /// Required on a catalog node.
@@ -63,6 +65,7 @@ impl StoreSettings {
                 .min(64 << 20),
             max_log_age: self.storage.get_max_log_age(),
             paces_outages: true,
+            link_meter: self.link_meter.clone(),
             worker_count: self.worker_count,
             ..defaults
         }

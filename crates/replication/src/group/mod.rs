@@ -154,7 +154,9 @@ impl Group {
             }
             MessageBody::StaleTerm => self.observe_term(host, term),
             MessageBody::LinkProbe { id, .. } => self.send_message(host, from, MessageBody::LinkProbeReply { id }),
-            MessageBody::LinkProbeReply { id } => host.outage_pacer.handle_probe_reply(from, id, host.now),
+            MessageBody::LinkProbeReply { id } => {
+                host.config.link_meter.handle_probe_reply(from, id, host.get_node_time())
+            }
             MessageBody::FollowerReply(reply) if term == self.term => self.handle_follower_reply(host, from, reply),
             MessageBody::FollowerReply(_) => {}
             _ if term < self.term => self.send_message(host, from, MessageBody::StaleTerm),
@@ -176,7 +178,7 @@ impl Group {
     }
 
     pub fn handle_peer_disconnected(&mut self, host: &mut Host, node: NodeId) {
-        host.outage_pacer.handle_disconnection(node);
+        host.config.link_meter.handle_disconnection(node);
         match &mut self.role {
             Role::Leader(leadership) => {
                 if let Some(progress) = leadership.find_follower(node) {

@@ -23,14 +23,16 @@ impl Group {
 
     /// Followers measure too, because they lead once the leader has failed.
     pub(super) fn send_link_probes(&self, host: &mut Host) {
+        let now = host.get_node_time();
         if self.replicated_index == 0 && self.has_data() {
-            host.outage_pacer.postpone_probes(host.now);
+            host.config.link_meter.postpone_probes(now);
         }
         for &node in &self.entries.get_membership().voters {
+            host.outage_pacer.update_bandwidth(node, &host.config.link_meter);
             if node != host.node
                 && self.is_paced(host)
                 && self.state == ReplicaState::Recovered
-                && let Some((id, size_bytes)) = host.outage_pacer.start_probe(node, host.now, &mut host.random)
+                && let Some((id, size_bytes)) = host.config.link_meter.start_probe(node, now, &mut host.random)
             {
                 let body = MessageBody::LinkProbe { id, padding: vec![0; size_bytes].into() };
                 host.outbox.push_message(node, true, GroupMessage { shard: self.shard, term: self.term, body });
@@ -39,8 +41,11 @@ impl Group {
     }
 
     /// Returns whether a voter with a faster network interface has taken over. It can replace an absent voter's log
-    /// quickly, so it need not delay commits.
+    /// quickly, so it need not delay commits. The transfer ends open transactions, so it waits until that matters.
     pub(super) fn transfer_to_faster_link(&mut self, host: &mut Host) -> bool {
+        if self.get_outage_pressure(host) == WritePressure::None {
+            return false;
+        }
         let mut nodes = self.entries.get_membership().voters.clone();
         nodes.retain(|node| self.is_paced(host) && host.outage_pacer.is_slower_than(*node));
         // A voter with a slow or full disk would hand the shard back.

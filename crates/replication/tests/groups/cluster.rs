@@ -208,8 +208,10 @@ impl Cluster {
     }
 
     pub fn try_start_node(&mut self, id: NodeId) -> io::Result<()> {
-        let (context, config) =
-            (TestContext::new(self.get_name(id), self.now, self.random.random()), self.config.clone());
+        let (context, config) = (
+            TestContext::new(self.get_name(id), self.now, self.random.random()),
+            ReplicationConfig { link_meter: Default::default(), ..self.config.clone() },
+        );
         let node = self.get_node(id);
         node.process = Some(Process::open(context, config, &mut node.disk)?);
         self.update_process(id, |_, _| ());

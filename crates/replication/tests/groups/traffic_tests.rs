@@ -86,7 +86,7 @@ fn write_during_outage(transmission_ms_per_mib: u64, duration_s: usize) -> Vec<b
         cluster.update_replication(A, |_| ());
         let replication = &cluster.get_process(A).unwrap().replication;
         assert_eq!(replication.get_write_pressure(SHARD), WritePressure::None, "the directory shard is delayed");
-        replication.get_write_pressure(data_shard) != WritePressure::Overloaded
+        replication.get_write_pressure(data_shard) < WritePressure::Throttled
             && cluster.propose_entry(A, data_shard, 64_000).is_some()
     };
     (0..duration_s * 100).map(propose_if_admitted).collect()
@@ -115,6 +115,12 @@ fn hand_over_when_only_the_links_of_the_leader_are_slow() {
         (cluster.transmission_time_per_mib, cluster.slow_node) = (Duration::from_millis(50), slow_node);
         cluster.create_group(get_shard(2), &[A, B, C]);
         cluster.advance_time(10_000);
+        assert_eq!(cluster.history.get_leader_term(get_shard(2)), 1, "a transfer without an outage");
+        cluster.kill_node(C);
+        for _ in 0..20 {
+            cluster.propose_entry(A, get_shard(2), 200_000);
+            cluster.advance_time(50);
+        }
         let expected_term = if slow_node == Some(A) { 2 } else { 1 };
         assert_eq!(cluster.history.get_leader_term(get_shard(2)), expected_term, "slow_node={slow_node:?}");
         assert_eq!(cluster.get_process(A).unwrap().replication.has_slow_interface(), slow_node == Some(A));

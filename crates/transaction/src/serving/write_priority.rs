@@ -164,7 +164,10 @@ impl ServingCopy {
         if self.is_frozen || self.is_dropping || is_other_commit_ahead {
             return Err(Blocked::Wait);
         }
-        if shard.context.get_write_pressure() == WritePressure::Overloaded {
+        // The database's other commits wait for the holder, so it must not wait at each of its steps.
+        let is_holder = self.write_priority.get_holder().is_some();
+        let blocking_pressure = if is_holder { WritePressure::Overloaded } else { WritePressure::Throttled };
+        if (blocking_pressure..=WritePressure::Overloaded).contains(&shard.context.get_write_pressure()) {
             return Err(Blocked::Poll);
         }
         Ok(())
