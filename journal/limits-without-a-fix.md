@@ -12,3 +12,5 @@ A model-run review of the known bugs gave these arguments. None is a formal proo
 | Writes during `restore --drop` go with the replaced database | They precede the replacement. Refusing them would preserve nothing. |
 | A restore of all databases revives dropped users | A new cluster has no record of the drop. `--without-users` creates no user. |
 | A cut-off region serves its own clients for 8 s | A front cannot tell a cut from a delay at once, and its answers in that time are correct. |
+
+`tests/test_known_limits.py` has expected failures for the old disks, both restores and the cut-off region.

@@ -12,8 +12,7 @@ still has them. It now keeps them as long as for a lagging replica; the previous
 A bound on the writer was not chosen, because a checkpoint that can never
 succeed stops the shard too.
 
-A descriptor of 2 GiB was suspected to damage every replica without a restart. That was not run on real processes. The reader now decodes rows of 2
-and 4 GiB, and at an eighth of the data, such a descriptor needs 16 GiB of keys in a database whose default limit is 1 GiB.
+A descriptor of 2 GiB damaged a replica [without a restart](oversized-descriptor.md).
 
 **Cost.** With keys of 16 KiB, a table's index has up to 1 MiB. A large stored descriptor shrinks only as its tables are rewritten,
 or when the index is dropped.

@@ -34,4 +34,4 @@ version required the majority, and the simulator showed that no region could the
 
 **Tests.** `tests/test_second_founding.py`, and the case `empty_founders_and_empty_catalog`.
 `test_empty_founder_and_empty_catalog_wait_for_stopped_stores` is an expected failure.
-`test_both_copies_of_a_region_that_was_created_twice_keep_their_data` covers the id.
+`test_both_copies_of_a_region_that_was_created_twice_keep_their_data` covers the id, and `founding_guard/tests.rs` in `store` that of a cached map.

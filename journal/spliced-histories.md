@@ -10,7 +10,7 @@
   once a catalog node knows that the region has held data. Random term jumps were not chosen, because the returning log would often have the higher term.
 - **Later:** A model-run check returned a disk with a higher term, which told the two healthy nodes that they were superseded. Only a
   recovered replica now says so (`stop_only_the_replica_that_returns_with_another_history_and_a_higher_term`). If all nodes restart together with
-  such a disk, its log still wins the election, and the others exit and keep their data.
+  such a disk, [the election checks it](election-of-another-history.md).
 - **Cost:** 8 bytes per append.
 - **Tests:** `append_nothing_to_a_log_of_another_history_with_equal_terms` for empty and old disks,
   `test_empty_stores_do_not_create_a_region_that_has_held_data`, and the cases `remounted_data_directories` and `catalog_disk_from_before_recovery`.

@@ -1,6 +1,7 @@
 """Expected failures for those known issues of the README that no other module shows."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -8,7 +9,7 @@ from bson import Int64
 from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
-from control import PASSWORD, create_user, send_command
+from control import create_user, send_command
 from harness import Cluster, Database, run_hearthdb, wait_until
 from node_status import get_unreadiness, wait_until_serving
 from region_helpers import list_stores, run_region
@@ -52,6 +53,26 @@ def test_restore_of_all_databases_revives_no_dropped_user(tmp_path: Path) -> Non
         run_hearthdb("restore", "--input", path, "--drop", "--dir", cluster.directory)
         if client.admin.command("usersInfo", user)["users"]:
             raise BrokenPromiseError(f"the dropped {user=} exists again")
+
+
+@mark_known_issue("a switch replaces the database with its later writes")
+def test_write_during_a_restore_is_kept_or_refused(database: Database) -> None:
+    admin = database.client.admin
+    staged_name = admin.command("stageDatabase", database.name, replace=True)["stagedName"]
+    reply = database.command("insert", "entries", documents=[{"_id": 1}], check=False)
+    admin.command("commitStagedDatabase", staged_name)
+    if reply.get("n") and not database.entries.find_one():
+        raise BrokenPromiseError("the switch has discarded an acknowledged insert")
+
+
+@pytest.mark.xfail(reason="a front serves for 8 s after its last contact", raises=BrokenPromiseError, strict=False)
+def test_cut_off_region_refuses_its_own_clients_after_3_s(private_cluster: Cluster) -> None:
+    database = private_cluster.create_database()
+    database.entries.insert_one({"_id": "before_isolation"})
+    private_cluster.isolate_target(private_cluster.regions[0])
+    time.sleep(3)
+    if database.command("insert", "entries", documents=[{}], maxTimeMS=2000, check=False).get("n"):
+        raise BrokenPromiseError("the region has acknowledged an insert 3 s after its isolation")
 
 
 @mark_known_issue("old disks equal an earlier state of the cluster")

@@ -86,6 +86,7 @@ impl TestStore {
             storage: Default::default(),
             memory: StoreMemory::new(1 << 30),
             unwritten_bytes: Default::default(),
+            link_meter: Default::default(),
             placement: Default::default(),
             log: Default::default(),
             catalog: None,
