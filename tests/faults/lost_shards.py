@@ -5,6 +5,7 @@ import shutil
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
@@ -96,7 +97,7 @@ def choose_layout(cluster: Cluster) -> Layout:
     return Layout(survivor, [store for store in list_stores(cluster) if store != survivor], shard, names[shard])
 
 
-def replace_lost_stores(cluster: Cluster, layout: Layout) -> None:
+def replace_lost_stores(cluster: Cluster, layout: Layout) -> list[str]:
     cluster.kill_nodes(*layout.lost_stores)
     cluster.run_cli("cluster", "restart", layout.survivor, "--lost-nodes", ",".join(layout.lost_stores))
     require_condition(wait_until(lambda: describe_region(cluster)["stores"], 40), "the placement shard has a leader")
@@ -112,6 +113,7 @@ def replace_lost_stores(cluster: Cluster, layout: Layout) -> None:
     require_condition(wait_until(decommission_stores, 30, 0.5), "the lost stores are decommissioned")
     wait_until_settled(cluster)
     require_condition(layout.shard not in map_replica_nodes(cluster), "the region no longer lists the shard")
+    return layout.lost_stores
 
 
 def restart_stores(cluster: Cluster, stores: list[str], shard: str) -> None:
@@ -153,8 +155,9 @@ def check_drop_before_lost_shard_returns_control(cluster: Cluster) -> Verdict:
     return run_drop_and_return(cluster, drops_before_return=False)
 
 
-def run_drop_on_forgotten_shard(cluster: Cluster, drops_before_return: bool) -> Verdict:
-    survivor, *lost_stores = founders = list_stores(cluster)
+def create_database_unknown_to_first_store(cluster: Cluster) -> Layout:
+    """Stop the first store, add four, and create a database on a new shard that only those hold."""
+    survivor, *_ = founders = list_stores(cluster)
     wait_until_settled(cluster)
     old_shards = set(map_replica_nodes(cluster))
     cluster.kill_nodes(survivor)
@@ -167,20 +170,31 @@ def run_drop_on_forgotten_shard(cluster: Cluster, drops_before_return: bool) -> 
     nodes, names = map_replica_nodes(cluster), create_databases(cluster)
     shards = [shard for shard in names if shard not in old_shards and nodes[shard] <= set(new_stores)]
     require_condition(shards, "a new shard is on new stores only")
-    name = names[shards[0]]
-    marker = insert_marker(cluster, name)
-    cluster.kill_nodes(*lost_stores, *new_stores)
-    cluster.run_cli("cluster", "restart", survivor, "--lost-nodes", ",".join(lost_stores))
+    return Layout(survivor, founders[1:], shards[0], names[shards[0]])
+
+
+def override_without_new_stores(cluster: Cluster, layout: Layout) -> list[str]:
+    """Return the added stores, which are down with intact disks, and are not declared lost."""
+    new_stores = [store for store in list_stores(cluster) if store not in [layout.survivor, *layout.lost_stores]]
+    cluster.kill_nodes(*layout.lost_stores, *new_stores)
+    cluster.run_cli("cluster", "restart", layout.survivor, "--lost-nodes", ",".join(layout.lost_stores))
     require_condition(wait_until(lambda: describe_region(cluster)["stores"], 40), "the placement shard has a leader")
-    for store in lost_stores:
+    for store in layout.lost_stores:
         shutil.rmtree(cluster.directory / store)
         cluster.run_cli("cluster", "restart", store)
     wait_until_settled(cluster)
+    return new_stores
+
+
+def run_drop_on_forgotten_shard(cluster: Cluster, drops_before_return: bool) -> Verdict:
+    layout = create_database_unknown_to_first_store(cluster)
+    name, marker = layout.name, insert_marker(cluster, layout.name)
+    new_stores = override_without_new_stores(cluster, layout)
     statuses = [capture_status(cluster.client.drop_database, name)] if drops_before_return else []
     time.sleep(STEP_EXPIRY_S)
     for store in new_stores:
         cluster.run_cli("cluster", "restart", store)
-    require_condition(wait_until(lambda: shards[0] in map_replica_nodes(cluster), 40), "the region lists the shard")
+    require_condition(wait_until(lambda: layout.shard in map_replica_nodes(cluster), 40), "the region lists the shard")
     statuses.append(capture_status(cluster.client.drop_database, name))
     is_erased, actual = judge_erasure(cluster, marker)
     return is_erased, f"drops: {statuses}; {actual}"
@@ -261,6 +275,55 @@ def check_moves_into_lost_shard(cluster: Cluster) -> Verdict:
 def check_moves_into_lost_shard_control(cluster: Cluster) -> Verdict:
     """The same if the moves had finished."""
     return run_moves_into_lost_shard(cluster, awaits_moves=True)
+
+
+def judge_recreation(
+    cluster: Cluster, layout: Layout, cause_outage: Callable[[Cluster, Layout], list[str]], drops_before_return: bool
+) -> Verdict:
+    """`cause_outage` returns the stores that must return for the shard to serve."""
+    remote_entries = cluster.create_client("eu-west")[layout.name].entries
+    remote_entries.insert_one({"_id": "dropped"})
+    stores = cause_outage(cluster, layout)
+    status = capture_status(cluster.client.drop_database, layout.name) if drops_before_return else "not sent"
+    time.sleep(STEP_EXPIRY_S)
+    for store in stores:
+        cluster.run_cli("cluster", "restart", store)
+    require_condition(wait_until(lambda: layout.shard in map_replica_nodes(cluster), 40), "the region lists the shard")
+    time.sleep(STEP_EXPIRY_S)
+    capture_status(cluster.client.drop_database, layout.name)
+    entries = cluster.create_database(layout.name).entries
+    entries.insert_one({"_id": "us-east"})
+    remote_entries.insert_one({"_id": "eu-west"})
+    time.sleep(10)
+    ids, remote_ids = entries.distinct("_id"), remote_entries.distinct("_id")
+    actual = f"first drop: {status}; through us-east: {ids}; through eu-west: {remote_ids}"
+    return ids == remote_ids == ["eu-west", "us-east"], actual
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=10-20"))
+def check_cached_route_to_returned_shard(cluster: Cluster) -> Verdict:
+    """A name that was dropped while its stores were declared lost has one home after they return."""
+    return judge_recreation(cluster, choose_layout(cluster), replace_lost_stores, drops_before_return=True)
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=10-20"))
+def check_cached_route_to_returned_shard_control(cluster: Cluster) -> Verdict:
+    """The same if the drop follows their return."""
+    return judge_recreation(cluster, choose_layout(cluster), replace_lost_stores, drops_before_return=False)
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*SETTINGS, "--rtt-ms=10-20"))
+def check_cached_route_to_forgotten_shard(cluster: Cluster) -> Verdict:
+    """A name that was dropped while its stores were down, and unknown to an override's survivor, has one home."""
+    layout = create_database_unknown_to_first_store(cluster)
+    return judge_recreation(cluster, layout, override_without_new_stores, drops_before_return=True)
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*SETTINGS, "--rtt-ms=10-20"))
+def check_cached_route_to_forgotten_shard_control(cluster: Cluster) -> Verdict:
+    """The same if the drop follows their return."""
+    layout = create_database_unknown_to_first_store(cluster)
+    return judge_recreation(cluster, layout, override_without_new_stores, drops_before_return=False)
 
 
 if __name__ == "__main__":
