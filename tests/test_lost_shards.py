@@ -2,10 +2,12 @@
 
 import contextlib
 
+import pymongo
 import pytest
-from pymongo.errors import OperationFailure
+from pymongo.errors import OperationFailure, PyMongoError
 
 from harness import Cluster, Document, generate_name, run_cluster, run_hearthdb, wait_until
+from node_status import UNAVAILABLE
 from region_helpers import (
     REGION,
     add_store,
@@ -15,6 +17,7 @@ from region_helpers import (
     wait_until_ready,
 )
 from test_fault_cases import BrokenPromiseError
+from test_second_founding import restart_nodes
 
 DIRECTORY, PLACEMENT = "1-0", "1-1"
 SETTINGS = ["--set=placement.dead_store_timeout_ms=3000", "--set=placement.replica_count=3"]
@@ -42,19 +45,57 @@ def replace_other_stores(cluster: Cluster, survivor: str) -> None:
         cluster.connect_client().admin.command("decommissionStore", store, region=REGION)
 
 
+def create_database_without_survivor(cluster: Cluster) -> tuple[str, str]:
+    """Returns a store that has the system shards, and the name of a database whose shard it lacks."""
+    client, nodes = cluster.connect_client(), map_replica_nodes(cluster)
+    names = {
+        client.admin.command("createDatabase", name, region=REGION)["shard"]: name
+        for name in [generate_name() for _ in nodes]
+    }
+    candidates = sorted(nodes[DIRECTORY] & nodes[PLACEMENT])
+    return next((store, names[shard]) for store in candidates for shard in names if store not in nodes[shard])
+
+
+def try_drop(cluster: Cluster, name: str) -> bool:
+    try:
+        with pymongo.timeout(12):
+            cluster.connect_client(front_index=0)[name].command("dropDatabase")
+    except PyMongoError as error:
+        if error.timeout:
+            return False
+        raise
+    return True
+
+
+def test_cached_route_to_a_returned_shard_serves_no_dropped_database() -> None:
+    with run_cluster([REGION], ["--stores=4", "--zones=4", "--fronts=2", "--front-threads=1", *SETTINGS]) as cluster:
+        survivor, name = create_database_without_survivor(cluster)
+        lost_stores = [store for store in list_stores(cluster) if store != survivor]
+        entries = cluster.connect_client(front_index=1)[name].entries
+        entries.insert_one({"_id": "dropped"})
+        replace_other_stores(cluster, survivor)
+        if is_dropped := try_drop(cluster, name):
+            # An acknowledged drop must not depend on a later request of the catalog.
+            cluster.kill_nodes(*(node.name for node in cluster.list_nodes("catalog")))
+        restart_nodes(cluster, *lost_stores)
+        if not is_dropped:
+            client = cluster.connect_client(front_index=0)
+            wait_until(lambda: name not in client.list_database_names(), "the drop has ended")
+
+        def read_documents() -> Document | None:
+            reply = entries.database.command("find", entries.name, check=False)
+            return None if reply.get("code") == UNAVAILABLE else reply
+
+        assert not wait_until(read_documents, "the front answers").get("cursor", {}).get("firstBatch")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a drop waits for a shard that may return")
 def test_database_on_a_shard_without_a_survivor_can_be_created_again() -> None:
     with run_cluster([REGION], ARGUMENTS) as cluster:
-        client, nodes = cluster.connect_client(), map_replica_nodes(cluster)
-        names = {
-            client.admin.command("createDatabase", name, region=REGION)["shard"]: name
-            for name in [generate_name() for _ in nodes]
-        }
-        candidates = sorted(nodes[DIRECTORY] & nodes[PLACEMENT])
-        survivor, name = next(
-            (store, names[shard]) for store in candidates for shard in names if store not in nodes[shard]
-        )
+        client, (survivor, name) = cluster.connect_client(), create_database_without_survivor(cluster)
         replace_other_stores(cluster, survivor)
-        client[name].command("dropDatabase")
+        if not try_drop(cluster, name):
+            raise BrokenPromiseError(f"the drop of database {name} has timed out")
         client.admin.command("createDatabase", name, region=REGION)
         client[name].entries.insert_one({"_id": 1})
         assert client[name].entries.distinct("_id") == [1]

@@ -166,13 +166,21 @@ impl Planner<'_> {
         destinations.find(|node| self.liveness.get_disk_problem(*node).is_some())
     }
 
+    fn is_forgotten(entry: &ShardEntry) -> bool {
+        entry.record.is_abandoned() && !entry.record.voters.is_empty()
+    }
+
+    /// Returns whether `plan_adoptions` can ever list a shard that the region does not list now.
+    pub fn may_adopt_shards(&self) -> bool {
+        self.min_new_shard_index > 0 || self.state.shards.values().any(Self::is_forgotten)
+    }
+
     /// Returns a record for each shard that has a leader although a quorum override has lost its creation, or its
     /// stores were declared lost.
     fn plan_adoptions(&self) -> Vec<Record> {
-        let is_forgotten = |entry: &ShardEntry| entry.record.is_abandoned() && !entry.record.voters.is_empty();
         let (reports, is_overridden) = (self.liveness.iterate_leader_reports(), self.min_new_shard_index > 0);
-        let reports =
-            reports.filter(|known| self.state.shards.get(&known.report.shard).map_or(is_overridden, is_forgotten));
+        let reports = reports
+            .filter(|known| self.state.shards.get(&known.report.shard).map_or(is_overridden, Self::is_forgotten));
         let last_generation = self.state.shards.values().map(|entry| entry.generation).max().unwrap_or(0);
         let build_record = |known: &LeaderReport| {
             let (shard, voters) = (known.report.shard, known.report.list_voters());

@@ -5,7 +5,9 @@
 //!
 //! # Invariants
 //! - A step ends only by a status that was requested after the step was sent. An earlier one may lack a new shard.
-//! - A missing shard can return with its data, so each deletion on it keeps a suspended task until the shard answers.
+//! - No step ends in a region that may list the shard again. Fronts keep a route until its shard refuses it, so they would
+//!   write to the dropped database.
+//! - Each deletion keeps a suspended task until the shard answers, since a region on old disks cannot know what it lacks.
 
 use super::commands::build_refusal;
 use super::tasks::{Completion, Step, Task, TaskId};
@@ -45,7 +47,7 @@ impl MissingShardChecks {
     }
 }
 
-/// After a quorum override, a region learns of the shards that it has forgotten only from their stores.
+/// A region that is starting, or has a silent store, may not know all its shards.
 fn lists_all_shards(status: &RegionStatus) -> bool {
     status.shards.iter().any(|shard| shard.id.is_data())
         && status.stores.iter().all(|store| matches!(store.state, StoreState::Up | StoreState::Decommissioned))
@@ -66,7 +68,7 @@ impl Catalog {
             steps_by_region.entry(shard.region).or_default().push((call, shard));
         }
         for (region, steps) in steps_by_region {
-            let request = Request::Placement(PlacementRequest::DescribeConfirmed);
+            let request = Request::Placement(PlacementRequest::ListShards);
             checks.calls.insert(context.start_call(ShardId::for_placement(region), request, CALL_TIMEOUT), steps);
         }
     }
@@ -78,12 +80,14 @@ impl Catalog {
         response: Option<Response>,
     ) {
         let steps = self.missing_shard_checks.calls.remove(&call).unwrap_or_default();
-        let Some(Response::Placement(PlacementResponse::Described(status))) = response else { return };
+        let Some(Response::Placement(PlacementResponse::Shards { status, may_adopt_shards })) = response else {
+            return;
+        };
         let listed_shards = BTreeSet::from_iter(status.shards.iter().map(|shard| shard.id));
         for shard in self.tasks.list_suspended_shards().into_iter().filter(|shard| listed_shards.contains(shard)) {
             self.tasks.resume_tasks(shard, MAX_RESUMED_TASK_COUNT.saturating_sub(self.tasks.get_task_count()));
         }
-        let is_list_complete = lists_all_shards(&status);
+        let is_list_complete = !may_adopt_shards && lists_all_shards(&status);
         for (call, shard) in steps {
             let Some(task) = self.tasks.find_caller(call) else { continue };
             self.missing_shard_checks.blocked_moves.remove(&task.id);

@@ -120,3 +120,13 @@ fn keep_a_database_whose_move_was_cancelled_while_its_shard_was_missing() {
     restore_last_shard(&mut cluster);
     assert_eq!(cluster.check_converged().len(), NAMES.len());
 }
+
+#[test]
+fn acknowledge_no_drop_without_a_shard_that_its_region_may_adopt() {
+    let mut cluster = create_cluster();
+    cluster.may_adopt_shards = true;
+    let name = remove_last_shard(&mut cluster, 1);
+    assert_eq!(cluster.run_command(1, build_drop(&name)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    restore_last_shard(&mut cluster);
+    assert_eq!(cluster.check_converged().len(), NAMES.len() - 1);
+}
