@@ -16,6 +16,8 @@ from operations_deployment import Deployment
 CONFIGURATION = f"""
 [limits]
 max_database_bytes = {2 << 30}
+[placement]
+replica_count = 1
 [storage]
 memory_budget_bytes = {8 << 30}
 erasure_deadline_seconds = 60

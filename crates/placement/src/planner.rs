@@ -145,7 +145,7 @@ impl Planner<'_> {
                 let voters = if shard.index < self.min_new_shard_index { record.target } else { NodeList::new() };
                 record = ShardRecord { voters, ..ShardRecord::default() };
             } else if self.has_no_survivor(shard, &record) {
-                // Its databases can then be dropped. Listed voters keep their replicas, in case they do return.
+                // Its stores can then finish their decommissioning. Listed voters keep their replicas, in case they do return.
                 record = ShardRecord { voters: record.list_nodes(), ..ShardRecord::default() };
             } else {
                 // A founder that was wiped before the first election may create its replica again.

@@ -55,6 +55,7 @@ pub struct Cluster {
     pub copy_completion_probability: f64,
     /// The number of shards that each region's placement lists.
     pub listed_shard_count: u32,
+    pub open_shard_count: u32,
     pub may_adopt_shards: bool,
     /// Sees every delivered request, and drops it by returning false.
     pub filter_request: Box<RequestFilter>,
@@ -86,6 +87,7 @@ impl Cluster {
             fault_probability: 0.0,
             copy_completion_probability: 0.6,
             listed_shard_count: 5,
+            open_shard_count: 3,
             may_adopt_shards: false,
             filter_request: Box::new(|_, _| true),
             shards: BTreeMap::new(),
@@ -293,7 +295,7 @@ impl Cluster {
                 })
             }
             Request::Placement(_) => {
-                let shards = (2..5).map(|index| ShardId { index, ..shard }).collect();
+                let shards = (2..2 + self.open_shard_count).map(|index| ShardId { index, ..shard }).collect();
                 Response::Placement(PlacementResponse::OpenShards { shards, stores: Vec::new() })
             }
             request => return self.inject_request(call, shard, request),

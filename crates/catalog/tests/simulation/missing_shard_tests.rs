@@ -2,7 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::requests::{build_create, build_drop, build_move};
-use hearthdb_base::ShardId;
+use hearthdb_base::{RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Command, Reply, StagingRequest};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
@@ -129,4 +129,20 @@ fn acknowledge_no_drop_without_a_shard_that_its_region_may_adopt() {
     assert_eq!(cluster.run_command(1, build_drop(&name)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
     restore_last_shard(&mut cluster);
     assert_eq!(cluster.check_converged().len(), NAMES.len() - 1);
+}
+
+#[test]
+fn place_no_database_on_a_former_shard_just_after_a_region_is_created_again() {
+    for outage_ms in [500, 1000, 1500, 2000] {
+        let mut cluster = create_cluster();
+        // The placement shard forms before the directory.
+        cluster.filter_request = Box::new(|shard, _| shard != ShardId::for_directory(RegionId(1)));
+        cluster.run_for_ms(outage_ms);
+        cluster.open_shard_count -= 1;
+        cluster.run_for_ms(400);
+        remove_last_shard(&mut cluster, 1);
+        for name in ["d", "e", "f"] {
+            cluster.run_command(1, build_create(name, 1)).unwrap();
+        }
+    }
 }
