@@ -35,6 +35,9 @@ const START_RENEWAL_AGE: Duration = Duration::from_millis(250);
 const MAX_START_REPLY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the time from the client's sending of a first statement until its registration.
 const MAX_STATEMENT_DELAY: Duration = Duration::from_secs(60);
+/// Bounds how long a concurrent statement waits for its connection. If the transaction fails before then, an
+/// asynchronous driver sends that statement outside the transaction, or in its rerun.
+const SIBLING_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const SILENT_REGISTRY_CAUSE: &str = "no majority of a region's stores has registered the session";
 
 /// Decides whether the front that registered `owner` may run the transaction `id`, and updates its `attempt`.
@@ -145,7 +148,12 @@ impl FrontWorker {
                     let message = "the transaction was aborted: the stores have restarted or evicted its session, and do not \
                                    know whether another front has started it too";
                     let failure = Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, message);
-                    return resume(worker, context, operation, Err(failure));
+                    if !driver.reuses_numbers {
+                        return resume(worker, context, operation, Err(failure));
+                    }
+                    let reply_time = deadline.min(operation.request.arrival_time + SIBLING_CONNECTION_TIMEOUT);
+                    worker.continuations.await_time(reply_time, |worker, context| resume(worker, context, operation, Err(failure)));
+                    return;
                 }
             };
             match judge_record(worker, &record) {

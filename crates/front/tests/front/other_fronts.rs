@@ -150,6 +150,18 @@ fn refuse_a_first_statement_that_may_be_older_than_the_registry() {
 }
 
 #[test]
+fn delay_the_refusal_of_a_start_until_its_siblings_have_connected() {
+    let (mut front, connection) = start_front();
+    front.run_command(connection, build_handshake("nodejs"));
+    front.memory_age_ms = 0;
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.advance_time(900);
+    assert!(front.poll_reply(connection).is_none());
+    front.advance_time(200);
+    assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
+}
+
+#[test]
 fn register_a_slow_first_statement_again_before_its_reply() {
     let (mut front, connection) = start_front();
     let mut other_front = front.start_other_front();
