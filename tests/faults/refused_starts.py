@@ -1,12 +1,16 @@
-"""Checks a Node.js transaction whose first statement follows a rolling restart. Needs `node` with `mongoose`."""
+"""Checks transactions whose first statement follows a rolling restart. Some cases need `node` with `mongoose`."""
 
+import asyncio
 import json
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-from harness import Cluster, Verdict, define_case, require_condition, run_cases
+from pymongo.uri_parser import parse_uri
+
+from harness import PASSWORD, REGIONS, Cluster, Verdict, define_case, require_condition, run_cases
+from history_wire import Connection, build_transaction_fields, create_session_id, get_code
 from session_registry import STORE_WARMUP_S
 
 TRANSFER_COUNT = 10
@@ -70,6 +74,46 @@ def check_rerun_after_two_restarts(cluster: Cluster) -> Verdict:
 def check_rerun_after_two_restarts_control(cluster: Cluster) -> Verdict:
     """The same if only one store has restarted."""
     return run_reruns_after_restarts(cluster, store_count=1)
+
+
+def run_split_after_restarts(cluster: Cluster, store_count: int) -> Verdict:
+    databases = [cluster.create_database("user_a", REGIONS[0]), cluster.create_database("user_b", REGIONS[1])]
+    cluster.create_user("alice", "readWrite", "user_*")
+    time.sleep(STORE_WARMUP_S)
+    ports = [parse_uri(cluster.get_uri(region))["nodelist"][0][1] for region in REGIONS[:2]]
+    session_id = create_session_id()
+
+    async def commit_inserts(number: int, region_count: int) -> int:
+        connections = [Connection(port, "alice", PASSWORD) for port in ports[:region_count]]
+        fields = build_transaction_fields(session_id, number)
+        insert = {"insert": "entries", "documents": [{"_id": number}], "startTransaction": True, **fields}
+        for connection, database in zip(connections, databases, strict=False):
+            await connection.run_command(database.name, insert)
+        reply = await connections[0].run_command("admin", {"commitTransaction": 1, **fields})
+        for connection in connections:
+            connection.close()
+        return get_code(reply)
+
+    require_condition(asyncio.run(commit_inserts(1, region_count=1)) == 0, "the first transaction commits")
+    time.sleep(1)
+    for index in range(store_count):
+        cluster.run_cli("cluster", "restart", f"eu-west-store-{index}")
+        time.sleep(STORE_WARMUP_S)
+    commit_code = asyncio.run(commit_inserts(2, region_count=2))
+    stored_counts = [database.entries.count_documents({"_id": 2}) for database in databases]
+    return stored_counts == [int(commit_code == 0)] * 2, f"{commit_code=}, {stored_counts=}"
+
+
+@define_case("refused_starts", region_count=2)
+def check_split_transaction_after_remote_restart(cluster: Cluster) -> Verdict:
+    """A used session's transaction through two regions stores both inserts or none after the second one's restart."""
+    return run_split_after_restarts(cluster, store_count=3)
+
+
+@define_case("refused_starts", region_count=2)
+def check_split_transaction_after_remote_restart_control(cluster: Cluster) -> Verdict:
+    """The same if only one store has restarted."""
+    return run_split_after_restarts(cluster, store_count=1)
 
 
 if __name__ == "__main__":
