@@ -9,3 +9,5 @@
 - **Cost.** This undoes part of that fix. A new session's transaction on two databases, through a front of each one's
   region, commits in part if its commit precedes the other region's notice. Until then the committing region has received
   exactly what a local transaction sends. `retries.transaction_through_two_regions` is an expected failure.
+  A model-run check showed the same for a used session whose notice the other region has lost in a restart
+  (`refused_starts.split_transaction_after_remote_restart`).

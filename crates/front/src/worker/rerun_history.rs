@@ -59,7 +59,14 @@ impl FrontWorker {
                 )
             });
             if has_predecessor && !worker.is_own_registry_silent() {
-                return resume(worker, context, true);
+                // Only one store may still have the requirements, and the start's majority need not include it.
+                let is_requirement = |fact: &SessionFact| matches!(fact, SessionFact::RequiresWrite { .. });
+                return match record.filter(|record| record.facts.iter().any(is_requirement)) {
+                    Some(record) => worker.register_session(context, record, deadline, |worker, context, record| {
+                        resume(worker, context, record.is_some());
+                    }),
+                    None => resume(worker, context, true),
+                };
             }
             let shard = ShardId::for_directory(worker.shared.settings.region);
             let memory = RequiredMemory::Period(MAX_RERUN_DELAY);
