@@ -331,5 +331,60 @@ def check_reads_after_round_trip_increase_control(cluster: Cluster) -> Verdict:
     return run_reads_after_rerouting(cluster, initial_round_trip_ms=330)
 
 
+def run_moves_into_region(cluster: Cluster, kills_store: bool) -> Verdict:
+    stores, client = list_home_stores(cluster), cluster.create_client(REGIONS[1])
+    names = [f"user_{index}" for index in range(3)]
+    client.admin.command("createDatabases", names, region=REGIONS[1])
+    for name in names:
+        fill_collection(client[name].entries, 4)
+    limit_store_links(cluster, stores, 30e6)
+    time.sleep(8)
+    if kills_store:
+        stores[2].kill()
+    time.sleep(1.5)
+    results = [measure_status(client.admin.command, "moveDatabase", name, toRegion=REGIONS[0]) for name in names]
+    return all(status == "ok" for status, _ in results), f"status and seconds: {results}"
+
+
+@define_case("outage_pacing", region_count=2, cluster_arguments=TWO_THREADS)
+def check_moves_during_outage(cluster: Cluster) -> Verdict:
+    """Three moves of 4 MB succeed in turn if the target's links carry 30 MB/s and one of its three stores is down."""
+    return run_moves_into_region(cluster, kills_store=True)
+
+
+@define_case("outage_pacing", region_count=2, cluster_arguments=TWO_THREADS)
+def check_moves_during_outage_control(cluster: Cluster) -> Verdict:
+    """The same with all stores running."""
+    return run_moves_into_region(cluster, kills_store=False)
+
+
+def run_outage_after_restart(cluster: Cluster, processes_per_cpu: int) -> Verdict:
+    stores, collections = list_home_stores(cluster), create_collections(cluster, 4)
+    for entries in collections:
+        fill_collection(entries, 15)
+    # Only the exit of a child process can be awaited exactly, so the launcher's stores are replaced on idle CPUs.
+    restart_stores(stores)
+    with occupy_cpus(processes_per_cpu):
+        restart_stores(stores)
+        time.sleep(8)
+        stores[2].kill()
+    time.sleep(1.5)
+    results = [measure_status(entries.update_many, {}, {"$inc": {"version": 1}}) for entries in collections]
+    actual = f"links logged as slow: {count_log_lines(stores, SLOW_LINK_MESSAGE)}; status and seconds: {results}"
+    return all(status == "ok" and duration_s < 3 for status, duration_s in results), actual
+
+
+@define_case("outage_pacing", cluster_arguments=[*TWO_THREADS, "--tls"])
+def check_outage_after_start_on_busy_cpus(cluster: Cluster) -> Verdict:
+    """On loopback, commits of 15 MB take under 3 s with one store down, although the stores started on busy CPUs."""
+    return run_outage_after_restart(cluster, processes_per_cpu=4)
+
+
+@define_case("outage_pacing", cluster_arguments=[*TWO_THREADS, "--tls"])
+def check_outage_after_start_on_busy_cpus_control(cluster: Cluster) -> Verdict:
+    """The same after a start on idle CPUs."""
+    return run_outage_after_restart(cluster, processes_per_cpu=0)
+
+
 if __name__ == "__main__":
     sys.exit(run_cases([sys.modules[__name__]]))
