@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from pymongo.collection import Collection
 
 from durability_support import Node, RateLimitedLink, describe_region, list_stores, wait_until_ready
-from harness import REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases
+from harness import REGIONS, Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
 from regions import measure_status
 from regions_network import PROXY_PORT_OFFSET
 
@@ -384,6 +384,59 @@ def check_outage_after_start_on_busy_cpus(cluster: Cluster) -> Verdict:
 def check_outage_after_start_on_busy_cpus_control(cluster: Cluster) -> Verdict:
     """The same after a start on idle CPUs."""
     return run_outage_after_restart(cluster, processes_per_cpu=0)
+
+
+def run_moves_over_slow_link(cluster: Cluster, batch_size: int) -> Verdict:
+    admin, names = cluster.client.admin, [f"user_{index}" for index in range(12)]
+    admin.command("createDatabases", names, region=REGIONS[1])
+    for name in names:
+        fill_collection(cluster.client[name].entries, 3)
+    delay_region_links(cluster, DelayedLink(1.25e6, 150))
+    start_time = time.monotonic()
+    for index in range(0, len(names), batch_size):
+        admin.command("moveDatabases", names[index : index + batch_size], toRegion=REGIONS[0], wait=False)
+        wait_until(lambda: not admin.command("listMoves")["moves"], start_time + 90 - time.monotonic(), 0.3)
+    reasons = Counter(move.get("reason") for move in admin.command("listMoves")["moves"])
+    return not reasons, f"unfinished moves by reason after {time.monotonic() - start_time:.0f} s: {dict(reasons)}"
+
+
+@define_case("outage_pacing", region_count=2, cluster_arguments=[*NO_INJECTED_LATENCY, "--store-threads", "4"])
+def check_concurrent_moves_from_many_workers(cluster: Cluster) -> Verdict:
+    """With 4 threads per store, 12 moves of 3 MB finish within 90 s over a link that carries them in 29 s."""
+    return run_moves_over_slow_link(cluster, batch_size=12)
+
+
+@define_case("outage_pacing", region_count=2, cluster_arguments=[*NO_INJECTED_LATENCY, "--store-threads", "4"])
+def check_concurrent_moves_from_many_workers_control(cluster: Cluster) -> Verdict:
+    """The same with two moves at a time."""
+    return run_moves_over_slow_link(cluster, batch_size=2)
+
+
+def run_outage_after_congestion(cluster: Cluster, initial_bytes_per_second: float) -> Verdict:
+    stores, collections = list_home_stores(cluster), create_collections(cluster, 8)
+    link, proxy_port = RateLimitedLink(initial_bytes_per_second), stores[2].port + PROXY_PORT_OFFSET
+    link.forward_port(cluster, proxy_port, stores[2].port)
+    restart_stores(stores, "--set", f'peer_addresses.{stores[2].name}="127.0.0.1:{proxy_port}"')
+    time.sleep(12)
+    link.bytes_per_second = 2e9
+    time.sleep(15)
+    stores[2].kill()
+    time.sleep(1.5)
+    with Workload(build_inserts(collections, 2000)) as inserts:
+        time.sleep(8)
+    return inserts.get_quantile_ms(0.99) < 250, f"inserts: {inserts}"
+
+
+@define_case("outage_pacing", cluster_arguments=TWO_THREADS)
+def check_outage_after_congestion(cluster: Cluster) -> Verdict:
+    """A crash delays no insert of 2 kB if the store's link has been fast for 15 s, after a start at 4 MB/s."""
+    return run_outage_after_congestion(cluster, initial_bytes_per_second=4e6)
+
+
+@define_case("outage_pacing", cluster_arguments=TWO_THREADS)
+def check_outage_after_congestion_control(cluster: Cluster) -> Verdict:
+    """The same if the link is fast from the start."""
+    return run_outage_after_congestion(cluster, initial_bytes_per_second=2e9)
 
 
 if __name__ == "__main__":
