@@ -3,6 +3,7 @@
 import contextlib
 import os
 import queue
+import signal
 import socket
 import subprocess
 import sys
@@ -437,6 +438,35 @@ def check_outage_after_congestion(cluster: Cluster) -> Verdict:
 def check_outage_after_congestion_control(cluster: Cluster) -> Verdict:
     """The same if the link is fast from the start."""
     return run_outage_after_congestion(cluster, initial_bytes_per_second=2e9)
+
+
+def run_outage_after_pauses(cluster: Cluster, pauses_store: bool) -> Verdict:
+    stores, collections = list_home_stores(cluster), create_collections(cluster, 8)
+    restart_stores(stores)
+    for _ in range(8):
+        if pauses_store:
+            stores[2].process.send_signal(signal.SIGSTOP)
+        time.sleep(1.5)
+        stores[2].process.send_signal(signal.SIGCONT)
+        time.sleep(0.1)
+    stores[2].kill()
+    time.sleep(1.5)
+    with Workload(build_inserts(collections, 2000)) as inserts:
+        time.sleep(8)
+    actual = f"links logged as slow: {count_log_lines(stores, SLOW_LINK_MESSAGE)}; inserts: {inserts}"
+    return inserts.get_quantile_ms(0.99) < 250, actual
+
+
+@define_case("outage_pacing", cluster_arguments=TWO_THREADS)
+def check_outage_after_pauses(cluster: Cluster) -> Verdict:
+    """On loopback, a crash delays no insert of 2 kB, although the store paused repeatedly after its start."""
+    return run_outage_after_pauses(cluster, pauses_store=True)
+
+
+@define_case("outage_pacing", cluster_arguments=TWO_THREADS)
+def check_outage_after_pauses_control(cluster: Cluster) -> Verdict:
+    """The same without the pauses."""
+    return run_outage_after_pauses(cluster, pauses_store=False)
 
 
 if __name__ == "__main__":
