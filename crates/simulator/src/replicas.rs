@@ -40,18 +40,6 @@ fn read_rows(export: &dyn ShardExport) -> Result<Rows, ReadError> {
     Ok(all_rows)
 }
 
-/// Returns the values of all rows of the running replicas, or `None` if one of them cannot be read.
-pub fn read_live_values(world: &mut World) -> Option<Vec<(NodeIndex, bytes::Bytes)>> {
-    let mut values = Vec::new();
-    for (node, worker) in list_store_workers(world) {
-        for (shard, _) in worker.list_group_statuses() {
-            let rows = read_rows(&*worker.export_replica(shard)?).ok()?;
-            values.extend(rows.into_values().map(|value| (node, value)));
-        }
-    }
-    Some(values)
-}
-
 /// Waits until the replicas of each shard have applied the same index, and panics unless their rows are then equal.
 pub async fn compare_replicas(simulation: &Simulation) {
     let deadline = simulation.get_time() + RECOVERY_TIMEOUT;
