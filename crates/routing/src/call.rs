@@ -16,6 +16,9 @@ const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(4);
 /// How long a replaced leader that has not crashed gets to answer `NotLeader`, before it counts as lost.
 const REDIRECT_TIMEOUT: Duration = Duration::from_millis(250);
+/// An exiting process closes its sockets one by one, so its followers can elect a leader before the caller's connection
+/// is reset. A reset within this time of the resend counts as a crash. A later one is the timeout of a silent peer.
+const LATE_RESET_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct CallOptions {
@@ -77,6 +80,8 @@ pub(crate) struct Call<T> {
     was_accepted: bool,
     /// When the call first found its suspect recipient replaced.
     replacement_time: Option<Instant>,
+    /// The last leader that was replaced without an answer or a reset while it held the request, and the time of the resend.
+    pub silent_holder: Option<(NodeId, Instant)>,
     lost_leader_count: u8,
     send_count: u32,
     last_send_time: Instant,
@@ -100,6 +105,7 @@ impl<T> Call<T> {
             is_accepted: false,
             was_accepted: false,
             replacement_time: None,
+            silent_holder: None,
             lost_leader_count: 0,
             send_count: 0,
             last_send_time: now,
@@ -115,6 +121,7 @@ impl<T> Call<T> {
         }
         context.send_message(route.get_address(node), &self.message);
         self.recipient = Some(node);
+        self.silent_holder.take_if(|(holder, _)| *holder == node);
         (self.unconfirmed, self.replacement_time) = (None, None);
         self.send_count += 1;
         self.was_accepted |= std::mem::replace(&mut self.is_accepted, true);
@@ -123,7 +130,7 @@ impl<T> Call<T> {
     }
 
     pub fn hold_response(&mut self, response: UnconfirmedResponse) {
-        (self.unconfirmed, self.holder_term) = (Some(response), None);
+        (self.unconfirmed, self.holder_term, self.silent_holder) = (Some(response), None, None);
     }
 
     /// The first recipient is a guess, which a probe may show to be the leader only after the request was sent.
@@ -147,12 +154,33 @@ impl<T> Call<T> {
     }
 
     /// Called before a resend. Sets `is_withheld` if the request must not reach another leader.
-    pub fn count_lost_leader(&mut self, route: &Route) {
+    pub fn count_lost_leader(&mut self, route: &Route, now: Instant) {
         let known_term = route.last_known_leadership.map_or(0, |(term, _)| term);
-        if self.holder_term.take_if(|term| *term < known_term).is_some() && std::mem::take(&mut self.is_suspect) {
-            self.lost_leader_count = self.lost_leader_count.saturating_add(1);
-            self.is_withheld = self.max_lost_leader_count.is_some_and(|max_count| self.lost_leader_count >= max_count);
+        if self.holder_term.take_if(|term| *term < known_term).is_none() {
+            return;
         }
+        if std::mem::take(&mut self.is_suspect) {
+            self.add_lost_leader();
+        } else {
+            self.silent_holder = self.recipient.map(|holder| (holder, now));
+        }
+    }
+
+    /// Called when the connection to `node` is reset. Sets `is_withheld` if the resent request must be cancelled.
+    pub fn record_reset(&mut self, route: &Route, node: NodeId, now: Instant) {
+        if self.recipient == Some(node) {
+            self.update_holder_term(route);
+            self.is_suspect |= self.holder_term.is_some();
+        } else if let Some((_, resend_time)) = self.silent_holder.take_if(|(holder, _)| *holder == node)
+            && now - resend_time < LATE_RESET_TIMEOUT
+        {
+            self.add_lost_leader();
+        }
+    }
+
+    fn add_lost_leader(&mut self) {
+        self.lost_leader_count = self.lost_leader_count.saturating_add(1);
+        self.is_withheld = self.max_lost_leader_count.is_some_and(|max_count| self.lost_leader_count >= max_count);
     }
 
     /// Tells the node that holds a data request to stop working on it.

@@ -191,10 +191,15 @@ impl<T> Router<T> {
 
     pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
         let mut was_leader = false;
-        for call in self.calls.values_mut().filter(|call| call.recipient == Some(node)) {
-            call.update_holder_term(&self.routes[call.route_index]);
-            call.is_suspect |= call.holder_term.is_some();
+        let mut withheld_calls = Vec::new();
+        for (id, call) in &mut self.calls {
+            call.record_reset(&self.routes[call.route_index], node, context.get_time());
+            if call.is_withheld {
+                call.send_cancellation(context);
+                withheld_calls.push(*id);
+            }
         }
+        withheld_calls.into_iter().for_each(|id| self.complete_call(id, Err(CallError::OutcomeUnknown)));
         for route in &mut self.routes {
             was_leader |= route.leader.take_if(|leader| *leader == node).is_some();
             if let Some((term, _)) = route.last_known_leadership.filter(|(_, leader)| *leader == node) {
@@ -454,7 +459,11 @@ impl<T> Router<T> {
     }
 
     fn handle_not_leader(&mut self, context: &mut dyn Context, node: NodeId, id: CallId, hint: Option<NodeId>) {
-        let Some(call) = self.calls.get_mut(&id).filter(|call| call.recipient == Some(node)) else { return };
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        call.silent_holder.take_if(|(holder, _)| *holder == node);
+        if call.recipient != Some(node) {
+            return;
+        }
         (call.recipient, call.holder_term, call.is_suspect) = (None, None, false);
         call.redirect_count = call.redirect_count.saturating_add(1);
         let route_index = call.route_index;
@@ -553,7 +562,7 @@ impl<T> Router<T> {
             if call.should_await_redirect(route, now) {
                 continue;
             }
-            call.count_lost_leader(route);
+            call.count_lost_leader(route, now);
             if call.is_withheld {
                 self.complete_call(id, Err(CallError::OutcomeUnknown));
             } else {

@@ -367,6 +367,33 @@ fn withhold_a_request_after_the_allowed_number_of_lost_leaders() {
 }
 
 #[test]
+fn count_a_crash_whose_reset_arrives_after_the_election() {
+    for (reset_delay_ms, has_redirected, is_crash) in [(200, false, true), (200, true, false), (1500, false, false)] {
+        let mut fixture = Fixture::new();
+        let operation = DataOperation::KillCursor { cursor_id: 1 };
+        let request = Request::Data(DataRequest { database: DatabaseId(1), epoch: 1, operation });
+        let options = CallOptions { timeout: Duration::from_secs(10), expects_claim: false };
+        let call = fixture.router.start_call(&mut fixture.context, SHARD, request, options, ());
+        fixture.router.limit_leader_losses(call, 2);
+        for (term, leader, previous_leader) in [(1, "a", None), (2, "b", Some("a")), (3, "c", Some("b"))] {
+            fixture.advance_time(300);
+            let probe_id = fixture.flush_probes();
+            fixture.deliver_answer(leader, probe_id, term, leader, true);
+            let Some(previous_leader) = previous_leader else { continue };
+            if has_redirected {
+                fixture.deliver_message(previous_leader, Message::NotLeader { call, leader: None });
+            }
+            fixture.advance_time(reset_delay_ms);
+            assert!(fixture.router.poll_completion().is_none());
+            fixture.router.handle_peer_disconnected(&mut fixture.context, NodeId::from_name(previous_leader));
+        }
+        let outcome = fixture.router.poll_completion().map(|end| (end.lost_leader_count, end.was_withheld));
+        assert_eq!(outcome, is_crash.then_some((2, true)), "reset_delay_ms={reset_delay_ms}");
+        assert_eq!(fixture.context.cancellations, Vec::from_iter(is_crash.then(|| (NodeId::from_name("c"), call))));
+    }
+}
+
+#[test]
 fn count_a_silent_leader_only_for_a_request_that_it_ran_for_long() {
     for (is_long_running, expected_recipients) in [(false, &["a", "b", "c"][..]), (true, &["a"])] {
         let mut fixture = Fixture::new();

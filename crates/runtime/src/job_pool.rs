@@ -28,6 +28,9 @@ const STARVATION_DELAY: Duration = Duration::from_millis(300);
 /// niced threads of other programs use the time that seems spare.
 const HIDDEN_STARVATION_DELAY: Duration = Duration::from_secs(3);
 const STARVATION_BACKOFF: Duration = Duration::from_secs(2);
+/// A thread of the idle class exits after this time without a job. The last thread of a crashed process closes its sockets
+/// and releases its locks, and in that class it needs seconds for that on saturated CPUs.
+const IDLE_CLASS_THREAD_TIMEOUT: Duration = Duration::from_millis(100);
 /// The query pool grows to this multiple of `query_threads` for databases that have no running job. The kernel then
 /// shares the CPUs between them, so a short statement does not wait for the long statements of other databases.
 const QUERY_OVERFLOW_FACTOR: usize = 8;
@@ -120,14 +123,22 @@ impl JobPools {
     }
 
     pub fn submit_job(&self, id: JobId, job: Job, inbox: Arc<Inbox>) {
-        let pool = match job.class {
+        let (class, owner) = (job.class, job.owner);
+        let job = QueuedJob::Run { id, job, inbox };
+        if class == JobClass::Query
+            && owner.is_some()
+            && can_use_idle_class()
+            && let Ok(state) = self.idle_query.ensure_thread(THREAD_STACK_BYTES)
+        {
+            return self.idle_query.queue_job(state, owner, job, THREAD_STACK_BYTES);
+        }
+        let pool = match class {
             JobClass::Log => &self.log,
             JobClass::Read => &self.read,
-            JobClass::Query if job.owner.is_some() && can_use_idle_class() => &self.idle_query,
             JobClass::Query => &self.query,
             JobClass::Background => &self.background,
         };
-        pool.submit_job(job.owner, QueuedJob::Run { id, job, inbox });
+        pool.submit_job(owner, job);
     }
 }
 
@@ -139,6 +150,8 @@ enum QueuedJob {
 struct State {
     queue: JobQueue<QueuedJob>,
     thread_count: usize,
+    /// The part of `thread_count` whose start may still fail. No thread exits unless this is 0.
+    pending_start_count: usize,
 }
 
 struct JobPool {
@@ -157,13 +170,25 @@ impl JobPool {
         let pool = Arc::new(Self {
             name,
             priority,
-            state: Mutex::new(State { queue, thread_count: 1 }),
+            state: Mutex::new(State { queue, thread_count: 0, pending_start_count: 0 }),
             job_available: Condvar::new(),
             job_counter: metrics::counter!("hearthdb_jobs_total", "class" => name),
             queue_length_gauge: metrics::gauge!("hearthdb_jobs_queued", "class" => name),
         });
-        pool.start_thread(THREAD_STACK_BYTES).expect("cannot start the first thread of a job pool");
+        if priority != Priority::Idle {
+            drop(pool.ensure_thread(THREAD_STACK_BYTES).expect("cannot start the first thread of a job pool"));
+        }
         pool
+    }
+
+    /// Starts a thread if the pool has none. It cannot exit while the caller holds the returned lock.
+    fn ensure_thread(self: &Arc<Self>, stack_bytes: usize) -> std::io::Result<MutexGuard<'_, State>> {
+        let mut state = self.lock_state();
+        if state.thread_count == 0 {
+            self.start_thread(stack_bytes)?;
+            state.thread_count = 1;
+        }
+        Ok(state)
     }
 
     fn start_thread(self: &Arc<Self>, stack_bytes: usize) -> std::io::Result<()> {
@@ -173,22 +198,32 @@ impl JobPool {
     }
 
     fn submit_job(self: &Arc<Self>, owner: Option<DatabaseId>, job: QueuedJob) {
-        self.queue_job(owner, job, THREAD_STACK_BYTES);
+        self.queue_job(self.lock_state(), owner, job, THREAD_STACK_BYTES);
     }
 
     /// If no further thread with `stack_bytes` can be started, `job` waits for an existing one.
-    fn queue_job(self: &Arc<Self>, owner: Option<DatabaseId>, job: QueuedJob, stack_bytes: usize) {
+    fn queue_job(
+        self: &Arc<Self>,
+        mut state: MutexGuard<'_, State>,
+        owner: Option<DatabaseId>,
+        job: QueuedJob,
+        stack_bytes: usize,
+    ) {
         self.job_counter.increment(1);
-        let mut state = self.lock_state();
         let is_admitted = state.queue.push_job(owner, job);
         self.queue_length_gauge.increment(1);
         if state.thread_count < state.queue.get_admitted_count() {
             state.thread_count += 1;
+            state.pending_start_count += 1;
             drop(state);
-            if let Err(error) = self.start_thread(stack_bytes) {
+            let result = self.start_thread(stack_bytes);
+            let mut state = self.lock_state();
+            state.pending_start_count -= 1;
+            if let Err(error) = result {
+                state.thread_count -= 1;
+                drop(state);
                 static WARNING: Once = Once::new();
                 WARNING.call_once(|| tracing::warn!(pool = self.name, %error, "cannot start another job thread"));
-                self.lock_state().thread_count -= 1;
                 self.job_available.notify_one();
             }
         } else if is_admitted {
@@ -202,11 +237,22 @@ impl JobPool {
             tracing::warn!(pool = self.name, %error, "cannot lower the priority of a job thread");
         }
         let mut state = self.lock_state();
+        let mut has_timed_out = false;
         loop {
             let Some((owner, job)) = state.queue.pop_admitted_job() else {
-                state = self.job_available.wait(state).expect("a panic ends the process");
+                if self.priority != Priority::Idle {
+                    state = self.job_available.wait(state).expect("a panic ends the process");
+                } else if has_timed_out && state.pending_start_count == 0 {
+                    state.thread_count -= 1;
+                    return;
+                } else {
+                    let result = self.job_available.wait_timeout(state, IDLE_CLASS_THREAD_TIMEOUT);
+                    let (guard, timeout) = result.expect("a panic ends the process");
+                    (state, has_timed_out) = (guard, timeout.timed_out());
+                }
                 continue;
             };
+            has_timed_out = false;
             self.queue_length_gauge.decrement(1);
             drop(state);
             match job {
@@ -239,12 +285,32 @@ mod tests {
     }
 
     #[test]
+    fn keep_no_idle_class_thread_without_a_job() {
+        let pool = JobPool::new("test", NonZeroU16::new(4).unwrap(), 1, Priority::Idle);
+        assert!(pool.ensure_thread(1 << 60).is_err());
+        assert_eq!(pool.lock_state().thread_count, 0);
+        let (sender, receiver) = mpsc::sync_channel(0);
+        for _ in 0..2 {
+            for _ in 0..2 {
+                let job = QueuedJob::Drop(Box::new(BlockingValue(sender.clone())));
+                pool.queue_job(pool.ensure_thread(THREAD_STACK_BYTES).unwrap(), None, job, THREAD_STACK_BYTES);
+            }
+            (0..2).for_each(|_| receiver.recv_timeout(Duration::from_secs(120)).unwrap());
+            let deadline = clock::get_time() + Duration::from_secs(120);
+            while Arc::strong_count(&pool) > 1 {
+                assert!(clock::get_time() < deadline, "a thread without a job has not exited");
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
+
+    #[test]
     fn run_all_jobs_although_no_further_thread_starts() {
         let pool = JobPool::new("test", NonZeroU16::new(4).unwrap(), 1, Priority::Normal);
         let (sender, receiver) = mpsc::sync_channel(0);
         for _ in 0..6 {
             // No address space has room for this stack.
-            pool.queue_job(None, QueuedJob::Drop(Box::new(BlockingValue(sender.clone()))), 1 << 60);
+            pool.queue_job(pool.lock_state(), None, QueuedJob::Drop(Box::new(BlockingValue(sender.clone()))), 1 << 60);
         }
         (0..6).for_each(|_| receiver.recv_timeout(Duration::from_secs(30)).unwrap());
         assert_eq!(pool.lock_state().thread_count, 1);
