@@ -271,7 +271,7 @@ def test_staged_name_reaches_nothing_after_the_switch(cluster: Cluster, region: 
 
 
 def test_rerun_of_any_object_mapper_must_repeat_its_writes(cluster: Cluster, database: Database) -> None:
-    entries = cluster.connect_client(driver=DriverInfo("MongoEngine"))[database.name].entries
+    entries = cluster.connect_client(driver=DriverInfo("mapper"))[database.name].entries
     entries.insert_many([{"_id": 1, "count": 0}, {"_id": 2}])
     unsaved_changes = [{"status": "published"}]
 

@@ -5,10 +5,26 @@ use bson::raw::RawDocument;
 /// The clients whose API borrows a session exclusively for each request.
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
-/// A driver's name is followed by those of the libraries around it. One that contains any of these, in any case, tracks
-/// the changes of documents.
-const MAPPER_NAMES: [&str; 8] =
-    ["mongoose", "beanie", "mongoengine", "mongoid", "mikroorm", "doctrine", "laravel", "efcore"];
+/// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
+const STATELESS_LIBRARY_NAMES: [&str; 13] = [
+    "c",
+    "async",
+    "Motor",
+    "Flask-PyMongo",
+    "mongosh",
+    "sync",
+    "reactive-streams",
+    "legacy",
+    "kotlin",
+    "kotlin-sync",
+    "scala",
+    "spring-boot",
+    "spring-data",
+];
+
+/// The C driver separates names with slashes, and most of them are language bindings. Of these, only a name that contains
+/// one of the following, in any case, tracks the changes of documents.
+const C_DRIVER_MAPPER_NAMES: [&str; 2] = ["doctrine", "laravel"];
 
 /// With this as its `driverInfo`, an application declares that its callbacks load every document that they save.
 pub const STATELESS_CALLBACKS_NAME: &str = "stateless-callbacks";
@@ -30,8 +46,13 @@ impl ObjectMapper {
         // Mongoose omits its name if the application sets `driverInfo`, so any Node.js library may stand for it.
         let is_nodejs = name.starts_with("nodejs|");
         let library = libraries.find(|library| {
-            let library = library.to_ascii_lowercase();
-            (is_nodejs && library != "mongosh") || MAPPER_NAMES.iter().any(|mapper_name| library.contains(mapper_name))
+            if is_nodejs {
+                !library.eq_ignore_ascii_case("mongosh")
+            } else if name.contains('|') {
+                !STATELESS_LIBRARY_NAMES.contains(library)
+            } else {
+                C_DRIVER_MAPPER_NAMES.iter().any(|mapper_name| library.to_ascii_lowercase().contains(mapper_name))
+            }
         })?;
         Some(if library == "Mongoose" { Self::Mongoose } else { Self::Other })
     }
