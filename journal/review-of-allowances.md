@@ -12,7 +12,7 @@ A model that had written none of them reviewed each allowance that followed a fa
 | A database that moved in during that period may lose everything | Kept. Only the lost nodes held it. To prevent that, a move could not release its source while any target replica is down. |
 | Error 13 counts as "not sent" after a catalog loss | Narrowed to revoked connections. A front cannot tell which of its logins the new history revokes. The checker still requires that nothing was written. |
 | Erasure is unchecked in seeds that lose commits | Removed. It hid [a bug](drop-after-a-lost-move.md). |
-| The erasure deadline is 15 s, and starts after the faults and the last slow job | Narrowed. Half of the checks now spend the deadline without a quorum and with entries that cannot commit, which fails 8 of 150 seeds without [the fix](erasure-exceptions.md). The late start stays: the load lasts only about one deadline, a replica that was down or cut off erases once it has caught up, and no program finishes before its disk does. It still hides a disk without any free space. |
+| The erasure deadline is 15 s, and starts after the faults and the last slow job | Kept, and only partly justified: a replica that was down or cut off erases once it has caught up, and no program finishes before its disk does. Neither holds for a healthy replica, whose deadline is postponed too, so its late erasure during the faults goes unnoticed. It also hides a disk without any free space. After this check, half of the runs erase a new marker without a quorum and with entries that cannot commit, which covers [the fix for that case](erasure-exceptions.md). A first version did that instead of the ordinary check, and was weaker: it started later, compacted again, and gave markers in live rows two deadlines. |
 | Deletes are unchecked with a short retention of outcomes, or after an unknown outcome | Justified: a late insert may rightly bring the document back. |
 | A name is given up if its front does not reply | Removed for creates, drops, moves and reads of clients that [resend commands](commands-delayed-by-the-network.md), which now also time out after 1 s. For other clients it is removed only for drops. It stays for writes, which may land late, and for the steps of a restore. |
 

@@ -6,6 +6,7 @@
 use crate::{DatabaseId, Instant};
 use std::any::Any;
 use std::cell::{Cell, OnceCell};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Selects the thread pool, so that slow work never queues ahead of urgent work.
@@ -58,11 +59,25 @@ pub struct WorkClock {
     pub get_thread_cpu_time: fn() -> Duration,
 }
 
+/// Reads the CPU time of one particular thread from any thread. Returns `None` after that thread has exited.
+pub type ThreadCpuClock = Arc<dyn Fn() -> Option<Duration> + Send + Sync>;
+
 type DropHandler = Box<dyn Fn(Box<dyn Send>)>;
 
 thread_local! {
     static DROP_HANDLER: OnceCell<DropHandler> = const { OnceCell::new() };
     static YIELD_HANDLER: Cell<fn() -> bool> = const { Cell::new(|| true) };
+    static THREAD_CPU_CLOCK: OnceCell<ThreadCpuClock> = const { OnceCell::new() };
+}
+
+/// Makes `get_thread_cpu_clock` return `clock` on the calling thread. Only the first call has an effect.
+pub fn set_thread_cpu_clock(clock: ThreadCpuClock) {
+    THREAD_CPU_CLOCK.with(|cell| drop(cell.set(clock)));
+}
+
+/// Returns the calling thread's clock, or `None` outside the runtime's job threads.
+pub fn get_thread_cpu_clock() -> Option<ThreadCpuClock> {
+    THREAD_CPU_CLOCK.with(|cell| cell.get().cloned())
 }
 
 /// Makes `yield_cpu` call `handler` on the calling thread.

@@ -368,7 +368,7 @@ fn withhold_a_request_after_the_allowed_number_of_lost_leaders() {
 
 #[test]
 fn count_a_crash_whose_reset_arrives_after_the_election() {
-    for (reset_delay_ms, has_redirected, is_crash) in [(200, false, true), (200, true, false), (1500, false, false)] {
+    for (reset_delay_ms, has_redirected, is_crash) in [(200, false, true), (200, true, false), (1100, false, false)] {
         let mut fixture = Fixture::new();
         let operation = DataOperation::KillCursor { cursor_id: 1 };
         let request = Request::Data(DataRequest { database: DatabaseId(1), epoch: 1, operation });

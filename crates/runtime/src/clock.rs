@@ -21,3 +21,20 @@ fn read_clock_us(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
     time.tv_sec * 1_000_000 + time.tv_nsec / 1000
 }
+
+/// Returns a clock with which any thread can read the CPU time of the calling thread.
+#[allow(unsafe_code)]
+pub fn create_thread_cpu_clock() -> std::io::Result<hearthdb_base::ThreadCpuClock> {
+    let mut clock_id = 0;
+    // SAFETY: The calling thread exists, and the call only writes `clock_id`.
+    let error_number = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock_id) };
+    if error_number != 0 {
+        return Err(std::io::Error::from_raw_os_error(error_number));
+    }
+    Ok(std::sync::Arc::new(move || {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: The call only writes `time`. It fails for the id of a thread that has exited.
+        let result = unsafe { libc::clock_gettime(clock_id, &raw mut time) };
+        (result == 0).then(|| std::time::Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    }))
+}

@@ -1,7 +1,8 @@
 //! Thread pools that run jobs and return their output to the worker that spawned them.
 //!
-//! All but a pool's first thread start on demand. They block on a condition variable: channel libraries spin before they
-//! block, which costs more CPU time than a short job does. The code that spawns jobs bounds how many are in flight.
+//! Threads start on demand, except for the first one of a pool outside the idle scheduling class.
+//! They block on a condition variable: channel libraries spin before they block, which costs more CPU time than a short
+//! job does. The code that spawns jobs bounds how many are in flight.
 
 mod cpu_load;
 mod queue;
@@ -236,6 +237,10 @@ impl JobPool {
         if let Err(error) = set_thread_priority(self.priority) {
             tracing::warn!(pool = self.name, %error, "cannot lower the priority of a job thread");
         }
+        match clock::create_thread_cpu_clock() {
+            Ok(cpu_clock) => hearthdb_base::set_thread_cpu_clock(cpu_clock),
+            Err(error) => tracing::warn!(pool = self.name, %error, "cannot get the CPU clock of a job thread"),
+        }
         let mut state = self.lock_state();
         let mut has_timed_out = false;
         loop {
@@ -302,6 +307,22 @@ mod tests {
                 std::thread::sleep(Duration::from_millis(10));
             }
         }
+    }
+
+    #[test]
+    fn read_the_cpu_time_of_a_job_from_another_thread() {
+        struct ClockReporter(mpsc::SyncSender<Option<hearthdb_base::ThreadCpuClock>>);
+        impl Drop for ClockReporter {
+            fn drop(&mut self) {
+                while get_thread_cpu_time() < Duration::from_millis(10) {}
+                self.0.send(hearthdb_base::get_thread_cpu_clock()).unwrap();
+            }
+        }
+        let (sender, receiver) = mpsc::sync_channel(0);
+        let pool = JobPool::new("test", NonZeroU16::MIN, 1, Priority::Normal);
+        pool.submit_job(None, QueuedJob::Drop(Box::new(ClockReporter(sender))));
+        let cpu_clock = receiver.recv().unwrap().unwrap();
+        assert!(cpu_clock().unwrap() >= Duration::from_millis(10));
     }
 
     #[test]

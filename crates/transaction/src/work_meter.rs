@@ -3,10 +3,9 @@
 //! The work reports estimates of its cost, which decide when the clock is read. Without a clock, as in the simulator,
 //! their sum is the time.
 
-use hearthdb_base::{Instant, WorkClock};
+use hearthdb_base::{Instant, ThreadCpuClock, WorkClock, get_thread_cpu_clock};
 use std::cell::Cell;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// A job offers its CPU this often, because the kernel would let it finish a time slice of milliseconds first.
@@ -20,24 +19,36 @@ pub(crate) struct TimeLimitExceeded;
 /// Tells other threads how long a job has run since it last reported progress, without its waits for a CPU.
 #[derive(Default)]
 pub(crate) struct RunTime {
-    /// When the job got its CPU after its latest yield. 0 while it waits.
-    resumed_at_us: AtomicU64,
+    /// `None` while the job yields its CPU or is not running.
+    last_resume: Mutex<Option<Resume>>,
+}
+
+/// When a job got its CPU after a yield.
+struct Resume {
+    time: Instant,
+    /// The clock of the job's thread and its value. The kernel can preempt that thread for seconds between two yields.
+    cpu_time: Option<(ThreadCpuClock, Duration)>,
 }
 
 impl RunTime {
     pub fn compute_duration(&self, now: Instant) -> Duration {
-        match self.resumed_at_us.load(Ordering::Relaxed) {
-            0 => Duration::ZERO,
-            resumed_at_us => now - Instant::from_micros(resumed_at_us),
+        // A worker must not wait for a job's thread, which holds the lock only while it reports progress.
+        match self.last_resume.try_lock().as_deref() {
+            Ok(Some(Resume { cpu_time: Some((read_cpu_time, start)), .. })) => {
+                read_cpu_time().unwrap_or_default().saturating_sub(*start)
+            }
+            Ok(Some(Resume { time, cpu_time: None })) => now - *time,
+            Ok(None) | Err(_) => Duration::ZERO,
         }
     }
 
-    fn record_resume(&self, now: Instant) {
-        self.resumed_at_us.store(now.as_micros(), Ordering::Relaxed);
+    fn record_resume(&self, time: Instant) {
+        let cpu_time = get_thread_cpu_clock().and_then(|clock| clock().map(|cpu_time| (clock, cpu_time)));
+        *self.last_resume.lock().expect("a panic ends the process") = Some(Resume { time, cpu_time });
     }
 
     fn record_pause(&self) {
-        self.resumed_at_us.store(0, Ordering::Relaxed);
+        *self.last_resume.lock().expect("a panic ends the process") = None;
     }
 }
 
@@ -161,6 +172,21 @@ impl Drop for JobMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    #[test]
+    fn exclude_a_preemption_from_the_run_time() {
+        static CPU_TIME_MS: AtomicU64 = AtomicU64::new(1_000);
+        let get_thread_cpu_time = || Duration::from_millis(CPU_TIME_MS.load(Ordering::Relaxed));
+        hearthdb_base::set_thread_cpu_clock(Arc::new(move || Some(get_thread_cpu_time())));
+        let (clock, run_time) =
+            (WorkClock { get_time: || Instant::from_micros(1), get_thread_cpu_time }, Arc::default());
+        let _meter = WorkMeter::for_job_thread(Some(clock), Duration::from_secs(10), &run_time);
+        let now = Instant::from_micros(2_000_000);
+        assert_eq!(run_time.compute_duration(now), Duration::ZERO);
+        CPU_TIME_MS.fetch_add(300, Ordering::Relaxed);
+        assert_eq!(run_time.compute_duration(now), Duration::from_millis(300));
+    }
 
     #[test]
     fn measure_the_run_time_since_the_latest_progress() {
