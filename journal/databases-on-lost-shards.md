@@ -6,21 +6,15 @@ again with fewer. `restore --drop` then failed for 6 of 16 databases. So did a s
 **Cause.** A drop waits for the home to log it, and nothing declared a shard lost. The catalog also kept placing databases on
 the former shards while the new region had none.
 
-**Fix.** The catalog checks unanswered steps against the region's status. If all stores are up or decommissioned and the shard
-is not listed, a deletion counts as done, and a creation is dropped after 60 s. An empty list of open shards replaces the old
-one. A region gives up a data shard whose stores are all dead, decommissioned and named in some store's `--lost-nodes`. They
-keep their replicas, and the shard is listed again if it gets a leader.
+**Failed attempt.** The catalog ended a deletion whose shard the region did not list. That lost a database in one simulator seed, through
+a store's partial list, and then [lost writes when the shard returned](drop-on-a-returned-shard.md). It was undone.
 
-The first fix lost a database in one simulator seed. While the placement shard has no quorum, any store describes the region
-with only its own shards, and the catalog took another shard for missing. The scan for lost moves had always trusted that list
-too. Both now ask only the confirmed leader, and the catalog's test model answers a plain request with a partial list.
+**Kept.** An empty list of open shards replaces the old one. The scan for lost moves asks only the confirmed leader. A region gives up a data
+shard whose stores are all dead, decommissioned and named in some store's `--lost-nodes`, and lists it again if it gets a leader.
 
-Decommissioning alone was rejected as the declaration: such stores may only be down for a while.
+**Open.** Such a database cannot be dropped or restored under its name. In a region that was created again, `--min-shards` first brings the
+former shard numbers back. A creation just after the region's start can also be placed on a former shard; asking for the list more often did not
+prevent that. Nothing creates a directory without a survivor again, so its region cannot create or drop databases. No fix was
+tried for that: a new group would reuse the shard's id and terms, so an old replica that returned could pass for one of its own.
 
-**Tests.** `tests/test_lost_shards.py`, the fault case `procedures.restore_of_lost_region`, two tests in
-`crates/catalog/tests/simulation/lost_change_tests.rs`, and one of the planner.
-
-**Cost.** One `describeRegion` a second while a region leaves a step unanswered.
-
-**Remains.** Nothing creates a directory without a survivor again, so its region cannot create or drop databases. No fix was
-tried: a new group would reuse the shard's id and terms, so an old replica that returned could pass for one of its own. One test is expected to fail.
+**Tests.** Expected failures in `tests/test_lost_shards.py` and `lost_change_tests.rs`, and the case `procedures.restore_of_lost_region`.

@@ -1,9 +1,12 @@
-# A dropped database was never erased if its lost shard returned
+# A dropped database served again, and was never erased, if its lost shard returned
 
-- **Found by** a model-run check of [the fix for lost shards](databases-on-lost-shards.md), which caused it.
-- **Symptom.** After an acknowledged drop, the shard's stores started again, and the region copied the documents to new stores.
-- **Cause.** The catalog ended a deletion on a missing shard without a record.
-- **Fix.** Each such deletion keeps a stored task, which is suspended until the region lists the shard again. Suspended tasks do not count towards
-  the catalog's limit on operations, or a large lost shard would block all commands. A recovery withdraws one whose database has its name again.
-- **Tests.** `repeat_a_drop_when_its_shard_returns`, and the cases `lost_shards.drop_before_lost_shard_returns` and `drop_on_forgotten_shard`.
-- **Cost.** If the shard never returns, the catalog keeps one row per database, also in memory, and asks the region for its shards every second.
+- **Found by** a model-run check of [an attempted fix for lost shards](databases-on-lost-shards.md), which caused it.
+- **Symptom.** After an acknowledged drop or restore, the shard's stores started again. A front with the old route read the dropped documents and
+  acknowledged writes to them, and the region copied them to new stores.
+- **Cause.** The catalog ended the drop without the shard, but a front keeps a route until its shard refuses it.
+- **Fix.** The attempt is undone: a drop waits for its shard.
+- **Failed attempts.** Repeating the drop when the shard returned erased the data, but the shard served until the catalog reached it. Ending drops only
+  in a region that was created again still lost an insert when its former stores started. A sound fix must invalidate every front's route first.
+- **Tests.** `test_cached_route_to_a_returned_shard_serves_no_dropped_database`, `a_drop_waits_for_a_shard_that_the_region_does_not_list`, and
+  the cases `lost_shards.cached_route_to_returned_shard` and `cached_route_to_forgotten_shard`.
+- **Cost.** A database on a lost shard keeps its name.

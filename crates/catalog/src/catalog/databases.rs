@@ -180,13 +180,6 @@ impl Catalog {
             | (Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions, Done | NotHere) => {
                 self.finish_task(context, task.id, &[]);
             }
-            (Step::RepeatDrop, Dropped(_)) => {
-                self.tasks.put_task(&mut self.state, Task { step: Step::DeleteSessions, ..task });
-            }
-            (Step::RepeatDrop, Moved(home)) if home.epoch > task.home.epoch => {
-                self.tasks.put_task(&mut self.state, Task { home: *home, ..task });
-            }
-            (Step::RepeatDrop, Done | NotHere | Moved(_)) => self.finish_task(context, task.id, &[]),
             (Step::Drop, Done | NotHere) => self.finish_drop(context, task)?,
             (Step::Move { .. } | Step::CancelMove { .. } | Step::Drop | Step::Activate { .. }, Moved(home))
                 if home.epoch > task.home.epoch =>

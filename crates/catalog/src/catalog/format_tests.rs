@@ -120,7 +120,6 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         (format!("04 {home} 00"), format!("Activate {HOME} Keep")),
         (format!("05 {home} 00"), format!("Release {HOME} Keep")),
         ("06 09060708 00".to_owned(), format!("Discard {target} Keep")),
-        ("08 00".to_owned(), "RepeatDrop Keep".to_owned()),
     ] {
         let task = format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} {values}"#);
         add_row(decode_row::<Task>, &format!("01 05 0161 ac02 {home} {step}"), &task);

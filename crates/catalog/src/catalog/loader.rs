@@ -157,17 +157,7 @@ impl ServiceLoader for CatalogLoader {
 impl Catalog {
     /// Makes the tasks and moves from before a loss of commits agree with the recovered `routes`.
     fn reconcile_operations(&mut self, routes: &BTreeMap<String, Route>, moves: Vec<(String, Vec<Move>)>) {
-        // Another history may have kept a database that this one has dropped.
-        let repeats_withdrawn_drop = |task: &Task| {
-            matches!(task.step, Step::RepeatDrop)
-                && routes.get(&task.name).is_some_and(|route| route.database == task.database)
-        };
-        let mut tasks: Vec<_> = self
-            .tasks
-            .list_tasks()
-            .filter(|task| !task.is_cleanup() || repeats_withdrawn_drop(task))
-            .cloned()
-            .collect();
+        let mut tasks: Vec<_> = self.tasks.list_tasks().filter(|task| !task.is_cleanup()).cloned().collect();
         tasks.sort_by_key(|task| task.id);
         let mut running_moves = BTreeMap::new();
         let may_have_diverged = std::mem::take(&mut self.state.metadata.may_have_diverged);
@@ -179,7 +169,7 @@ impl Catalog {
             if task.get_staged_name().map_or(may_have_diverged, |name| !routes.contains_key(name)) {
                 task.completion = Completion::Keep;
             }
-            let is_withdrawn = matches!(task.step, Step::Drop | Step::RepeatDrop) && !task.is_dropping();
+            let is_withdrawn = matches!(task.step, Step::Drop) && !task.is_dropping();
             let route = routes.get(&task.name).filter(|route| route.database == task.database && !is_withdrawn);
             let (home, step) = match (route, &task.step, task.get_move()) {
                 (None, &Step::Activate { source }, _) => (task.home, Step::Release { source }),

@@ -13,7 +13,6 @@ mod format_tests;
 mod loader;
 mod location;
 mod lost_moves;
-mod missing_shards;
 mod moves;
 mod ordering;
 mod presence;
@@ -41,7 +40,6 @@ use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, S
 use hearthdb_protocol::topology::{NodeDescriptor, Topology};
 use hearthdb_storage::ReadMode;
 use lost_moves::LostMoveScan;
-use missing_shards::MissingShardChecks;
 use ordering::CommandOrdering;
 use regions::Regions;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -91,7 +89,6 @@ struct Catalog {
     waiters: Waiters,
     ordering: CommandOrdering,
     lost_move_scan: LostMoveScan,
-    missing_shard_checks: MissingShardChecks,
     reader: Reader,
     /// Work whose row the next read job fetches.
     unread_work: Vec<(RowKey, Work)>,
@@ -310,7 +307,6 @@ impl Catalog {
         self.ordering.expire_reservations(now);
         self.advance_salvages(context);
         self.advance_lost_move_scan(context);
-        self.start_missing_shard_checks(context);
         // A command with a reservation waits for those with earlier ones.
         self.deferred_work.sort_by_key(|work| match work {
             Work::Request { request: CatalogRequest::Command { order, .. }, .. } => order.position,
@@ -393,9 +389,6 @@ impl ShardService for Catalog {
         self.regions.iterate_salvages().for_each(|(_, salvage)| salvage.handle_response(call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
-            _ if self.missing_shard_checks.owns_call(call) => {
-                self.finish_missing_shard_check(context, call, result.ok())
-            }
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),
             Err(error) if self.tasks.find_caller(call).is_some() => self.tasks.repeat_step(call, error.to_string()),
             result => {

@@ -9,10 +9,10 @@
 //! - A staged database has a lease, or a task that drops it. It is not dropped once its switch has started.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, build_refusal, defer_command, refuse_command};
+use super::commands::{CommandResult, Failure, defer_command, refuse_command};
 use super::databases::describe_database;
 use super::state::Blocked;
-use super::tasks::{Completion, Step, Task};
+use super::tasks::{Completion, Step};
 use super::waiters::{Condition, Outcome};
 use hearthdb_base::DatabaseId;
 use hearthdb_document::ErrorCode;
@@ -106,22 +106,14 @@ impl Catalog {
             return Ok(Outcome::new(reply, [self.switch_route(name, route)]));
         };
         self.check_reachable(context, live_route.home.shard.region)?;
-        let completion = Completion::Replace { staged_name: name.to_owned(), route };
-        let mut live_database = self.read_existing_database(context, final_name)?;
-        if let Some(id) = self.find_move_on_missing_shard(live_route.database) {
-            let cause = build_refusal(ErrorCode::Interrupted, format!("database {final_name:?} was replaced"));
-            self.cancel_moves(context, &mut live_database, None, &cause);
-            let task = self.tasks.get_task(id).expect("only a shard's response ends a task").clone();
-            self.tasks.put_task(&mut self.state, Task { completion, ..task });
-            return Ok(Outcome::new(reply, [Condition::TaskFinished(id)]));
-        }
-        if live_database.get_first_move().is_some() {
+        if self.read_existing_database(context, final_name)?.get_first_move().is_some() {
             let message = format!("database {final_name:?} has an unfinished move: wait for it, or cancel it");
             return refuse_command(ErrorCode::ConflictingOperationInProgress, message);
         }
         if self.tasks.find_task(live_route.database).is_some() {
             return defer_command(format!("the last move of database {final_name:?} is being completed"));
         }
+        let completion = Completion::Replace { staged_name: name.to_owned(), route };
         let Route { database, home, .. } = live_route;
         let task =
             self.tasks.start_task_with_completion(&mut self.state, final_name, database, home, Step::Drop, completion);

@@ -4,7 +4,6 @@
 //! - A database has at most one task, apart from those that only delete old copies.
 //! - A step is sent only after it is durable. The exceptions are `Activate` and the inheritance before a switch,
 //!   which a data shard's log has already decided.
-//! - A suspended task is a cleanup on a missing shard. It sends nothing and is not counted, since it may never end.
 
 use super::state::{RegionPair, State};
 use crate::rows::{Layout, Row, Table, define_enum_layout, define_struct_layout};
@@ -15,7 +14,7 @@ use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, Lifecycl
 use hearthdb_protocol::message::{CallId, Request};
 use hearthdb_protocol::service::LeaderContext;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,8 +48,6 @@ pub enum Step {
         target: ShardId,
     },
     DeleteSessions,
-    /// Deletes the copy of a database whose drop has ended without its shard.
-    RepeatDrop,
 }
 
 #[derive(Clone, Debug)]
@@ -87,7 +84,6 @@ define_enum_layout!(Step {
     5 => Release { source },
     6 => Discard { move_id, target },
     7 => DeleteSessions,
-    8 => RepeatDrop,
 });
 define_enum_layout!(Completion { 0 => Keep, 1 => Drop, 2 => Replace { staged_name, route } });
 define_struct_layout!(Task { id, name, database, home, step, completion, sessions });
@@ -121,7 +117,7 @@ impl Task {
     }
 
     pub fn is_cleanup(&self) -> bool {
-        matches!(self.step, Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions | Step::RepeatDrop)
+        matches!(self.step, Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions)
     }
 
     /// Returns the staged database that must inherit `sessions` before the switch, once the task's own is dropped.
@@ -152,7 +148,7 @@ impl Task {
                 }
             }
             Step::DeleteSessions => (shard, LifecycleOperation::DeleteSessions),
-            Step::Drop | Step::RepeatDrop => (shard, LifecycleOperation::Drop),
+            Step::Drop => (shard, LifecycleOperation::Drop),
             Step::Move { move_id, target } => {
                 (shard, LifecycleOperation::Move { move_id, source_epoch: epoch, target })
             }
@@ -184,8 +180,6 @@ pub struct Tasks {
     /// Steps to send, in the order of their commits.
     new_steps: VecDeque<(u64, TaskId)>,
     move_counts: FxHashMap<RegionPair, usize>,
-    /// No set is empty.
-    suspended_ids: BTreeMap<ShardId, BTreeSet<TaskId>>,
 }
 
 impl Tasks {
@@ -212,51 +206,13 @@ impl Tasks {
         self.tasks.values().map(|running| &running.task)
     }
 
-    /// Returns the call and the shard of each step that was sent over `min_age` ago, unless it copies data.
-    pub fn list_unanswered_steps(&self, now: Instant, min_age: Duration) -> impl Iterator<Item = (CallId, ShardId)> {
-        let is_listed = move |running: &&RunningTask| {
-            now >= running.earliest_send_time + min_age
-                && !matches!(running.task.step, Step::Move { .. })
-                && running.task.get_inheriting_route().is_none()
-        };
-        self.tasks
-            .values()
-            .filter(is_listed)
-            .filter_map(|running| Some((running.call?, running.task.build_request().0)))
-    }
-
-    /// Ends `call`, and sends its step again only after `resume_tasks`.
-    pub fn suspend_task(&mut self, call: CallId) {
-        if let Some(running) = self.ids_by_call.remove(&call).and_then(|id| self.tasks.get_mut(&id)) {
-            (running.call, running.reason) = (None, None);
-            self.suspended_ids.entry(running.task.build_request().0).or_default().insert(running.task.id);
-        }
-    }
-
-    pub fn resume_tasks(&mut self, shard: ShardId, max_count: usize) {
-        let Some(ids) = self.suspended_ids.get_mut(&shard) else { return };
-        for id in std::iter::from_fn(|| ids.pop_first()).take(max_count) {
-            self.new_steps.push_back((self.tasks[&id].commit_number, id));
-        }
-        self.suspended_ids.retain(|_, ids| !ids.is_empty());
-    }
-
-    pub fn list_suspended_shards(&self) -> Vec<ShardId> {
-        self.suspended_ids.keys().copied().collect()
-    }
-
-    fn get_suspended_count(&self) -> usize {
-        self.suspended_ids.values().map(BTreeSet::len).sum()
-    }
-
     pub fn get_task_count(&self) -> usize {
-        self.tasks.len() - self.get_suspended_count()
+        self.tasks.len()
     }
 
     /// Counts the ended moves whose unused copy is not deleted yet.
     pub fn get_cleanup_count(&self) -> usize {
         self.list_tasks().filter(|task| task.is_cleanup() || matches!(task.step, Step::Activate { .. })).count()
-            - self.get_suspended_count()
     }
 
     pub fn get_move_count(&self, regions: RegionPair) -> usize {
@@ -359,9 +315,6 @@ impl Tasks {
             *self.move_counts.entry((task.home.shard.region, target.region)).or_default() += 1;
         }
         match commit_number {
-            _ if matches!(task.step, Step::RepeatDrop) => {
-                self.suspended_ids.entry(task.home.shard).or_default().insert(task.id);
-            }
             0 => self.new_steps.push_front((0, task.id)),
             _ => self.new_steps.push_back((commit_number, task.id)),
         }
@@ -376,8 +329,6 @@ impl Tasks {
         }
         if !task.is_cleanup() {
             self.ids_by_database.remove(&task.database);
-        } else if self.suspended_ids.get_mut(&task.build_request().0).is_some_and(|ids| ids.remove(&id)) {
-            self.suspended_ids.retain(|_, ids| !ids.is_empty());
         }
         if let Some((_, target)) = task.get_move() {
             *self.move_counts.entry((task.home.shard.region, target.region)).or_default() -= 1;

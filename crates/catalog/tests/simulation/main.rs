@@ -6,7 +6,6 @@ mod database_tests;
 mod identity_tests;
 mod lookup_tests;
 mod lost_change_tests;
-mod missing_shard_tests;
 mod ordering_tests;
 mod random_tests;
 mod recovery_tests;
