@@ -145,7 +145,7 @@ impl Planner<'_> {
                 let voters = if shard.index < self.min_new_shard_index { record.target } else { NodeList::new() };
                 record = ShardRecord { voters, ..ShardRecord::default() };
             } else if self.has_no_survivor(shard, &record) {
-                // Its stores can then finish their decommissioning. Listed voters keep their replicas, in case they do return.
+                // Its stores can then be decommissioned. Listed voters keep their replicas, in case they do return.
                 record = ShardRecord { voters: record.list_nodes(), ..ShardRecord::default() };
             } else {
                 // A founder that was wiped before the first election may create its replica again.
@@ -166,21 +166,13 @@ impl Planner<'_> {
         destinations.find(|node| self.liveness.get_disk_problem(*node).is_some())
     }
 
-    fn is_forgotten(entry: &ShardEntry) -> bool {
-        entry.record.is_abandoned() && !entry.record.voters.is_empty()
-    }
-
-    /// Returns whether `plan_adoptions` can ever list a shard that the region does not list now.
-    pub fn may_adopt_shards(&self) -> bool {
-        self.min_new_shard_index > 0 || self.state.shards.values().any(Self::is_forgotten)
-    }
-
     /// Returns a record for each shard that has a leader although a quorum override has lost its creation, or its
     /// stores were declared lost.
     fn plan_adoptions(&self) -> Vec<Record> {
+        let is_forgotten = |entry: &ShardEntry| entry.record.is_abandoned() && !entry.record.voters.is_empty();
         let (reports, is_overridden) = (self.liveness.iterate_leader_reports(), self.min_new_shard_index > 0);
-        let reports = reports
-            .filter(|known| self.state.shards.get(&known.report.shard).map_or(is_overridden, Self::is_forgotten));
+        let reports =
+            reports.filter(|known| self.state.shards.get(&known.report.shard).map_or(is_overridden, is_forgotten));
         let last_generation = self.state.shards.values().map(|entry| entry.generation).max().unwrap_or(0);
         let build_record = |known: &LeaderReport| {
             let (shard, voters) = (known.report.shard, known.report.list_voters());

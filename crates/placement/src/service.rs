@@ -148,12 +148,6 @@ impl PlacementService {
                 let response = PlacementResponse::Described(Box::new(describe_region(&self.state, &self.liveness)));
                 return context.send_unconfirmed_response(caller, Response::Placement(response));
             }
-            (PlacementRequest::ListShards, _) if self.is_loaded && has_reports => {
-                let status = Box::new(describe_region(&self.state, &self.liveness));
-                let response =
-                    PlacementResponse::Shards { status, may_adopt_shards: self.get_planner().may_adopt_shards() };
-                return context.send_unconfirmed_response(caller, Response::Placement(response));
-            }
             (PlacementRequest::ReserveChange, _) => {
                 self.reservation_count += 1;
                 let response = PlacementResponse::Reserved((context.get_term(), self.reservation_count));

@@ -29,8 +29,6 @@ pub enum PlacementRequest {
     /// Like `Describe`, but only the current leader answers. The answer to `Describe` may lack shards: it can come from a
     /// replaced leader, or from any store while there is no quorum.
     DescribeConfirmed,
-    /// Like `DescribeConfirmed`, but answered with `Shards`.
-    ListShards,
 }
 
 /// The placement leader's term, and a counter within it.
@@ -50,11 +48,6 @@ pub enum PlacementResponse {
     Reserved(Reservation),
     /// This delivery had no effect. The change needs a new reservation.
     Outdated,
-    Shards {
-        status: Box<RegionStatus>,
-        /// A shard that `status` lacks may return: an override may have lost its record, or its stores are declared lost.
-        may_adopt_shards: bool,
-    },
     /// The request had no effect; `reason` is for the operator.
     Refused {
         reason: String,

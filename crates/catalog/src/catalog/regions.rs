@@ -29,8 +29,6 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A directory that has been silent for this long does not delay acknowledgements of the control feed.
 const SLOW_DIRECTORY_TIMEOUT: Duration = Duration::from_millis(750);
 const SHARD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// A region whose directory is silent for this long may be being created again, with fewer shards.
-const SHARD_REFRESH_SILENCE: Duration = Duration::from_millis(250);
 /// A directory that is further behind loads a snapshot. This covers such a load at the highest rate of creates.
 const MAX_RETAINED_CHANGES: u64 = 20_000_000;
 
@@ -180,8 +178,7 @@ impl Regions {
     pub fn refresh_shards(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
         for (region, link) in &mut self.links {
-            let is_due = now >= link.shard_refresh_time || link.get_silence(now) >= SHARD_REFRESH_SILENCE;
-            if link.shard_call.is_none() && (link.open_shards.is_empty() || is_due) {
+            if link.shard_call.is_none() && (link.open_shards.is_empty() || now >= link.shard_refresh_time) {
                 let request = Request::Placement(PlacementRequest::ListOpenShards);
                 let call = context.start_call(ShardId::for_placement(*region), request, CALL_TIMEOUT);
                 link.shard_call = Some(call);

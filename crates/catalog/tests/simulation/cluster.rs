@@ -55,8 +55,6 @@ pub struct Cluster {
     pub copy_completion_probability: f64,
     /// The number of shards that each region's placement lists.
     pub listed_shard_count: u32,
-    pub open_shard_count: u32,
-    pub may_adopt_shards: bool,
     /// Sees every delivered request, and drops it by returning false.
     pub filter_request: Box<RequestFilter>,
     shards: BTreeMap<ShardId, (Shard, Option<Box<dyn ShardService>>)>,
@@ -87,8 +85,6 @@ impl Cluster {
             fault_probability: 0.0,
             copy_completion_probability: 0.6,
             listed_shard_count: 5,
-            open_shard_count: 3,
-            may_adopt_shards: false,
             filter_request: Box::new(|_, _| true),
             shards: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -266,11 +262,7 @@ impl Cluster {
                 let can_finish_copy = |target| is_copied && is_isolated(target) == is_isolated(shard.region);
                 Response::Lifecycle(self.data_shards.handle_request(shard, request, can_finish_copy))
             }
-            Request::Placement(
-                request @ (PlacementRequest::Describe
-                | PlacementRequest::DescribeConfirmed
-                | PlacementRequest::ListShards),
-            ) => {
+            Request::Placement(request @ (PlacementRequest::Describe | PlacementRequest::DescribeConfirmed)) => {
                 // A store may answer `Describe` with only its own shards.
                 let shard_count =
                     if matches!(request, PlacementRequest::Describe) { 3 } else { self.listed_shard_count };
@@ -287,15 +279,10 @@ impl Cluster {
                     stores: Vec::new(),
                     shards: (0..shard_count).map(describe_shard).collect(),
                 };
-                Response::Placement(match request {
-                    PlacementRequest::ListShards => {
-                        PlacementResponse::Shards { status: Box::new(status), may_adopt_shards: self.may_adopt_shards }
-                    }
-                    _ => PlacementResponse::Described(Box::new(status)),
-                })
+                Response::Placement(PlacementResponse::Described(Box::new(status)))
             }
             Request::Placement(_) => {
-                let shards = (2..2 + self.open_shard_count).map(|index| ShardId { index, ..shard }).collect();
+                let shards = (2..5).map(|index| ShardId { index, ..shard }).collect();
                 Response::Placement(PlacementResponse::OpenShards { shards, stores: Vec::new() })
             }
             request => return self.inject_request(call, shard, request),

@@ -301,7 +301,6 @@ fn give_up_a_formed_shard_only_while_its_stores_are_declared_lost_and_silent() {
         model.lost_nodes.extend(entry.record.target.iter().skip(usize::from(!is_declared)));
         model.run_until_stable();
         assert_eq!(model.state.shards[&shard].record.is_abandoned(), is_declared);
-        assert_eq!(model.get_planner().may_adopt_shards(), is_declared);
         assert_eq!(model.state.shards[&shard].record.voters.len(), 3);
     }
     model.silent_stores.clear();
