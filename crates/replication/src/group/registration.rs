@@ -50,12 +50,24 @@ impl Group {
         recovered_incarnation: Incarnation,
     ) -> bool {
         let registration = self.entries.get_membership().find_superseding_registration(node, recovered_incarnation);
-        // A replica that has not recovered may hold a history that the group has lost, so it makes no other process exit.
-        let should_notify = node != host.node && self.state == ReplicaState::Recovered;
+        let should_notify = node != host.node && self.can_report_supersession();
         if let Some(&Registration { position, .. }) = registration.filter(|_| should_notify) {
             self.send_message(host, node, MessageBody::Supersession { incarnation: recovered_incarnation, position });
         }
         registration.is_some()
+    }
+
+    /// A replica that has not recovered may hold a history that the group has lost, so by itself it makes no other process
+    /// exit. It may with the grants of a majority, which exclude superseded instances: an election that needs all voters
+    /// cannot end while one of those keeps running.
+    fn can_report_supersession(&self) -> bool {
+        if self.state == ReplicaState::Recovered {
+            return true;
+        }
+        let Role::Candidate(campaign) = &self.role else { return false };
+        let voters = &self.entries.get_membership().voters;
+        let replies = voters.iter().filter_map(|node| campaign.find_recent_reply(*node));
+        replies.filter(|reply| reply.is_granted).count() > voters.len() / 2
     }
 
     /// A sender that lags names the registration of an earlier incarnation, which is before this one's.

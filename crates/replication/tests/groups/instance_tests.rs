@@ -43,6 +43,25 @@ fn elect_no_leader_with_the_vote_of_a_resumed_instance() {
     }
 }
 
+#[test]
+fn stop_a_resumed_instance_whose_vote_the_restarted_voters_need() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::with_group(seed);
+        let second_b = replace_paused_node(&mut cluster, B, true);
+        cluster.commit_entries(SHARD, 5);
+        cluster.kill_node(second_b);
+        [A, C].into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.second_instance_links.clear();
+        cluster.get_node(B).is_paused = false;
+        cluster.assert_stopped();
+        assert_superseded(&cluster, B);
+
+        cluster.merge_instances(B, B);
+        cluster.wait_for_convergence(SHARD);
+        cluster.commit_entries(SHARD, 1);
+    }
+}
+
 /// `Cluster::advance_time` checks that probes confirm no replaced leader.
 #[test]
 fn neither_commit_nor_confirm_reads_with_a_resumed_instance() {
