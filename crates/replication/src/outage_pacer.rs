@@ -26,8 +26,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(125);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(16);
 /// The interval of empty probes, and the delay of the first full one after a reply or a replica copy.
 const PROBE_DELAY: Duration = Duration::from_millis(750);
-/// A complete measurement of a slow link is refined with at most this fraction of the link.
-const MAX_PROBE_SHARE: f64 = 0.01;
+/// A longer sample is discarded, because it more probably shows a pause of the peer.
+const MAX_SAMPLE_DURATION: Duration = Duration::from_millis(750);
 const BASE_RECOVERY_DURATION: Duration = Duration::from_millis(500);
 const OUTAGE_TO_RECOVERY_RATIO: u32 = 20;
 const MAX_PACED_OUTAGE_DURATION: Duration = Duration::from_secs(60);
@@ -128,13 +128,13 @@ impl LinkMeter {
         if measurement.is_probe_full || is_first_reply {
             return measurement.next_probe_time = if is_first_reply { now + PROBE_DELAY } else { now };
         }
+        if now - send_time > MAX_SAMPLE_DURATION {
+            return measurement.next_probe_time = now + MAX_PROBE_INTERVAL * 4;
+        }
         let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(now - send_time - round_trip);
         measurement.min_duration = Some(duration);
         measurement.sample_count += 1;
-        let mut interval = (MIN_PROBE_INTERVAL * (1 << measurement.sample_count.min(8))).min(MAX_PROBE_INTERVAL);
-        if measurement.sample_count >= MIN_SLOW_SAMPLE_COUNT {
-            interval = interval.max(duration.div_f64(MAX_PROBE_SHARE / 2.0));
-        }
+        let interval = (MIN_PROBE_INTERVAL * (1 << measurement.sample_count.min(8))).min(MAX_PROBE_INTERVAL);
         // The random `id` separates the probes of the workers that share the link.
         measurement.next_probe_time = now + interval / 2 + interval / 2 * (id % 100) as u32 / 100;
         if duration <= MAX_FAST_PROBE_DURATION {

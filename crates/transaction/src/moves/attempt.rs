@@ -41,7 +41,7 @@ const MIN_PROGRESS_BYTES: usize = 1 << 20;
 const MAX_CHANGE_BYTES: usize = 256 << 20;
 
 pub(crate) fn create_transfer_window() -> AdaptiveWindow {
-    AdaptiveWindow::new(12 * PART_BYTES, PART_BYTES..=MAX_WORKER_BYTES_IN_FLIGHT, MAX_PART_QUEUE_DELAY)
+    AdaptiveWindow::new(PART_BYTES, PART_BYTES..=MAX_WORKER_BYTES_IN_FLIGHT, MAX_PART_QUEUE_DELAY)
 }
 
 pub(super) type ExportResult = Result<ExportChunk, ReadError>;

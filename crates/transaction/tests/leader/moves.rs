@@ -141,8 +141,17 @@ fn never_recreate_a_dropped_database() {
 fn keep_little_bulk_data_unapplied_at_the_target() {
     let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
     let text: String = SmallRng::seed_from_u64(1).sample_iter(Alphanumeric).take(100_000).map(char::from).collect();
-    Session::new(1).run_write(source, &build_insert((1..30).map(|id| doc! {"_id": id, "text": &text})));
+    Session::new(1).run_write(source, &build_insert((1..70).map(|id| doc! {"_id": id, "text": &text})));
     start_move(source, target, 1);
+    source.context.calls.retain(|(_, request)| matches!(request, Request::Transfer(_)));
+    assert_eq!(source.context.calls.len(), 1, "the source's window starts at one part");
+    for _ in 0..11 {
+        let (call, request) = source.context.calls.pop_front().unwrap();
+        let caller = target.send_request(request);
+        target.run_until_idle();
+        deliver_response(source, (call, target.context.responses[&caller].0.clone()));
+    }
+    target.context.applied_bytes = 0;
     let callers: Vec<_> = source.context.calls.drain(..).map(|(_, request)| target.send_request(request)).collect();
     while !target.context.unapplied.is_empty() {
         let unapplied_bytes: usize = target.context.unapplied.iter().map(|batch| batch.get_size_bytes()).sum();
