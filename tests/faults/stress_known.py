@@ -31,7 +31,14 @@ from harness import (
     run_cases,
     wait_until,
 )
-from stress_support import is_node_ready, limit_bandwidth, list_node_names, read_metric, run_bystanders
+from stress_support import (
+    is_node_ready,
+    limit_bandwidth,
+    list_exited_nodes,
+    list_node_names,
+    read_metric,
+    run_bystanders,
+)
 
 
 def start_bench(cluster: Cluster, arguments: str) -> Callable[[], dict[str, Any]]:
