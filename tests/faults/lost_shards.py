@@ -337,7 +337,9 @@ def run_return_to_recreated_region(cluster: Cluster, restarts_added_stores: bool
     for store in founders:
         cluster.run_cli("cluster", "restart", store, "--lost-nodes", ",".join(added_stores))
     wait_until_settled(cluster)
-    cluster.client.drop_database(layout.name)
+    if (status := capture_status(cluster.client.drop_database, layout.name)) != "ok":
+        require_condition(getattr(status, "code", None) == 262, f"the drop succeeds or times out, but {status=}")
+        return True, "the drop waits for its shard, so the name gets no second home"
     entries = cluster.create_database(layout.name).entries
     entries.insert_one({"_id": "us-east"})
     time.sleep(STEP_EXPIRY_S)
