@@ -16,3 +16,6 @@ sixteenth of the memory budget unless it has many groups.
 
 **Tests.** `stress_known.each_store_fails_during_move_wave` and its `_with_slow_store` kill, pause and cut off each of six stores.
 `disk_health_tests.rs` has a test for each rule.
+
+**Unexplained.** One run of the slow variant on overloaded cores ended with a setup error: 60 s after a restart, some store was not ready.
+Its logs were not kept, and 42 further restarts did not repeat it. The case now reports exited stores and their output.
