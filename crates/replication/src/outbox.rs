@@ -3,7 +3,7 @@
 use crate::log::FrameNumber;
 use hearthdb_base::{Address, NodeId};
 use hearthdb_protocol::message::Message;
-use hearthdb_protocol::replication::{GroupMessage, ReplicationMessage};
+use hearthdb_protocol::replication::{DiskSpace, GroupMessage, MessageBody, ReplicationMessage};
 use hearthdb_protocol::worker::Context;
 use std::collections::VecDeque;
 
@@ -33,8 +33,12 @@ impl Outbox {
         self.deferred.insert(index, (frame, to, message));
     }
 
-    pub fn release_messages(&mut self, durable_frame: FrameNumber) {
-        while let Some((_, to, message)) = self.deferred.pop_front_if(|(frame, ..)| *frame <= durable_frame) {
+    /// Replies report the current `space`, because the write that they waited for may have found the disk full.
+    pub fn release_messages(&mut self, durable_frame: FrameNumber, space: DiskSpace) {
+        while let Some((_, to, mut message)) = self.deferred.pop_front_if(|(frame, ..)| *frame <= durable_frame) {
+            if let MessageBody::FollowerReply(reply) = &mut message.body {
+                reply.disk.space = space;
+            }
             self.push_message(to, false, message);
         }
     }

@@ -71,7 +71,7 @@ impl Replication {
         }
         host.log.handle_job(context, host.now, job, output);
         let durable_frame = host.log.get_durable_frame();
-        host.outbox.release_messages(durable_frame);
+        host.outbox.release_messages(durable_frame, host.get_disk_health().space);
         while let Some((_, shard)) = host.unsynced_shards.pop_front_if(|(frame, _)| *frame <= durable_frame) {
             self.groups.get_mut(&shard).expect("a stored group is never dropped").handle_sync(host);
         }

@@ -6,7 +6,7 @@
 //! | `peers-<shard index>-<term>-<index>` | The shard gained voters after the membership at this position. |
 
 use super::format::{FrameNumber, Record};
-use super::segment::{LogDirectory, SegmentFile};
+use super::segment::{LogDirectory, SegmentFile, WrittenFrame};
 use hearthdb_base::ShardId;
 use hearthdb_base::file_system::{OpenOptions, is_transient_error};
 use hearthdb_protocol::replication::LogPosition;
@@ -17,19 +17,20 @@ const NEWEST_PREFIX: &str = "newest";
 const PEERS_PREFIX: &str = "peers";
 
 impl LogDirectory {
-    /// Writes and syncs one frame, and returns its length. The first frame of a segment is complete only with its marker.
+    /// Writes and syncs one frame. The first frame of a segment is complete only with its marker.
     pub fn append_frame(
         &self,
         segment: &SegmentFile,
         offset: u64,
         number: FrameNumber,
         records: &[Record],
-    ) -> io::Result<u64> {
-        let frame_bytes = segment.write_frame(offset, number, records)?;
+        headroom_bytes: u64,
+    ) -> io::Result<WrittenFrame> {
+        let frame = segment.write_frame(offset, number, records, headroom_bytes)?;
         if offset == 0 || self.is_marker_outdated.load(Ordering::Relaxed) {
             self.mark_newest_segment(Some(segment))?;
         }
-        Ok(frame_bytes)
+        Ok(frame)
     }
 
     /// `None` records that no segment has a frame.

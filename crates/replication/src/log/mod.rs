@@ -6,6 +6,7 @@
 //! - A frame in a removed file is not durable. The repeated write first restores every removed segment.
 //! - A segment is released only when the records that replace its contents are durable.
 //! - A segment that holds entry data is closed within a seventh of `max_log_age`, and expires within `max_log_age`.
+//! - While no spare is ready, each write leaves allocated headroom behind its frame, or reports a full disk.
 //! - The oldest segments may be *detached*: removed from the directory, but open for reads until the process ends.
 
 mod format;
@@ -21,11 +22,11 @@ pub use replay::{ReplayedLog, replay_log};
 pub use segment::LogDirectory;
 
 use crate::ReplicationConfig;
-use hearthdb_base::file_system::is_disk_full_error;
+use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, is_disk_full_error};
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::worker::Context;
 use pool::{SegmentPool, generate_name};
-use segment::SegmentFile;
+use segment::{SegmentFile, WrittenFrame};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
@@ -88,7 +89,7 @@ enum WriteState {
 }
 
 struct WriteOutput {
-    result: Result<u64, (io::Error, Vec<Record>)>,
+    result: Result<WrittenFrame, (io::Error, Vec<Record>)>,
     /// After a repeated write, the current file of each segment, with its used bytes.
     checked_files: Vec<(SegmentFile, u64)>,
 }
@@ -117,6 +118,8 @@ pub struct SharedLog {
     bytes_per_second: f64,
     failure_count: u32,
     is_disk_full: bool,
+    /// The last write could not allocate its headroom.
+    lacks_headroom: bool,
     failure: Option<String>,
     sync_counter: metrics::Counter,
     sync_time_counter: metrics::Counter,
@@ -169,6 +172,7 @@ impl SharedLog {
             bytes_per_second: 0.0,
             failure_count: 0,
             is_disk_full: false,
+            lacks_headroom: false,
             failure: None,
             sync_counter: metrics::counter!("hearthdb_log_syncs_total"),
             sync_time_counter: metrics::counter!("hearthdb_log_sync_microseconds_total"),
@@ -217,7 +221,7 @@ impl SharedLog {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.is_disk_full || self.pool.is_disk_full
+        self.is_disk_full || self.lacks_headroom || self.pool.is_disk_full
     }
 
     pub fn is_write_running(&self) -> bool {
@@ -254,13 +258,13 @@ impl SharedLog {
                     let files = self
                         .iterate_attached_segments()
                         .map(|segment| (segment.file.clone(), segment.get_used_bytes()));
-                    self.start_write(context, records, files.collect());
+                    self.start_write(context, config, records, files.collect());
                 }
                 // An idle log starts its next segment with an empty frame.
                 _ if self.pending_records.is_empty() && !(self.is_rotation_due(now) && self.pool.has_spare()) => {}
                 _ => {
                     let records = self.close_frame(context, config, now);
-                    self.start_write(context, records, Vec::new());
+                    self.start_write(context, config, records, Vec::new());
                 }
             }
         }
@@ -325,17 +329,24 @@ impl SharedLog {
     fn start_write(
         &mut self,
         context: &mut dyn Context,
+        config: &ReplicationConfig,
         records: Vec<Record>,
         mut checked_files: Vec<(SegmentFile, u64)>,
     ) {
         let active = self.get_active_segment();
         let (file, offset, frame) = (active.file.clone(), active.get_used_bytes(), active.get_end_frame());
         let directory = self.directory.clone();
+        // The background job that prepares the spare can be late, and a frame that finds the disk full cannot be refused.
+        let needs_headroom = !self.pool.has_spare() && !self.pool.is_disk_full;
+        // At most half, so that `lacks_headroom` implies a request for the spare that clears it.
+        let max_headroom_bytes = (4 * config.min_segment_bytes).min(file.capacity_bytes / 2);
+        let headroom_bytes = if needs_headroom { max_headroom_bytes } else { 0 };
+        let headroom_bytes = headroom_bytes - headroom_bytes % DIRECT_IO_ALIGNMENT as u64;
         let write_frame = move || {
             let result = (checked_files.iter_mut())
                 .try_for_each(|(file, used_bytes)| directory.restore_removed_segment(file, *used_bytes));
             let file = checked_files.last().map_or(&file, |(file, _)| file);
-            let result = result.and_then(|()| directory.append_frame(file, offset, frame, &records));
+            let result = result.and_then(|()| directory.append_frame(file, offset, frame, &records, headroom_bytes));
             WriteOutput { result: result.map_err(|error| (error, records)), checked_files }
         };
         self.write_state = WriteState::Running(context.spawn_job(Job::new(JobClass::Log, write_frame)));
@@ -343,7 +354,9 @@ impl SharedLog {
 
     pub fn handle_job(&mut self, context: &mut dyn Context, now: Instant, job: JobId, output: JobOutput) {
         if self.pool.owns_job(job) {
-            return self.pool.handle_job(context, now, output);
+            self.pool.handle_job(context, now, output);
+            self.lacks_headroom &= !self.pool.has_spare();
+            return;
         }
         let WriteOutput { result, checked_files } = *output.downcast().expect("the output of a log write");
         // Truncation may have retired or detached the oldest segments meanwhile. None is added during a write.
@@ -351,7 +364,7 @@ impl SharedLog {
             segment.file = file;
         }
         match result {
-            Ok(frame_bytes) => self.finish_write(now, frame_bytes),
+            Ok(frame) => self.finish_write(now, frame),
             Err((error, records)) => {
                 if !self.is_disk_full {
                     tracing::error!(%error, frame = self.durable_frame + 1, "log write failed");
@@ -368,11 +381,12 @@ impl SharedLog {
         }
     }
 
-    fn finish_write(&mut self, now: Instant, frame_bytes: u64) {
+    fn finish_write(&mut self, now: Instant, WrittenFrame { frame_bytes, has_headroom }: WrittenFrame) {
         let active = self.segments.back_mut().expect("the log has a segment");
         let end_offset = active.get_used_bytes() + frame_bytes;
         active.frame_ends.push(end_offset);
         active.file.capacity_bytes = active.file.capacity_bytes.max(end_offset);
+        self.lacks_headroom = !has_headroom && !self.pool.has_spare();
         self.durable_frame += 1;
         self.last_write_duration = now - self.write_start_time;
         self.write_state = WriteState::Idle;

@@ -5,7 +5,7 @@
 
 use super::format::{AlignedBuffer, FrameHeader, FrameNumber, Record, encode_frame};
 use hearthdb_base::Instant;
-use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenOptions};
+use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenOptions, is_disk_full_error};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use std::io;
 use std::ops::Range;
@@ -31,11 +31,28 @@ pub struct SegmentFile {
     pub expiry_time: Option<Instant>,
 }
 
+pub struct WrittenFrame {
+    pub frame_bytes: u64,
+    /// `false` if the disk had no space for `headroom_bytes` after the frame.
+    pub has_headroom: bool,
+}
+
 impl SegmentFile {
-    /// Writes and syncs one frame, and returns its length. Fails if the file has been removed.
-    pub fn write_frame(&self, offset: u64, number: FrameNumber, records: &[Record]) -> io::Result<u64> {
+    /// Writes and syncs one frame, and allocates `headroom_bytes` after it. Fails if the file has been removed.
+    pub fn write_frame(
+        &self,
+        offset: u64,
+        number: FrameNumber,
+        records: &[Record],
+        headroom_bytes: u64,
+    ) -> io::Result<WrittenFrame> {
         let frame = encode_frame(self.name.salt, number, records);
         self.file.write_all_at(&frame, offset)?;
+        let frame_bytes = frame.len() as u64;
+        let has_headroom = match self.allocate_headroom(offset + frame_bytes, headroom_bytes) {
+            Err(error) if !is_disk_full_error(&error) => return Err(error),
+            result => result.is_ok(),
+        };
         if !is_planted(PlantedBug::NoFsync) {
             self.file.sync_data()?;
         }
@@ -43,7 +60,18 @@ impl SegmentFile {
             let message = format!("the segment's file has been removed: segment={}", self.name.number);
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
-        Ok(frame.len() as u64)
+        Ok(WrittenFrame { frame_bytes, has_headroom })
+    }
+
+    /// Appends zeros until the file has `headroom_bytes` after `frame_end`. They do not count toward `capacity_bytes`.
+    fn allocate_headroom(&self, frame_end: u64, headroom_bytes: u64) -> io::Result<()> {
+        let end = frame_end + headroom_bytes;
+        if end <= self.capacity_bytes.max(frame_end) {
+            return Ok(());
+        }
+        let length = self.file.get_length()?;
+        let start = frame_end.max(length - length % DIRECT_IO_ALIGNMENT as u64);
+        if start < end { self.file.write_all_at(&AlignedBuffer::new((end - start) as usize), start) } else { Ok(()) }
     }
 
     /// Durably overwrites the file from `start` on. A hole would make later syncs wait for the file system's journal.

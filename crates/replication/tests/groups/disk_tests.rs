@@ -1,8 +1,10 @@
 //! The shared log under truncation, torn writes, flipped bits, failed syncs and a full disk.
 
 use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config, get_shard};
-use hearthdb_base::NodeId;
+use crate::context::{Output, TestContext};
+use crate::node::Process;
 use hearthdb_base::file_system::{FileSystem, OpenOptions};
+use hearthdb_base::{JobClass, NodeId};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_replication::ReplicationConfig;
 use std::io::ErrorKind;
@@ -145,6 +147,49 @@ fn report_full_disk_and_resume_when_space_returns() {
     cluster.wait_until(|cluster| {
         cluster.history.get_applied_index(SHARD) > index && get_write_pressure(cluster, A) == WritePressure::None
     });
+}
+
+/// Runs `process` on the disk of `A` for `duration_ms`. Its background jobs never finish.
+fn run_without_background_jobs(cluster: &mut Cluster, process: &mut Process, duration_ms: u64) {
+    let mut history = std::mem::take(&mut cluster.history);
+    for _ in 0..duration_ms {
+        process.context.now = process.context.now + Duration::from_millis(1);
+        process.replication.flush(&mut process.context);
+        for output in std::mem::take(&mut process.context.outputs) {
+            if let Output::Job(id, job) = output
+                && job.class != JobClass::Background
+            {
+                process.replication.handle_job(&mut process.context, id, job.run());
+            }
+        }
+        process.drain_events(&mut cluster.get_node(A).disk, &mut history);
+    }
+    cluster.history = history;
+}
+
+#[test]
+fn report_full_disk_before_an_entry_blocks_when_the_spare_segment_is_late() {
+    // The disk fills before the first segment is half full, near its end, and after the log has outgrown it.
+    for initial_entry_count in 0..20 {
+        let config = ReplicationConfig::for_region("log".to_owned());
+        let mut cluster = create_single_node(13, config.clone());
+        cluster.kill_node(A);
+        let context = TestContext::new(A, cluster.now, 13);
+        let mut process = Process::open(context, config, &mut cluster.get_node(A).disk).unwrap();
+        run_without_background_jobs(&mut cluster, &mut process, 5000);
+        let mut entry_count = 0;
+        while process.replication.get_write_pressure(SHARD) != WritePressure::DiskFull {
+            if entry_count == initial_entry_count {
+                cluster.get_node(A).disk.files.set_capacity_bytes(0);
+            }
+            let term = process.leader_terms[&SHARD];
+            let index = process.replication.propose(SHARD, term, vec![1; 20_000].into()).unwrap();
+            run_without_background_jobs(&mut cluster, &mut process, 20);
+            assert_eq!(cluster.history.get_applied_index(SHARD), index, "initial_entry_count={initial_entry_count}");
+            entry_count += 1;
+        }
+        assert!(entry_count > initial_entry_count, "the disk was reported as full while it had space");
+    }
 }
 
 #[test]
