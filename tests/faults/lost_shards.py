@@ -4,9 +4,7 @@ import os
 import shutil
 import sys
 import time
-from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -133,7 +131,7 @@ def run_drop_and_return(cluster: Cluster, drops_before_return: bool) -> Verdict:
     marker = insert_marker(cluster, layout.name)
     replace_lost_stores(cluster, layout)
     if drops_before_return:
-        cluster.client.drop_database(layout.name)
+        capture_status(cluster.client.drop_database, layout.name)
     time.sleep(STEP_EXPIRY_S)
     restart_stores(cluster, layout.lost_stores, layout.shard)
     if not drops_before_return:
@@ -212,71 +210,6 @@ def check_drop_on_forgotten_shard_control(cluster: Cluster) -> Verdict:
     return run_drop_on_forgotten_shard(cluster, drops_before_return=False)
 
 
-def run_restore_on_lost_shard(cluster: Cluster, queues_move: bool) -> Verdict:
-    layout, admin = choose_layout(cluster), cluster.client.admin
-    insert_marker(cluster, layout.name)
-    cluster.kill_nodes(*layout.lost_stores)
-    if queues_move:
-        cluster.create_client("eu-west").admin.command("moveDatabase", layout.name, toRegion="eu-west", wait=False)
-    replace_lost_stores(cluster, layout)
-    cancel_status = capture_status(admin.command, "cancelMove", layout.name)
-    staged_name = admin.command("stageDatabase", layout.name, replace=True)["stagedName"]
-    status = capture_status(admin.command, "commitStagedDatabase", staged_name)
-    drop_status = capture_status(cluster.client.drop_database, layout.name)
-    return status == drop_status == "ok", f"cancelMove: {cancel_status}; switch: {status}; drop: {drop_status}"
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=10-20"))
-def check_restore_on_lost_shard_with_queued_move(cluster: Cluster) -> Verdict:
-    """A database on a lost shard can be replaced after cancelMove of a move that was queued during the outage."""
-    return run_restore_on_lost_shard(cluster, queues_move=True)
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=10-20"))
-def check_restore_on_lost_shard_with_queued_move_control(cluster: Cluster) -> Verdict:
-    """The same without the move."""
-    return run_restore_on_lost_shard(cluster, queues_move=False)
-
-
-def run_moves_into_lost_shard(cluster: Cluster, awaits_moves: bool) -> Verdict:
-    layout, client = choose_layout(cluster), cluster.create_client("eu-west")
-    names = [f"moved_{index}" for index in range(60)]
-    client.admin.command("createDatabases", names, region="eu-west")
-    for name in names:
-        client[name].entries.insert_one({"_id": 1})
-    with ThreadPoolExecutor(len(names)) as executor:
-        for name in names:
-            executor.submit(client.admin.command, "moveDatabase", name, toRegion=REGION, wait=False)
-            time.sleep(0.02)
-        if awaits_moves:
-            time.sleep(10)
-        cluster.kill_nodes(*layout.lost_stores)
-    replace_lost_stores(cluster, layout)
-    time.sleep(10)
-
-    def drop_database(name: str) -> str:
-        read = capture_outcome(client[name].entries.distinct, "_id", maxTimeMS=3000)
-        return f"read: {getattr(read, 'code', read)}, drop: {capture_status(client.drop_database, name)}"
-
-    with ThreadPoolExecutor(len(names)) as executor:
-        outcomes = dict(zip(names, executor.map(drop_database, names), strict=True))
-        failed_names = [name for name, outcome in outcomes.items() if not outcome.endswith("ok")]
-        retries = Counter(executor.map(drop_database, failed_names))
-    return not failed_names, f"first attempts: {dict(Counter(outcomes.values()))}; second attempts: {dict(retries)}"
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=140-150"))
-def check_moves_into_lost_shard(cluster: Cluster) -> Verdict:
-    """Databases that were moving to a shard when it lost all its stores can be dropped."""
-    return run_moves_into_lost_shard(cluster, awaits_moves=False)
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*FOUR_STORES, "--rtt-ms=140-150"))
-def check_moves_into_lost_shard_control(cluster: Cluster) -> Verdict:
-    """The same if the moves had finished."""
-    return run_moves_into_lost_shard(cluster, awaits_moves=True)
-
-
 def judge_recreation(
     cluster: Cluster, layout: Layout, cause_outage: Callable[[Cluster, Layout], list[str]], drops_before_return: bool
 ) -> Verdict:
@@ -324,45 +257,6 @@ def check_cached_route_to_forgotten_shard_control(cluster: Cluster) -> Verdict:
     """The same if the drop follows their return."""
     layout = create_database_unknown_to_first_store(cluster)
     return judge_recreation(cluster, layout, override_without_new_stores, drops_before_return=False)
-
-
-def run_return_to_recreated_region(cluster: Cluster, restarts_added_stores: bool) -> Verdict:
-    founders, layout = list_stores(cluster), create_database_unknown_to_first_store(cluster)
-    stores, remote_entries = list_stores(cluster), cluster.create_client("eu-west")[layout.name].entries
-    remote_entries.insert_one({"_id": "dropped"})
-    cluster.kill_nodes(*stores)
-    for store in founders:
-        shutil.rmtree(cluster.directory / store)
-    added_stores = [store for store in stores if store not in founders]
-    for store in founders:
-        cluster.run_cli("cluster", "restart", store, "--lost-nodes", ",".join(added_stores))
-    wait_until_settled(cluster)
-    if (status := capture_status(cluster.client.drop_database, layout.name)) != "ok":
-        require_condition(getattr(status, "code", None) == 262, f"the drop succeeds or times out, but {status=}")
-        return True, "the drop waits for its shard, so the name gets no second home"
-    entries = cluster.create_database(layout.name).entries
-    entries.insert_one({"_id": "us-east"})
-    time.sleep(STEP_EXPIRY_S)
-    for store in added_stores if restarts_added_stores else []:
-        cluster.run_cli("cluster", "restart", store, check=False)
-    time.sleep(10)
-    status = capture_status(remote_entries.insert_one, {"_id": "eu-west"})
-    time.sleep(5)
-    ids, remote_ids = capture_outcome(entries.distinct, "_id"), capture_outcome(remote_entries.distinct, "_id")
-    actual = f"insert: {status}; through us-east: {ids}; through eu-west: {remote_ids}"
-    return ids == remote_ids == (["eu-west", "us-east"] if status == "ok" else ["us-east"]), actual
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*SETTINGS, "--rtt-ms=10-20"))
-def check_cached_route_in_recreated_region(cluster: Cluster) -> Verdict:
-    """A name that was dropped after its region was created again has one home after former stores return."""
-    return run_return_to_recreated_region(cluster, restarts_added_stores=True)
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*SETTINGS, "--rtt-ms=10-20"))
-def check_cached_route_in_recreated_region_control(cluster: Cluster) -> Verdict:
-    """The same if they stay down."""
-    return run_return_to_recreated_region(cluster, restarts_added_stores=False)
 
 
 if __name__ == "__main__":

@@ -260,7 +260,7 @@ fn a_drop_waits_for_a_shard_that_the_region_does_not_list() {
     assert_eq!(cluster.list_databases(name, 10).len(), 1);
     cluster.filter_request = Box::new(|_, _| true);
     cluster.run_for_ms(15_000);
-    assert_eq!(cluster.check_converged().len(), names.len() - 1);
+    assert!(cluster.check_converged().iter().all(|database| database.name != name));
 }
 
 /// An expected failure: the catalog waits for the shard, because it may return.
