@@ -16,8 +16,6 @@ from operations_deployment import Deployment
 CONFIGURATION = f"""
 [limits]
 max_database_bytes = {2 << 30}
-[placement]
-replica_count = 1
 [storage]
 memory_budget_bytes = {8 << 30}
 erasure_deadline_seconds = 60
@@ -57,8 +55,15 @@ def list_problems(deployment: Deployment, store: str, expected_count: int) -> li
     return problems + [line for line in deployment.read_log(store) if "damaged" in line][:1]
 
 
-def create_large_index(cluster: Cluster, binary: str) -> tuple[Deployment, str]:
+def create_large_index(cluster: Cluster, upgrades_first: bool) -> tuple[Deployment, str]:
+    require_condition("HEARTHDB_6D89D5C" in os.environ, "HEARTHDB_6D89D5C names a build of 6d89d5c")
+    binary = os.path.abspath(os.environ["HEARTHDB_6D89D5C"])
     deployment = create_deployment(cluster, binary=binary, store_count=1, extra_configuration=CONFIGURATION)
+    if upgrades_first:
+        deployment.stop_nodes()
+        deployment.binary = cluster.options.binary
+        deployment.start_nodes()
+        require_condition(all(map(deployment.wait_until_ready, deployment.processes)), "the upgraded nodes are ready")
     [store], client = deployment.list_nodes("store"), deployment.create_client()
     create_databases(client, [*BYSTANDER_NAMES, "indexed"])
     client.indexed.notes.create_index([("text", 1), ("tags", 1)])
@@ -69,9 +74,7 @@ def create_large_index(cluster: Cluster, binary: str) -> tuple[Deployment, str]:
 @define_case("large_descriptors", is_slow=True)
 def check_descriptor_above_2_gib(cluster: Cluster) -> Verdict:
     """A store reads, rewrites and reopens a descriptor of more than 2 GiB that 6d89d5c has written."""
-    require_condition("HEARTHDB_6D89D5C" in os.environ, "HEARTHDB_6D89D5C names a build of 6d89d5c")
-    binary = os.path.abspath(os.environ["HEARTHDB_6D89D5C"])
-    deployment, store = create_large_index(cluster, binary)
+    deployment, store = create_large_index(cluster, upgrades_first=False)
     problems = list_problems(deployment, store, DOCUMENT_COUNT)
     print(f"6d89d5c after the first checkpoint: {problems}", flush=True)
     require_condition(any("damaged" in problem for problem in problems), "6d89d5c rejects its own descriptor")
@@ -92,7 +95,7 @@ def check_descriptor_above_2_gib(cluster: Cluster) -> Verdict:
 @define_case("large_descriptors", is_slow=True)
 def check_descriptor_above_2_gib_control(cluster: Cluster) -> Verdict:
     """The same keys damage nothing if the tested binary writes them."""
-    problems = list_problems(*create_large_index(cluster, cluster.options.binary), DOCUMENT_COUNT)
+    problems = list_problems(*create_large_index(cluster, upgrades_first=True), DOCUMENT_COUNT)
     return not problems, f"{problems=}"
 
 
