@@ -5,5 +5,6 @@
   damaged … row lengths do not match the block" without a restart, and the shard stopped answering, in 3 of 3 runs. Three stores were not run.
 - **Cause and fix.** Those of [long index keys](long-index-keys.md).
 - **Test.** The slow case `large_descriptors.descriptor_above_2_gib`. Today's binary opened that directory, counted all 1,120 documents through the
-  index, and did so again after each of two checkpoints and a crash. CI has only `large_row_tests.rs`, because of the memory.
+  index, and did so again after each of two checkpoints and a crash. The same keys damage nothing if that binary writes them.
+  CI has only `large_row_tests.rs`, because of the memory.
 - **Cost.** With that descriptor and a budget of 8 GiB, the store peaked at 12 GiB.
