@@ -6,4 +6,6 @@
 - **Cause:** The write first waits for the home's registry, for up to 500 ms. That case cuts off the home's replies, and the logs
   show leader balancing during those 500 ms. So the insert is never applied, and correctly reports an unknown outcome.
 - **Fix:** The wait is gone, because [a recreated database refuses the retry by itself](write-into-recreated-database.md).
-- **Test:** Both cases. The write takes 153 ms, and the second case passed in 5 of 5 runs.
+- **Test:** `reruns.remote_write_latency`, in which the write takes 153 ms. The other case still fails in its setup in about
+  1 of 20 runs on busy cores, so CI omits it. In the one such run whose logs were read, leaders were being balanced as the
+  case cut off the replies, which would hide a redirect from the front.
