@@ -14,3 +14,6 @@ unfinished copy.
 **Cost.** Moves stop 256 MiB earlier.
 
 **Remains.** A move reserves no space, so fewer moves finish than would fit. A follower with a smaller disk is not asked.
+
+**Open.** Such moves still cause error 14031 for other databases: `procedures.writes_during_excess_moves` is an expected
+failure. One run had no free space and refused writes for 50 s. No further fix has been tried.

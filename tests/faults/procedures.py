@@ -326,12 +326,17 @@ def move_to_small_disks(cluster: Cluster, deployment: Deployment, stores: Sequen
     return disks
 
 
-def move_into_small_region(cluster: Cluster, database_count: int) -> Verdict:
+def move_into_small_region(cluster: Cluster, database_count: int, *, must_stay_writable: bool = False) -> Verdict:
     deployment = create_deployment(cluster, region_count=2, extra_configuration=SMALL_DISK_CONFIGURATION)
     disks = move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[1]], 100)
     client, names = deployment.create_client(), fill_databases(deployment, database_count, document_count=2000)
     create_databases(client, ["bystander"], REGIONS[1])
     require_success(deployment, "move-database", *names, "--to-region", REGIONS[1], "--no-wait")
+    if must_stay_writable:
+        is_refused = wait_until(lambda: capture_status(client.bystander.entries.insert_one, {}) != "ok", 30, 0.2)
+        free_mib = [shutil.disk_usage(disk).free >> 20 for disk in disks]
+        status = capture_status(client.bystander.entries.insert_one, {})
+        return not is_refused, f"is_refused={is_refused}; free MiB: {free_mib}; the next insert returns {status}"
     time.sleep(10)
     is_writable = wait_until(lambda: capture_status(client.bystander.entries.insert_one, {}) == "ok", 50, 1)
     move_count = len(client.admin.command("listMoves")["moves"])
@@ -352,6 +357,18 @@ def check_moves_beyond_target_capacity(cluster: Cluster) -> Verdict:
 def check_moves_beyond_target_capacity_control(cluster: Cluster) -> Verdict:
     """A region with disks of 100 MiB accepts writes after moves of 24 MB into it."""
     return move_into_small_region(cluster, database_count=6)
+
+
+@define_case(GROUP)
+def check_writes_during_excess_moves(cluster: Cluster) -> Verdict:
+    """With moves of 144 MB into disks of 100 MiB, another database there accepts every write for 30 s."""
+    return move_into_small_region(cluster, database_count=36, must_stay_writable=True)
+
+
+@define_case(GROUP)
+def check_writes_during_excess_moves_control(cluster: Cluster) -> Verdict:
+    """With moves of 24 MB into disks of 100 MiB, another database there accepts every write for 30 s."""
+    return move_into_small_region(cluster, database_count=6, must_stay_writable=True)
 
 
 def add_fifth_store(cluster: Cluster, extra_configuration: str) -> Verdict:

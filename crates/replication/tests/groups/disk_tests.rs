@@ -383,3 +383,18 @@ fn erase_old_entries_beside_entries_that_cannot_commit() {
         assert!(cluster.history.get_applied_index(SHARD) > last_index, "the rewritten entries commit");
     }
 }
+
+#[test]
+#[should_panic(expected = "an idle log keeps syncing")]
+fn stop_rotating_recycled_segments_in_an_idle_log() {
+    for marker_count in 270..300 {
+        let mut cluster = create_aging_cluster(21);
+        commit_markers(&mut cluster, marker_count);
+        cluster.advance_time(ERASURE_DEADLINE_MS);
+        assert_eq!([A, B, C].map(|node| count_marked_files(&mut cluster, node)), [0; 3], "marker_count={marker_count}");
+        cluster.advance_time(10 * ERASURE_DEADLINE_MS);
+        let sync_count = cluster.counts.sync_count;
+        cluster.advance_time(2 * ERASURE_DEADLINE_MS);
+        assert_eq!(cluster.counts.sync_count, sync_count, "an idle log keeps syncing: marker_count={marker_count}");
+    }
+}
