@@ -131,7 +131,10 @@ def run_drop_and_return(cluster: Cluster, drops_before_return: bool) -> Verdict:
     marker = insert_marker(cluster, layout.name)
     replace_lost_stores(cluster, layout)
     if drops_before_return:
-        capture_status(cluster.client.drop_database, layout.name)
+        status = capture_status(cluster.client.drop_database, layout.name)
+        require_condition(
+            getattr(status, "code", status) in ("ok", 262), f"the drop succeeds or times out, but {status=}"
+        )
     time.sleep(STEP_EXPIRY_S)
     restart_stores(cluster, layout.lost_stores, layout.shard)
     if not drops_before_return:
@@ -257,6 +260,45 @@ def check_cached_route_to_forgotten_shard_control(cluster: Cluster) -> Verdict:
     """The same if the drop follows their return."""
     layout = create_database_unknown_to_first_store(cluster)
     return judge_recreation(cluster, layout, override_without_new_stores, drops_before_return=False)
+
+
+def run_return_to_recreated_region(cluster: Cluster, restarts_added_stores: bool) -> Verdict:
+    founders, layout = list_stores(cluster), create_database_unknown_to_first_store(cluster)
+    stores, remote_entries = list_stores(cluster), cluster.create_client("eu-west")[layout.name].entries
+    remote_entries.insert_one({"_id": "dropped"})
+    cluster.kill_nodes(*stores)
+    for store in founders:
+        shutil.rmtree(cluster.directory / store)
+    added_stores = [store for store in stores if store not in founders]
+    for store in founders:
+        cluster.run_cli("cluster", "restart", store, "--lost-nodes", ",".join(added_stores))
+    wait_until_settled(cluster)
+    if (status := capture_status(cluster.client.drop_database, layout.name)) != "ok":
+        require_condition(getattr(status, "code", None) == 262, f"the drop succeeds or times out, but {status=}")
+        return True, "the drop waits for its shard, so the name gets no second home"
+    entries = cluster.create_database(layout.name).entries
+    entries.insert_one({"_id": "us-east"})
+    time.sleep(STEP_EXPIRY_S)
+    for store in added_stores if restarts_added_stores else []:
+        cluster.run_cli("cluster", "restart", store, check=False)
+    time.sleep(10)
+    status = capture_status(remote_entries.insert_one, {"_id": "eu-west"})
+    time.sleep(5)
+    ids, remote_ids = capture_outcome(entries.distinct, "_id"), capture_outcome(remote_entries.distinct, "_id")
+    actual = f"insert: {status}; through us-east: {ids}; through eu-west: {remote_ids}"
+    return ids == remote_ids == (["eu-west", "us-east"] if status == "ok" else ["us-east"]), actual
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*SETTINGS, "--rtt-ms=10-20"))
+def check_cached_route_in_recreated_region(cluster: Cluster) -> Verdict:
+    """A name that was dropped after its region was created again has one home after former stores return."""
+    return run_return_to_recreated_region(cluster, restarts_added_stores=True)
+
+
+@define_case(GROUP, region_count=2, cluster_arguments=(*SETTINGS, "--rtt-ms=10-20"))
+def check_cached_route_in_recreated_region_control(cluster: Cluster) -> Verdict:
+    """The same if they stay down."""
+    return run_return_to_recreated_region(cluster, restarts_added_stores=False)
 
 
 if __name__ == "__main__":
