@@ -271,7 +271,10 @@ impl FrontWorker {
         for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
             let (start, deadline) = (SessionFact::Started { owner }, self.get_request_deadline(&request));
-            self.register_with_memory(context, shard, record, RequiredMemory::Fact(start), deadline, part);
+            // Such a driver's application has seen the error of any statement that another front has refused.
+            let is_exempt = request.driver.has_single_first_statement && request.driver.mapper.is_none();
+            let memory = if is_exempt { RequiredMemory::Nothing } else { RequiredMemory::Fact(start) };
+            self.register_with_memory(context, shard, record, memory, deadline, part);
         }
         Ok(())
     }
