@@ -25,7 +25,18 @@
   effect only with `dbOwner`. An insert between `drop` and `create` prevented the hold, which no longer needs an empty collection. A
   version that had failed before the restore shortened the TTL afterwards, so the collection records that version until the next adoption.
   The three tests follow `test_dump_keeps_its_documents_and_its_longer_ttl`.
-- **Remains:** The schema's TTL deletes restored documents without `--drop` (as an existing TTL index does in MongoDB), with
-  `--noOptionsRestore`, without `dbOwner`, after that hour, and if the dump has no TTL for the same field and filter. In the first two the inserts
-  are the commands of any application. `mongorestore` fails if the indexes conflict, and skips the remaining collections' indexes.
-  `test_dump_keeps_its_documents_in_an_existing_collection` is expected to fail.
+- **Fourth fix:** Without `--drop`, or with `--noOptionsRestore`, no hold started. The tool always names itself in its handshake, so
+  its first insert now starts one. A hold that times out is recorded: the dump's longer TTL then still applies, and `createIndexes`
+  fails, so that a repetition keeps everything. Without `dbOwner`, a shorter TTL under another name now fails the restore too.
+  Tests: `test_dump_keeps_its_documents_in_an_existing_collection` and the next one, `expiry_holds.rs`, and the real tools.
+- **Its cost:** After any `mongorestore` that sends no index for a collection, expired documents stay there for an hour.
+- **Remains,** each because a restore that needs the schema's TTL sends the same commands:
+
+| The TTL deletes restored documents | The same commands come from | Why both cannot be refused |
+| --- | --- | --- |
+| The dump has no TTL for that field and filter, because its cluster has removed it | A dump from before the schema added the TTL, or from MongoDB. The database must then expire like all others of its schema. | No dump that predates a TTL could be restored. |
+| The indexes arrive after over an hour | For that hour, `--noIndexRestore`, after which expiry must resume. Any other timeout has the same pair. | Refusing documents that are due would fail every dump that has aged under its own TTL. |
+| The user lacks `dbOwner` | An application that names itself `mongorestore` to escape the TTL, which only `root` may declare. | The same. |
+
+The last two end with error 85, and the first with 85 or 86 if the indexes conflict. The tool then skips the remaining collections'
+indexes. `test_dump_without_a_ttl_keeps_its_documents_or_fails` is expected to fail.

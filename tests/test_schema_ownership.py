@@ -191,13 +191,45 @@ def test_dump_keeps_its_ttl_if_an_earlier_version_is_adopted_later(database: Dat
     assert database.entries.count_documents({}) == 0
 
 
-@pytest.mark.xfail(reason="without --drop, the schema's TTL applies at once", raises=BrokenPromiseError, strict=True)
-def test_dump_keeps_its_documents_in_an_existing_collection(database: Database, schema: str) -> None:
+def connect_as_mongorestore(cluster: Cluster, database: Database, **options: str) -> Database:
+    return cluster.connect_client(appname="mongorestore", **options)[database.name]
+
+
+@pytest.mark.parametrize("drops_collection", [False, True], ids=["without_drop", "no_options_restore"])
+def test_dump_keeps_its_documents_in_an_existing_collection(
+    cluster: Cluster, database: Database, schema: str, drops_collection: bool
+) -> None:
     command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), build_ttl_index(HOUR_S))
-    database.entries.insert_one({"code": 2, **build_entry(2 * HOUR_S)})
-    assert database.command(command, check=False).get("code") in (None, 85)
-    if not database.entries.find_one({"code": 2}):
-        raise BrokenPromiseError("the schema's TTL has deleted a document that the dump keeps")
+    tool_database = connect_as_mongorestore(cluster, database)
+    if drops_collection:
+        tool_database.entries.drop()
+        tool_database.command("create", "entries")
+    tool_database.entries.insert_many([{"code": 2, **build_entry(2 * HOUR_S)}, {"code": 3, **build_entry(2 * YEAR_S)}])
+    database.command("compact", "entries")
+    tool_database.command(command)
+    assert database.entries.distinct("code", {"code": {"$gt": 1}}) == [2]
+
+
+def test_dump_without_db_owner_fails_for_a_shorter_ttl_under_another_name(
+    cluster: Cluster, database: Database, schema: str
+) -> None:
+    new_index = build_ttl_index(HOUR_S) | {"key": {"created_at": -1}, "name": "descending"}
+    command = dump_indexes_before_change(database, schema, build_ttl_index(YEAR_S), new_index)
+    user = create_user(database.client, "readWrite", database.name)
+    tool_database = connect_as_mongorestore(cluster, database, username=user, password=PASSWORD)
+    tool_database.entries.insert_one({"code": 2, **build_entry(2 * HOUR_S)})
+    with expect_error(85, "TTL deletes documents"):
+        tool_database.command(command)
+    assert database.entries.index_information()["descending"]["expireAfterSeconds"] == HOUR_S
+
+
+@pytest.mark.xfail(reason="it equals a dump that predates the schema's TTL", raises=BrokenPromiseError, strict=True)
+def test_dump_without_a_ttl_keeps_its_documents_or_fails(cluster: Cluster, database: Database, schema: str) -> None:
+    command = dump_indexes_before_change(database, schema, DAY_INDEX, build_ttl_index(HOUR_S))
+    tool_database = connect_as_mongorestore(cluster, database)
+    tool_database.entries.insert_one({"code": 2, **build_entry(2 * HOUR_S)})
+    if tool_database.command(command, check=False)["ok"] and not database.entries.find_one({"code": 2}):
+        raise BrokenPromiseError("the schema's TTL has deleted a document of a dump without a TTL")
 
 
 def test_drop_after_an_unfinished_restore_resumes_expiry(database: Database, schema: str) -> None:

@@ -2,7 +2,7 @@
 
 use super::{CollectionDefinition, DatabaseHeader};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
-use hearthdb_document::{Document, Value, Writer, compare_values};
+use hearthdb_document::{Collation, Document, ExpiryScope, Value, Writer, compare_values};
 use std::collections::BTreeMap;
 
 /// The arguments of `restoreCollection`.
@@ -42,12 +42,6 @@ fn has_equal_fields(left: Document<'_>, right: Document<'_>, names: &[&str]) -> 
         "unique" | "sparse" => left.get(name).is_truthy() == right.get(name).is_truthy(),
         _ => compare_values(left.get(name), right.get(name), None).is_eq(),
     })
-}
-
-fn has_same_expiry_scope(left: Document<'_>, right: Document<'_>) -> bool {
-    let [left_path, right_path] =
-        [left, right].map(|index| index.get("key").as_document().map(Document::get_first_name));
-    left_path == right_path && has_equal_fields(left, right, &["partialFilterExpression"])
 }
 
 fn list_collections<'a>(header: &'a DatabaseHeader, schema: Option<&'a RawDocument>) -> Vec<CollectionView<'a>> {
@@ -96,8 +90,27 @@ impl CollectionView<'_> {
         })
     }
 
+    /// Compares an index of a declaration, which inherits the collection's collation, with a listed one.
+    fn has_same_expiry_scope(&self, declared: Document<'_>, listed: Document<'_>) -> bool {
+        let collation = declared.get("collation").replace_missing(to_document(&self.own.options).get("collation"));
+        let collation = collation.as_document().and_then(|collation| Collation::parse_stored(collation).ok()?);
+        let mut scope = ExpiryScope::from_index(declared);
+        scope.collation = collation.as_ref().map_or(Value::Missing, |collation| collation.get_specification());
+        scope == ExpiryScope::from_index(listed)
+    }
+
+    /// Returns whether a TTL that the restore does not shorten may exceed one of this declaration, on the field and filter
+    /// of `index`. The adoption compares all such indexes with each other, so it needs all of them or none.
+    fn has_longer_ttl_beside(&self, index: Document<'_>, is_shortened: impl Fn(Document<'_>) -> bool) -> bool {
+        let scope = ExpiryScope::from_index(index);
+        let is_related = |other: &Document<'_>| ExpiryScope::from_index(*other).has_same_path_and_filter(&scope);
+        let declared_seconds = self.iter_declared_indexes().filter(is_related).filter_map(get_ttl_seconds).min();
+        let is_longer = |other| get_ttl_seconds(other) > declared_seconds && !is_shortened(other);
+        get_ttl_seconds(index).and(declared_seconds).is_some() && self.iter_indexes().filter(is_related).any(is_longer)
+    }
+
     fn find_declared_ttl(&self, index: Document<'_>) -> Option<i64> {
-        let declared = self.iter_declared_indexes().filter(|declared| has_same_expiry_scope(*declared, index));
+        let declared = self.iter_declared_indexes().filter(|declared| self.has_same_expiry_scope(*declared, index));
         declared.filter_map(get_ttl_seconds).min()
     }
 
@@ -110,7 +123,7 @@ impl CollectionView<'_> {
     fn has_new_expiry_under(&self, target: &Self) -> bool {
         target.iter_declared_indexes().any(|declared| {
             let Some(declared_seconds) = get_ttl_seconds(declared) else { return false };
-            !self.iter_indexes().filter(|index| has_same_expiry_scope(declared, *index)).any(|index| {
+            !self.iter_indexes().filter(|index| self.has_same_expiry_scope(declared, *index)).any(|index| {
                 get_ttl_seconds(index).is_some_and(|seconds| seconds <= declared_seconds || self.is_schema_index(index))
             })
         })
@@ -168,13 +181,17 @@ pub fn list_restored_collections<'a>(
     let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
     let mut collections = Vec::new();
     for (view, target_view) in views.into_iter().zip(list_collections(header, target)) {
-        let build_index = |index| {
-            let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
+        let find_new_ttl = |index: Document<'_>| {
             let shorter_ttl = target_view
                 .find_declared_ttl(index)
-                .filter(|seconds| is_from_schema && Some(*seconds) < get_ttl_seconds(index));
-            let new_ttl = shorter_ttl.filter(|_| is_target_newer && shorter_ttl != view.find_declared_ttl(index));
-            (is_own || includes_all_indexes || new_ttl != shorter_ttl).then(
+                .filter(|seconds| view.is_schema_index(index) && Some(*seconds) < get_ttl_seconds(index));
+            shorter_ttl.filter(|_| is_target_newer && shorter_ttl != view.find_declared_ttl(index))
+        };
+        let build_index = |index| {
+            let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
+            let keeps_ttl = target_view.has_longer_ttl_beside(index, |other| find_new_ttl(other).is_some());
+            let new_ttl = find_new_ttl(index);
+            (is_own || includes_all_indexes || keeps_ttl).then(
                 || rawdoc! {"specification": replace_ttl(index, new_ttl), "isFromSchema": is_from_schema, "isFromCommand": is_own},
             )
         };

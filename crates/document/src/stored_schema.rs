@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Document, MAX_COMMAND_DEPTH, Value, Writer, compare_values, validate_bson};
+use crate::{Document, ExpiryScope, MAX_COMMAND_DEPTH, Value, Writer, validate_bson};
 
 const FORMAT_FIELD: &str = "$format";
 const FORMAT_VERSION: i32 = 2;
@@ -35,27 +35,19 @@ fn iter_indexes(declaration: Value<'_>) -> impl Iterator<Item = Document<'_>> + 
     indexes.iter_values().map(|index| index.as_document().unwrap_or_default())
 }
 
-/// The options of a TTL index that decide which documents it deletes.
+/// The options of a TTL index that decide which documents it deletes, and when.
+#[derive(PartialEq)]
 struct ExpiryRule<'a> {
-    path: &'a [u8],
     seconds: i64,
-    filter: Value<'a>,
+    scope: ExpiryScope<'a>,
 }
 
 impl<'a> ExpiryRule<'a> {
     fn from_index(index: Document<'a>) -> Option<Self> {
         Some(Self {
-            path: index.get("key").as_document()?.get_first_name(),
             seconds: index.get("expireAfterSeconds").to_truncated_integer()?,
-            filter: index.get("partialFilterExpression"),
+            scope: ExpiryScope::from_index(index),
         })
-    }
-}
-
-impl PartialEq for ExpiryRule<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        (self.path, self.seconds) == (other.path, other.seconds)
-            && compare_values(self.filter, other.filter, None).is_eq()
     }
 }
 

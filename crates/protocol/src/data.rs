@@ -46,6 +46,8 @@ pub struct Statement {
     pub user: UserId,
     /// The user has `dbOwner` on the database.
     pub is_from_owner: bool,
+    /// The connection's handshake names `mongorestore` as its application.
+    pub is_from_mongorestore: bool,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
     /// The client named the database by its staged name.
@@ -72,6 +74,7 @@ impl Statement {
             cursor_id,
             user,
             is_from_owner: false,
+            is_from_mongorestore: false,
             origin,
             uses_staged_name: false,
             copy_token: 0,

@@ -113,7 +113,9 @@ pub struct StatementContext<'a> {
     pub schema: SchemaContext,
     /// A write outside a transaction, from a user with `dbOwner`.
     pub is_from_owner: bool,
-    /// For such a write, the newest known version of the schema, if the database has not adopted it.
+    /// A write outside a transaction, on a connection of `mongorestore`.
+    pub is_from_mongorestore: bool,
+    /// For a write outside a transaction, the newest known version of the schema, if the database has not adopted it.
     pub pending_schema_version: Option<u64>,
 }
 

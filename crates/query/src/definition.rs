@@ -73,7 +73,7 @@ impl Statement<'_> {
     /// Deletes a collection's rows, and all of its definition that the schema does not declare.
     pub fn drop_collection(&self, record: &CollectionRecord) -> Result<()> {
         self.drop_index_builds(|build| build.collection_id == record.id)?;
-        self.end_expiry_holds(|hold| hold.collection_id == record.id)?;
+        self.end_expiry_hold(record.id)?;
         self.set_restored_version(record.id, None)?;
         record.indexes.iter().map(|index| index.id).chain([record.id]).try_for_each(|id| self.release_id(id))?;
         self.change_definitions(|definitions| definitions.collections.retain(|other| other.id != record.id))?;

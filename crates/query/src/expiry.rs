@@ -74,18 +74,49 @@ fn find_hold_end_ms(metadata: &Metadata, collection: &Collection<'_>, index: &In
 }
 
 impl Statement<'_> {
-    /// As long as the hold is stored, the schema's indexes delete no document of the collection.
-    pub fn start_expiry_hold(&self, collection_id: u16) -> Result<()> {
-        self.end_expiry_holds(|hold| hold.collection_id == collection_id)?;
-        let hold = ExpiryHold { collection_id, end_time_ms: self.context.now_ms.saturating_add(EXPIRY_HOLD_MS) };
-        self.change_definitions(|definitions| definitions.expiry_holds.push(hold))
-    }
-
-    pub fn end_expiry_holds(&self, has_ended: impl Fn(&ExpiryHold) -> bool) -> Result<()> {
-        if !self.borrow_metadata().borrow_owner().expiry_holds.iter().any(&has_ended) {
+    /// Starts a hold on a collection that has a TTL of the schema, unless one is running or the user lacks `dbOwner`. As long
+    /// as the hold is stored, the schema's indexes delete no document of the collection.
+    ///
+    /// A hold is never extended, because periodic restores without indexes would then suspend the TTL indefinitely.
+    pub fn start_expiry_hold(&self, collection_name: &str) -> Result<()> {
+        let (metadata, now_ms) = (self.get_metadata(), self.context.now_ms);
+        let Some(collection) = metadata.find_collection(collection_name) else { return Ok(()) };
+        let collection_id = collection.record.id;
+        if !self.context.is_from_owner
+            || !collection.indexes.iter().any(|index| index.is_from_schema && index.expire_after_ms.is_some())
+            || metadata.find_expiry_hold(collection_id).is_some_and(|hold| hold.end_time_ms > now_ms)
+        {
             return Ok(());
         }
-        self.change_definitions(|definitions| definitions.expiry_holds.retain(|hold| !has_ended(hold)))
+        self.change_definitions(|definitions| {
+            definitions.expiry_holds.retain(|hold| hold.collection_id != collection_id);
+            definitions
+                .expiry_holds
+                .push(ExpiryHold { collection_id, end_time_ms: now_ms.saturating_add(EXPIRY_HOLD_MS) });
+        })
+    }
+
+    /// Removes the collection's hold, and the record of its timeout.
+    pub fn end_expiry_hold(&self, collection_id: u16) -> Result<()> {
+        let metadata = self.get_metadata();
+        if metadata.find_expiry_hold(collection_id).is_none() && !metadata.has_timed_out_hold(collection_id) {
+            return Ok(());
+        }
+        self.change_definitions(|definitions| {
+            definitions.expiry_holds.retain(|hold| hold.collection_id != collection_id);
+            definitions.timed_out_holds.remove(&collection_id);
+        })
+    }
+
+    fn end_timed_out_holds(&self) -> Result<()> {
+        let has_timed_out = |hold: &ExpiryHold| hold.end_time_ms <= self.context.now_ms;
+        if !self.borrow_metadata().borrow_owner().expiry_holds.iter().any(has_timed_out) {
+            return Ok(());
+        }
+        self.change_definitions(|definitions| {
+            let holds = definitions.expiry_holds.extract_if(.., |hold| has_timed_out(hold));
+            definitions.timed_out_holds.extend(holds.map(|hold| hold.collection_id));
+        })
     }
 
     /// Records the unadopted schema version that preceded the restore of a collection's TTLs, and so does not shorten them.
@@ -106,7 +137,7 @@ impl Statement<'_> {
 
     /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.
     pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
-        self.end_expiry_holds(|hold| hold.end_time_ms <= self.context.now_ms)?;
+        self.end_timed_out_holds()?;
         let metadata = self.get_metadata();
         for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
             if find_hold_end_ms(&metadata, collection, index).is_some() {

@@ -171,8 +171,7 @@ fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) 
         if index.is_from_command && !declared.clone().any(is_replacement) {
             continue;
         }
-        let successors = declared.filter(|other| other.has_same_expiry_scope(index));
-        let seconds = successors.filter_map(IndexRecord::get_ttl_seconds).min();
+        let seconds = index.find_scope_ttl(declared);
         if seconds.is_none() || seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(seconds)?;
         }
@@ -224,8 +223,7 @@ fn apply_declaration(
     let mut declared = parse_declared_indexes(&record, fields)?;
     // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.
     for (_, index) in declared.iter_mut().filter(|(position, _)| !has_ttl_changed(*position)) {
-        let previous = record.indexes.iter().filter(|other| other.is_from_schema && other.has_same_expiry_scope(index));
-        let previous_seconds = previous.filter_map(IndexRecord::get_ttl_seconds).min();
+        let previous_seconds = index.find_counterpart_ttl(record.indexes.iter().filter(|other| other.is_from_schema));
         if index.get_ttl_seconds().is_some() && previous_seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(previous_seconds)?;
         }

@@ -60,6 +60,7 @@ pub(crate) struct Program {
     pub reply_session: Option<SessionKey>,
     pub schema: SchemaContext,
     pub is_from_owner: bool,
+    pub is_from_mongorestore: bool,
     pub pending_schema_version: Option<u64>,
 }
 

@@ -174,20 +174,20 @@ impl FrontWorker {
         };
 
         let Command { name, body, role, generic, .. } = command;
+        let application_name =
+            self.connections.get(&request.connection).and_then(|connection| connection.application_name.as_deref());
         // The store keeps the origin of a transaction's first statement.
         let origin = (store.is_none() || generic.comment.is_some()).then(|| Origin {
             user_name: &user.name,
             front_name: &self.shared.settings.node_name,
-            application_name: self
-                .connections
-                .get(&request.connection)
-                .and_then(|connection| connection.application_name.as_deref()),
+            application_name,
             session: generic.session,
             comment: generic.comment.as_deref(),
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
         statement.is_from_owner = user.get_role(&database_name) >= Some(Role::DbOwner);
+        statement.is_from_mongorestore = application_name == Some("mongorestore");
         statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
         // A send queue or a wait can hold the command after its request has timed out.
         if let Some(charge) =

@@ -50,16 +50,12 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
             _ => refuse_option(command, option)?,
         }
     }
-    let metadata = statement.get_metadata();
     // Only `mongorestore` sends `idIndex`. It sends the dump's other indexes after the documents.
     // The collection need not be empty, because an application may have written since the `drop`.
-    if !get_option(command, "idIndex").is_missing()
-        && statement.context.is_from_owner
-        && let Some(existing) = metadata.find_collection(name)
-        && existing.indexes.iter().any(|index| index.is_from_schema && index.expire_after_ms.is_some())
-    {
-        statement.start_expiry_hold(existing.record.id)?;
+    if !get_option(command, "idIndex").is_missing() {
+        statement.start_expiry_hold(name)?;
     }
+    let metadata = statement.get_metadata();
     match metadata.find_collection(name) {
         None => statement.define_collection(CollectionRecord { options, ..CollectionRecord::new(name) })?,
         Some(existing) if are_equal_options(&options, &existing.record.options) => {}

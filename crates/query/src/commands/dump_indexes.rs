@@ -7,26 +7,34 @@ use hearthdb_document::{Document, Result};
 
 use crate::metadata::IndexRecord;
 
-/// Gives each TTL index of the schema the TTL that `dumped` has for the same documents, if that is longer.
-pub(super) fn adopt_longer_ttls(indexes: &mut [IndexRecord], dumped: &[IndexRecord]) -> Result<()> {
+/// Returns the name of a schema's index whose TTL is shorter than the one that `dumped` has for the same documents. With
+/// `adopts_longer_ttls`, every such index gets the dump's TTL.
+pub(super) fn reconcile_ttls(
+    indexes: &mut [IndexRecord],
+    dumped: &[IndexRecord],
+    adopts_longer_ttls: bool,
+) -> Result<Option<String>> {
+    let mut name = None;
     for index in indexes.iter_mut().filter(|index| index.is_from_schema && index.get_ttl_seconds().is_some()) {
-        let counterparts = dumped.iter().filter(|other| other.has_same_expiry_scope(index));
-        let seconds = counterparts.filter_map(IndexRecord::get_ttl_seconds).min();
+        let seconds = index.find_counterpart_ttl(dumped);
         if seconds > index.get_ttl_seconds() {
-            index.set_ttl_seconds(seconds)?;
+            name = Some(index.get_name().to_owned());
+            if adopts_longer_ttls {
+                index.set_ttl_seconds(seconds)?;
+            }
         }
     }
-    Ok(())
+    Ok(name)
 }
 
-/// Returns whether one of `others` conflicts with a dump's `index`, and expires a document earlier.
-pub(super) fn has_earlier_expiry(index: &IndexRecord, others: &[IndexRecord]) -> bool {
+/// Returns whether one of `others` conflicts with a dump's `index`, and expires a document that all of `dumped` keep.
+pub(super) fn has_earlier_expiry(index: &IndexRecord, others: &[IndexRecord], dumped: &[IndexRecord]) -> bool {
     let mut conflicts =
         others.iter().filter(|other| other.get_name() == index.get_name() || other.has_same_signature(index));
     conflicts.any(|other| {
-        other.get_ttl_seconds().is_some_and(|seconds| {
-            !other.has_same_expiry_scope(index) || index.get_ttl_seconds().is_none_or(|dumped| dumped > seconds)
-        })
+        other
+            .get_ttl_seconds()
+            .is_some_and(|seconds| other.find_scope_ttl(dumped).is_none_or(|dumped| dumped > seconds))
     })
 }
 

@@ -1,8 +1,8 @@
 //! `createIndexes`, `dropIndexes` and `listIndexes`.
 
-use hearthdb_document::{CommandError, Document, Result, Value, Writer};
+use hearthdb_document::{CommandError, Document, ErrorCode, Result, Value, Writer};
 
-use super::dump_indexes::{adopt_longer_ttls, build_unique_substitute, has_earlier_expiry};
+use super::dump_indexes::{build_unique_substitute, has_earlier_expiry, reconcile_ttls};
 use super::read::open_list_cursor;
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
@@ -35,11 +35,13 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     if is_from_dump && requested.len() >= MAX_INDEXES_PER_COLLECTION {
         fail!(CannotCreateIndex, "collection {name:?} can have at most {MAX_INDEXES_PER_COLLECTION} indexes");
     }
+    let has_timed_out = metadata.has_timed_out_hold(collection_id);
+    let has_hold = has_timed_out || metadata.find_expiry_hold(collection_id).is_some();
+    // The dump of an empty collection has started no hold.
     let ends_hold =
-        is_from_dump && statement.context.is_from_owner && metadata.find_expiry_hold(collection_id).is_some();
-    if ends_hold {
-        adopt_longer_ttls(&mut record.indexes, &requested)?;
-    }
+        is_from_dump && statement.context.is_from_owner && (has_hold || statement.context.is_from_mongorestore);
+    let shorter_ttl_name =
+        if is_from_dump { reconcile_ttls(&mut record.indexes, &requested, ends_hold)? } else { None };
     let mut expiry_conflict = Ok(());
     for index in &requested {
         statement.environment.charge_work(500 * (1 + record.indexes.len()))?;
@@ -47,7 +49,7 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
             // A TTL index stays the schema's alone, so that a version without it ends the deletions.
             existing.is_from_command |= existing.get_ttl_seconds().is_none();
         } else if is_from_dump && find_conflict(index, &record.indexes).is_some_and(|other| other.is_from_schema) {
-            if has_earlier_expiry(index, &record.indexes) {
+            if has_earlier_expiry(index, &record.indexes, &requested) {
                 expiry_conflict = expiry_conflict.and(check_conflicts(index, &record.indexes));
             }
             record.indexes.extend(build_unique_substitute(index.clone(), &record.indexes, &requested)?);
@@ -70,19 +72,27 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         existing => reply.append("createdCollectionAutomatically", existing.is_none()),
     }
     statement.define_collection(record)?;
-    if let Err(error) = expiry_conflict {
-        let message = format!(
-            "{}. The schema's TTL deletes documents that the dump's index keeps. The other indexes of {name:?} are built",
-            error.message
-        );
-        let output = StatementOutput::from_error(&CommandError::new(error.code, message));
-        return Ok(StatementOutput { keeps_writes: true, ..output });
+    if ends_hold && expiry_conflict.is_ok() {
+        statement.end_expiry_hold(collection_id)?;
     }
     if ends_hold {
-        statement.end_expiry_holds(|hold| hold.collection_id == collection_id)?;
         statement.set_restored_version(collection_id, statement.context.pending_schema_version)?;
     }
-    Ok(StatementOutput::from_reply(reply))
+    let (code, reason) = match (expiry_conflict, shorter_ttl_name) {
+        (Err(error), _) => (error.code, error.message),
+        (_, Some(index)) if !ends_hold => {
+            (ErrorCode::IndexOptionsConflict, format!("an index exists with a shorter TTL than the dump's: {index:?}"))
+        }
+        (_, Some(index)) if has_timed_out => (
+            ErrorCode::IndexOptionsConflict,
+            format!("index {index:?} got the dump's longer TTL after its suspension had timed out; repeat the restore"),
+        ),
+        _ => return Ok(StatementOutput::from_reply(reply)),
+    };
+    let message = format!(
+        "{reason}. The schema's TTL deletes documents that the dump's index keeps. The other indexes of {name:?} are built"
+    );
+    Ok(StatementOutput { keeps_writes: true, ..StatementOutput::from_error(&CommandError::new(code, message)) })
 }
 
 fn find_conflict<'a>(index: &IndexRecord, others: &'a [IndexRecord]) -> Option<&'a IndexRecord> {

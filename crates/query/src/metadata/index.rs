@@ -6,8 +6,8 @@ use bytes::Bytes;
 use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::path::{iter_components, parse_array_index, validate_field_path};
 use hearthdb_document::{
-    Collation, Document, Environment, Filter, KeyField, KeyPattern, OwnedValue, Result, Scope, Value, Writer,
-    compare_values, to_text,
+    Collation, Document, Environment, ExpiryScope, Filter, KeyField, KeyPattern, OwnedValue, Result, Scope, Value,
+    Writer, compare_values, to_text,
 };
 
 use super::IndexRecord;
@@ -162,11 +162,25 @@ impl IndexRecord {
         self.has_equal_fields(other, &SIGNATURE_FIELDS)
     }
 
-    /// Returns whether both indexes would delete the same documents if they had the same TTL.
-    pub fn has_same_expiry_scope(&self, other: &Self) -> bool {
-        let [path, other_path] = [self, other]
-            .map(|index| Some(Document::new(&index.specification).get("key").as_document()?.get_only_field()?.0));
-        path.is_some() && path == other_path && self.has_equal_fields(other, &["partialFilterExpression"])
+    fn get_expiry_scope(&self) -> ExpiryScope<'_> {
+        ExpiryScope::from_index(Document::new(&self.specification))
+    }
+
+    /// Returns the shortest TTL of those `others` that apply to exactly the documents of this index.
+    pub fn find_scope_ttl<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> Option<i64> {
+        let scope = self.get_expiry_scope();
+        others.into_iter().filter(|other| other.get_expiry_scope() == scope).filter_map(Self::get_ttl_seconds).min()
+    }
+
+    /// Like `find_scope_ttl`, but falls back to the index of the same name whose scope differs only by its collation. A
+    /// schema's index inherits the collation of its collection, so it can change without a new version.
+    pub fn find_counterpart_ttl<'a>(&self, others: impl IntoIterator<Item = &'a Self> + Clone) -> Option<i64> {
+        self.find_scope_ttl(others.clone()).or_else(|| {
+            let other = others.into_iter().find(|other| other.get_name() == self.get_name())?;
+            other
+                .get_ttl_seconds()
+                .filter(|_| other.get_expiry_scope().has_same_path_and_filter(&self.get_expiry_scope()))
+        })
     }
 
     pub fn has_same_specification(&self, other: &Self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! The stored form is a format version, the postcard encoding of the records, sorted by name, and that of the `Progress`
 //! unless it is empty. Nothing else is specific to one database, so those with equal definitions share one cache entry.
-//! Version 2 is written only for `mongorestore`: it always has the `Progress`, the `ExpiryHold`s and the restored versions.
+//! Version 2 is written only for `mongorestore`: it has every field of `Definitions`.
 
 mod collection;
 mod index;
@@ -87,17 +87,22 @@ pub(crate) struct Definitions {
     pub expiry_holds: Vec<ExpiryHold>,
     /// The ids of restored collections, each with the schema version that was waiting for its adoption then.
     pub restored_versions: Vec<(u16, u64)>,
+    /// The ids of the collections whose hold timed out, so that the schema's TTL may have deleted documents of a dump.
+    pub timed_out_holds: BTreeSet<u16>,
 }
 
 impl Definitions {
     pub fn encode(&self) -> Result<Vec<u8>> {
+        let has_restore_state =
+            !self.expiry_holds.is_empty() || !self.restored_versions.is_empty() || !self.timed_out_holds.is_empty();
         let encoded = match self.progress == Progress::default() {
-            _ if !self.expiry_holds.is_empty() || !self.restored_versions.is_empty() => postcard::to_stdvec(&(
+            _ if has_restore_state => postcard::to_stdvec(&(
                 HOLD_FORMAT_VERSION,
                 &self.collections,
                 &self.progress,
                 &self.expiry_holds,
                 &self.restored_versions,
+                &self.timed_out_holds,
             )),
             true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
             false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, &self.progress)),
@@ -126,14 +131,15 @@ impl Definitions {
         let result = match encoded {
             [] => Ok(Self::default()),
             [FORMAT_VERSION, fields @ ..] => decode_fields(fields),
-            [HOLD_FORMAT_VERSION, fields @ ..] => {
-                postcard::from_bytes(fields).map(|(collections, progress, expiry_holds, restored_versions)| Self {
+            [HOLD_FORMAT_VERSION, fields @ ..] => postcard::from_bytes(fields).map(
+                |(collections, progress, expiry_holds, restored_versions, timed_out_holds)| Self {
                     collections,
                     progress,
                     expiry_holds,
                     restored_versions,
-                })
-            }
+                    timed_out_holds,
+                },
+            ),
             [version, ..] => {
                 fail!(InternalError, "the collection definitions have format version {version}, not 1 or 2")
             }
@@ -169,6 +175,10 @@ impl Metadata {
 
     pub fn find_expiry_hold(&self, collection_id: u16) -> Option<&ExpiryHold> {
         self.borrow_owner().expiry_holds.iter().find(|hold| hold.collection_id == collection_id)
+    }
+
+    pub fn has_timed_out_hold(&self, collection_id: u16) -> bool {
+        self.borrow_owner().timed_out_holds.contains(&collection_id)
     }
 
     /// Returns the ids of the collections and of the indexes, including unfinished ones.

@@ -101,6 +101,7 @@ impl<'a> Access<'a> {
             cursor_id: program.cursor_id,
             schema: program.schema,
             is_from_owner: program.is_from_owner,
+            is_from_mongorestore: program.is_from_mongorestore,
             pending_schema_version: program.pending_schema_version,
             limits: QueryLimits {
                 max_document_bytes: limits.max_document_bytes,

@@ -45,6 +45,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         reply_session: None,
         schema: Default::default(),
         is_from_owner: false,
+        is_from_mongorestore: false,
         pending_schema_version: None,
     }
 }

@@ -77,6 +77,7 @@ impl ServingCopy {
 
         let program = Program {
             is_from_owner: statement.is_from_owner,
+            is_from_mongorestore: statement.is_from_mongorestore,
             pending_schema_version: self.schema.get_pending_version(),
             is_retryable_write: has_driver_id,
             reply_session: Some(id.session),
