@@ -13,4 +13,6 @@ A model-run review of the known bugs gave these arguments. None is a formal proo
 | A restore of all databases revives dropped users | A new cluster has no record of the drop. `--without-users` creates no user. |
 | A cut-off region serves its own clients for 8 s | A front cannot tell a cut from a delay at once, and its answers in that time are correct. |
 
-`tests/test_known_limits.py` has expected failures for the old disks, both restores and the cut-off region.
+`tests/test_known_limits.py` has expected failures for `--lost-nodes`, the old disks, both restores and the cut-off region.
+The others are `elect_no_leader_with_the_vote_of_a_cloned_process` in `crates/replication`, and
+`apply_a_write_once_if_its_retry_follows_the_expiry_of_its_outcome` in `crates/transaction`.

@@ -1,6 +1,7 @@
 """Expected failures for those known issues of the README that no other module shows."""
 
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -9,11 +10,13 @@ from bson import Int64
 from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
-from control import create_user, send_command
-from harness import Cluster, Database, run_hearthdb, wait_until
+from control import create_user, generate_session_id, send_command
+from harness import REPOSITORY_DIRECTORY, Cluster, Database, run_hearthdb, wait_until
+from journal_writers import write_entry
 from node_status import get_unreadiness, wait_until_serving
-from region_helpers import list_stores, run_region
+from region_helpers import REGION, list_stores, run_region, wait_until_ready
 from test_fault_cases import BrokenPromiseError
+from test_repeated_override import restart_with_lost_nodes
 from test_second_founding import restart_nodes
 from test_session_identity import INCREMENT, generate_write_fields
 from test_sole_voter_disks import restore_disk
@@ -97,3 +100,46 @@ def test_stores_on_old_disks_serve_no_old_data(tmp_path: Path) -> None:
         wait_until_serving(cluster)
         if "after_copy" not in (document_ids := database.entries.distinct("_id")):
             raise BrokenPromiseError(f"{document_ids=} lacks an acknowledged insert")
+
+
+@mark_known_issue("the lost stores held every copy of the commit")
+def test_lost_nodes_keep_a_commit_that_the_survivor_has_missed() -> None:
+    with run_region() as cluster:
+        survivor, *other_stores = list_stores(cluster)
+        database = cluster.create_database()
+        write_entry(database)
+        # A restarted store is ready only once it has the whole log.
+        cluster.wait_for_replicas(REGION)
+        cluster.restart_node(survivor)
+        wait_until_ready(cluster, survivor)
+        cluster.kill_nodes(survivor)
+        write_entry(database)
+        expected_ids = database.entries.distinct("_id")
+        cluster.kill_nodes(*other_stores)
+        restart_with_lost_nodes(cluster)
+        wait_until_ready(cluster, survivor)
+        wait_until_serving(cluster)
+        if (document_ids := database.entries.distinct("_id")) != expected_ids:
+            raise BrokenPromiseError(f"{document_ids=} differs from {expected_ids=}")
+
+
+@mark_known_issue("a retry without a txnNumber equals a second write")
+def test_retry_of_the_ruby_driver_is_applied_once(database: Database) -> None:
+    # Ruby 2.26 sends both attempts without a txnNumber if the write's first connection attempt has failed.
+    write = INCREMENT | {"lsid": generate_session_id()}
+    for _attempt in range(2):
+        send_command(database, write)
+    if (counts := database.entries.distinct("count")) == [2]:
+        raise BrokenPromiseError("the retry has repeated the increment")
+    assert counts == [1]
+
+
+@mark_known_issue("the Node.js driver sends the statement outside its transaction")
+def test_aborted_node_transaction_stores_no_statement_that_waited_for_a_connection(
+    cluster: Cluster, database: Database
+) -> None:
+    database.entries.insert_one({"_id": 0})
+    script_path = REPOSITORY_DIRECTORY / "tests/node/waiting_statement.js"
+    subprocess.run(["node", script_path, cluster.get_uri(), database.name], check=True)
+    if (document_ids := database.entries.distinct("_id")) != [0]:
+        raise BrokenPromiseError(f"{document_ids=} includes an insert of the aborted transaction")

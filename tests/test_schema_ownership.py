@@ -1,6 +1,7 @@
 """How the definitions of a schema combine with those that a database's own commands have made."""
 
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 from pymongo.errors import OperationFailure
@@ -191,7 +192,7 @@ def test_dump_keeps_its_ttl_if_an_earlier_version_is_adopted_later(database: Dat
     assert database.entries.count_documents({}) == 0
 
 
-def connect_as_mongorestore(cluster: Cluster, database: Database, **options: str) -> Database:
+def connect_as_mongorestore(cluster: Cluster, database: Database, **options: Any) -> Database:
     return cluster.connect_client(appname="mongorestore", **options)[database.name]
 
 

@@ -67,8 +67,8 @@ fn fuzz_stored_definitions() {
     let mut database = create_items();
     let commands = generate_seeds("{listCollections: 1}, {find: 'items', filter: {a: 1}}");
     let (key, definitions) = database.keyspace.rows.pop_first().unwrap();
-    // Version 2, with an empty progress, one expiry hold and one restored version.
-    let held_definitions = [&[2], &definitions[1..], &[0, 0, 0, 1, 2, 8, 1, 2, 3]].concat();
+    // Version 2, with an empty progress, one expiry hold, one restored version and one timed-out hold.
+    let held_definitions = [&[2], &definitions[1..], &[0, 0, 0, 1, 2, 8, 1, 2, 3, 1, 2]].concat();
     run_target([definitions.to_vec(), held_definitions], |definitions| {
         database.keyspace.rows.insert(key.clone(), definitions.to_vec().into());
         commands.iter().all(|command| check_statement(&mut database, command))

@@ -101,3 +101,22 @@ fn keep_a_restarted_node_despite_delayed_messages_of_its_earlier_starts() {
         cluster.advance_time(duration_ms);
     }
 }
+
+/// An expected failure: a copy of a process's memory has the incarnation of its original.
+#[test]
+#[should_panic(expected = "replicas applied different entries")]
+fn elect_no_leader_with_the_vote_of_a_cloned_process() {
+    // Equal seeds give equal clusters, so the node B of one is a clone of the other's.
+    let (mut cluster, mut identical_cluster) = (Cluster::with_group(5), Cluster::with_group(5));
+    let clone = cluster.get_second_instance(B);
+    std::mem::swap(cluster.get_node(clone), identical_cluster.get_node(B));
+    cluster.get_node(clone).is_paused = true;
+    cluster.isolate_node(C);
+    cluster.commit_entries(SHARD, 5);
+
+    [A, B].into_iter().for_each(|instance| cluster.kill_node(instance));
+    cluster.blocked_links.clear();
+    cluster.second_instance_links.insert((C, B));
+    cluster.get_node(clone).is_paused = false;
+    cluster.assert_stopped();
+}

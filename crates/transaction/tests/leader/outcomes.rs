@@ -117,6 +117,26 @@ fn report_an_expired_outcome_as_unknown() {
     }
 }
 
+/// An expected failure: a retry does not say when its first attempt was sent.
+#[test]
+#[should_panic(expected = "the retry has run again")]
+fn apply_a_write_once_if_its_retry_follows_the_expiry_of_its_outcome() {
+    let shard = &mut create_habits(Limits::default(), 2);
+    let (mut session, mut neighbour) = (Session::new(1), Session::new(2));
+    neighbour.id.session.0[0] = session.id.session.0[0];
+    let command = doc! {"findAndModify": "habits", "query": {"_id": 0}, "update": {"$inc": {"count": 1}}};
+    let write = session.build_write(&command, Default::default());
+    let expected = decode_reply(&shard.run_operation(write.clone()));
+    for _minute in 0..40 {
+        shard.advance_time(Duration::from_secs(60));
+        neighbour.run_write(shard, &build_increment(1));
+    }
+    match shard.run_operation(write) {
+        DataResponse::OutcomeUnknown => {}
+        response => assert_eq!(decode_reply(&response), expected, "the retry has run again"),
+    }
+}
+
 #[test]
 fn repeat_a_reply_that_is_too_large_for_the_cache() {
     let shard = &mut create_habits(Limits::default(), 1);
