@@ -7,3 +7,4 @@
   schema adoption, roles and the codes 146 and 262.
 - **Open:** `guarantees.md` still promises erasure without the [exceptions](erasure-exceptions.md), which are a known issue.
 - **Test:** None compares prose. `tests/test_docs.py` checks only links, flags, keys and examples.
+- **Cost:** None.

@@ -9,3 +9,4 @@
   node's configuration is never the source, because it may be outdated.
 - **Tests:** `tests/test_catalog_addresses.py`.
 - **Remains:** If all stores and catalog nodes move at once, a running front knows no live address, and must restart.
+- **Cost:** One more version of the topology for each changed address.

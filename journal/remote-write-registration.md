@@ -9,3 +9,4 @@
 - **Test:** `reruns.remote_write_latency`, in which the write takes 153 ms. The other case still fails in its setup in about
   1 of 20 runs on busy cores, so CI omits it. In the one such run whose logs were read, leaders were being balanced as the
   case cut off the replies, which would hide a redirect from the front.
+- **Cost:** None beyond that of the linked fix.

@@ -12,3 +12,4 @@
   Doctrine and Laravel there, but no unknown name, because most are language bindings. The tests are in `driver.rs`.
 - **Remaining.** An unlisted stateless library must opt out. Its rerun that takes another branch sends the same requests as
   an unlisted mapper's rerun that omits a save. Bunnet and ODMantic send no name.
+- **Cost.** The reruns of a client that names only Flask-PyMongo are not checked.

@@ -101,3 +101,12 @@ def test_request_with_an_outdated_version_deletes_nothing() -> None:
         time.sleep(5)
         cluster.resume_node(front)
         assert entries.count_documents({"created_at": {"$exists": True}}) == 1
+
+
+def test_coll_mod_refuses_a_ttl_of_nan(cluster: Cluster) -> None:
+    database = cluster.create_database()
+    database.command("createIndexes", "entries", indexes=[build_ttl_index(YEAR_S)])
+    database.entries.insert_one(build_entry(HOUR_S))
+    with expect_error(72, "NaN"):
+        database.command("collMod", "entries", index={"name": "retention", "expireAfterSeconds": float("nan")})
+    assert database.entries.count_documents({}) == 1

@@ -125,6 +125,9 @@ fn change_expiry(
         collection,
         change.get("name").replace_missing(change.get("keyPattern")),
     )?;
+    if change.get("expireAfterSeconds").to_f64().is_some_and(f64::is_nan) {
+        fail!(InvalidOptions, "'index.expireAfterSeconds' of 'collMod' cannot be NaN");
+    }
     let seconds = change.get("expireAfterSeconds").require_count("expireAfterSeconds")?;
     for changed in record.indexes.iter_mut().filter(|other| other.id == index.id) {
         if changed.is_from_schema && changed.get_ttl_seconds() != Some(seconds as i64) {
