@@ -21,6 +21,7 @@ from harness import (
     wait_until,
 )
 from test_backup import read_contents
+from test_fault_cases import BrokenPromiseError
 from test_restore import UNIQUE_TITLE, assert_round_trip, restore_backup, write_backup
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 from test_schemas import describe_after_use
@@ -92,6 +93,42 @@ def test_database_that_cannot_adopt_keeps_its_unique_index(cluster: Cluster, tmp
     assert_round_trip(cluster, tmp_path, database)
     with expect_error(11000):
         database.entries.insert_one({"title": "same"})
+
+
+@pytest.mark.parametrize("has_duplicate", [True, False])
+@pytest.mark.parametrize("is_backup_older", [True, False])
+def test_new_ttl_applies_only_if_the_restored_database_adopts_its_version(
+    cluster: Cluster, tmp_path: Path, has_duplicate: bool, is_backup_older: bool
+) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema)
+    database = cluster.create_database(schema=schema)
+    # The first and the last document are in different batches of the restore.
+    titles = [*range(39), 0 if has_duplicate else 39]
+    database.entries.insert_many({"title": title, "text": "x" * 10**6, **build_entry(2 * HOUR_S)} for title in titles)
+    path = write_backup(cluster, tmp_path, database) if is_backup_older else None
+    apply_indexes(client, schema, build_ttl_index(HOUR_S), UNIQUE_TITLE)
+    path = path or write_backup(cluster, tmp_path, database)
+    warnings = run_hearthdb("restore", "--input", path, "--drop", "--dir", cluster.directory).stderr
+    database.command("compact", "entries")
+    assert database.entries.count_documents({}) == (len(titles) if has_duplicate else 0)
+    assert ("by_title" in database.entries.index_information()) != has_duplicate
+    assert ("until it can adopt its schema" in warnings) == has_duplicate
+
+
+@pytest.mark.xfail(reason="a restore shortens the TTL before the adoption", raises=BrokenPromiseError, strict=True)
+def test_shorter_ttl_waits_for_the_adoption_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, build_ttl_index(YEAR_S))
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_many({"title": "same", **build_entry(age_s)} for age_s in (0, 0, 2 * HOUR_S))
+    path = write_backup(cluster, tmp_path, database)
+    apply_indexes(client, schema, build_ttl_index(HOUR_S), UNIQUE_TITLE)
+    assert database.entries.count_documents({}) == 3
+    restore_backup(cluster, path, "--drop")
+    database.command("compact", "entries")
+    if (document_count := database.entries.count_documents({})) != 3:
+        raise BrokenPromiseError(f"{document_count=}, although the database has not adopted the shorter TTL")
 
 
 def test_previous_version_does_not_outlast_the_adoption(cluster: Cluster, tmp_path: Path) -> None:

@@ -67,6 +67,8 @@ enum FillError {
     AdoptionFailed(String),
     #[error("the schema's definition may be older than the database's")]
     OutdatedSchema,
+    #[error("the schema adds a TTL, which could delete the documents that prevent its adoption")]
+    NewExpiry,
 }
 
 /// A schema of the cluster.
@@ -86,6 +88,12 @@ impl TargetSchema {
         let is_comparable = self.is_created || copy.history.is_some_and(|history| self.histories.contains(&history));
         copy.version.is_some()
             && (self.collections == copy.collections || (is_comparable && self.version > copy.version))
+    }
+
+    /// Returns whether the database must get a TTL that it lacks, if it can adopt this definition.
+    fn adds_ttl(&self, header: &DatabaseHeader) -> bool {
+        header.schema.as_ref().is_some_and(|copy| self.is_current_for(copy))
+            && find_schema_mismatch(header, &self.collections, |_| false) == Some(SchemaMismatch::Documents)
     }
 
     /// Returns what the database must not lose to this definition. A database follows the indexes and validators of an
@@ -318,12 +326,19 @@ impl Restorer<'_> {
                 order = FillOrder::IndexesFirst;
             }
             let error = match self.copy_and_switch(&header, reader, order).await {
-                Ok(document_count) => break document_count,
+                Ok((document_count, adoption_error)) => {
+                    schema_error = schema_error.or(adoption_error);
+                    break document_count;
+                }
                 Err(error) => error,
             };
             order = match order {
                 _ if matches!(error.downcast_ref(), Some(FillError::OutdatedSchema)) => {
                     (is_schema_outdated, schema_error) = (true, None);
+                    continue;
+                }
+                _ if matches!(error.downcast_ref(), Some(FillError::NewExpiry)) => {
+                    order = FillOrder::IndexesFirst;
                     continue;
                 }
                 _ if matches!(error.downcast_ref(), Some(FillError::AdoptionFailed(_))) => FillOrder::IndexesFirst,
@@ -360,18 +375,19 @@ impl Restorer<'_> {
         Ok(())
     }
 
-    /// Returns the number of documents.
+    /// Returns the number of documents, and the error of an adoption that followed them.
     async fn copy_and_switch(
         &self,
         header: &DatabaseHeader,
         reader: EntryReader,
         order: FillOrder,
-    ) -> anyhow::Result<i64> {
+    ) -> anyhow::Result<(i64, Option<String>)> {
         let (mut target, mut is_target_newer) = (None, false);
         if let Some(copy) = &header.schema {
             is_target_newer = target.insert(self.create_missing_schema(copy).await?).is_current_for(copy);
         }
         let (target, adopts_schema) = (target.as_deref(), order == FillOrder::SchemaFirst);
+        ensure!(!(adopts_schema && target.is_some_and(|target| target.adds_ttl(header))), FillError::NewExpiry);
         let options = StagingOptions {
             name: self.args.new_name.as_ref().unwrap_or(&header.name),
             region: self.args.region.as_deref(),
@@ -404,11 +420,12 @@ impl Restorer<'_> {
             if order == FillOrder::IndexesLast {
                 build_indexes(client, database, &collections).await?;
             }
+            let mut adoption_error = None;
             if target.is_some() && !adopts_schema {
                 // Only a version after the first attempted one shortens a TTL. After an error, the first use attempts one.
-                let _ = wait_for_adoption(client, &staged.name).await;
+                adoption_error = self.adopt_schema(&staged.name).await.err().map(|error| error.to_string());
             }
-            Ok(document_counts.values().sum())
+            Ok((document_counts.values().sum(), adoption_error))
         };
         staged.fill_and_switch(fill).await
     }
