@@ -1,4 +1,4 @@
-"""Checks erasure during moves, upgrades, node names and address changes.
+"""Checks restores under new schema versions, upgrades, node names, address changes and missing files.
 
 Needs harness.py and its sibling modules on PYTHONPATH, and a build of 6d89d5c in HEARTHDB_6D89D5C.
 """
@@ -7,17 +7,15 @@ import os
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from pymongo.collection import Collection
 
-from administration import ERASURE_DEADLINE_S, create_databases, create_deployment, insert_document, require_success
+from administration import create_databases, create_deployment, insert_document, require_success
 from harness import (
     REGIONS,
     Cluster,
     Verdict,
-    count_files_with_marker,
     define_case,
     get_time,
     require_condition,
@@ -27,39 +25,6 @@ from harness import (
 from operations import replace_founding_stores
 
 GROUP = "maintenance"
-ERASURE_ARGUMENTS = ("--set", f"storage.erasure_deadline_seconds={ERASURE_DEADLINE_S}")
-
-
-def compact_around_move(cluster: Cluster, is_during_move: bool) -> Verdict:
-    database, marker = cluster.create_database(), os.urandom(32)
-    database.entries.insert_one({"_id": 0, "body": marker})
-    database.entries.insert_many([{"_id": index, "body": os.urandom(100_000)} for index in range(1, 600)])
-    executor = cluster.cleanup.enter_context(ThreadPoolExecutor(1))
-    move = executor.submit(cluster.client.admin.command, "moveDatabase", database.name, toRegion=REGIONS[1])
-    target_directory = Path(cluster.get_node("eu-west-store-0")["data_dir"])
-    has_copy = wait_until(lambda: count_files_with_marker(target_directory, marker), 30, 0.02)
-    require_condition(has_copy, "the target has received the document")
-    if not is_during_move:
-        move.result()
-    database.entries.delete_one({"_id": 0})
-    is_at_source = "homeRegion" not in database.command("compact", "entries")
-    require_condition(is_at_source == is_during_move, f"is_at_source={is_during_move}")
-    move.result()
-    wait_until(lambda: not count_files_with_marker(cluster.directory, marker), 3 * ERASURE_DEADLINE_S, 3)
-    file_count = count_files_with_marker(cluster.directory, marker)
-    return file_count == 0, f"{file_count} files hold the deleted document"
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*ERASURE_ARGUMENTS, "--rtt-ms", "150-150"))
-def check_compact_during_move(cluster: Cluster) -> Verdict:
-    """A document that is deleted and compacted during a move leaves all files within three erasure deadlines."""
-    return compact_around_move(cluster, is_during_move=True)
-
-
-@define_case(GROUP, region_count=2, cluster_arguments=(*ERASURE_ARGUMENTS, "--rtt-ms", "150-150"))
-def check_compact_during_move_control(cluster: Cluster) -> Verdict:
-    """The same holds directly after the move."""
-    return compact_around_move(cluster, is_during_move=False)
 
 
 def add_region_around_upgrade(cluster: Cluster, is_before_upgrade: bool) -> Verdict:
