@@ -11,6 +11,7 @@ import time
 import urllib.request
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -223,6 +224,19 @@ class Cluster:
     def restart_node(self, name: str) -> None:
         """Starts a dead node on the current contents of its data directory."""
         run_hearthdb("cluster", "restart", name, "--dir", self.directory)
+
+    def restart_nodes(self, *names: str, interval_s: float = 0) -> None:
+        """Starts dead nodes `interval_s` apart, without waiting for the readiness of the earlier ones.
+
+        `restart_node` waits 3 s for a node that lacks a quorum, so a loop can outlast the revocation proof of 8 s.
+        """
+
+        def restart_after_delay(index: int) -> None:
+            time.sleep(index * interval_s)
+            self.restart_node(names[index])
+
+        with ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(restart_after_delay, range(len(names))))
 
     def isolate_target(self, node_or_region: str) -> None:
         run_hearthdb("cluster", "isolate", node_or_region, "--dir", self.directory)

@@ -90,7 +90,7 @@ def test_restart_all_stores_with_one_bad_disk(region_cluster: Cluster, disk_kind
         writers.wait_for_commits()
         region_cluster.kill_nodes(*(store.name for store in stores))
         replace_disk(stores[0], tmp_path)
-        for store in stores:
-            region_cluster.restart_node(store.name)
+        # The bad disk runs alone, and then with one good disk, for two election timeouts each.
+        region_cluster.restart_nodes(*(store.name for store in stores), interval_s=1.5)
         writers.wait_for_commits()
         region_cluster.wait_for_replicas(REGION)

@@ -104,8 +104,7 @@ def test_deleted_document_of_an_idle_database_leaves_without_compact() -> None:
         wait_for_checkpoints(stores, [marker])
         database.notes.delete_one({"_id": "secret"})
         cluster.kill_nodes(*list_stores(cluster))
-        for store in stores:
-            cluster.restart_node(store.name)
+        cluster.restart_nodes(*list_stores(cluster))
         wait_for_erasure(stores, {"deleted": marker})
         assert database.notes.count_documents({}) == 30
 

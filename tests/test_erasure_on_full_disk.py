@@ -25,7 +25,7 @@ def test_dropped_database_leaves_a_full_disk(tmp_path: Path, free_bytes: int) ->
         cluster.kill_nodes(*list_stores(cluster))
         for store in cluster.list_nodes("store"):
             Path(store.data_dir).symlink_to(shutil.move(store.data_dir, disk / store.name))
-            cluster.restart_node(store.name)
+        cluster.restart_nodes(*list_stores(cluster))
         cluster.wait_for_replicas(REGION)
         stores = cluster.list_nodes("store")
         (dropped, marker), (retained, _) = store_marker(cluster), store_marker(cluster)

@@ -6,7 +6,6 @@ import random
 import shutil
 import subprocess
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -40,12 +39,6 @@ def generate_document(id: int) -> Document:
     return {"_id": id, "data": random.Random(id).randbytes(100_000)}
 
 
-def restart_stores(cluster: Cluster) -> None:
-    """Sequential restarts each wait 3 s for a quorum, and so can outlast the front's revocation proof of 8 s."""
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(cluster.restart_node, list_stores(cluster)))
-
-
 # Without a reserve, only ENOSPC itself tells a store that its disk is full.
 @pytest.mark.parametrize("min_free_disk_bytes", [0, 16 << 20])
 def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_free_disk_bytes: int) -> None:
@@ -54,7 +47,7 @@ def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_f
         cluster.kill_nodes(*list_stores(cluster))
         for store in cluster.list_nodes("store"):
             Path(store.data_dir).symlink_to(shutil.move(store.data_dir, small_disk / store.name))
-        restart_stores(cluster)
+        cluster.restart_nodes(*list_stores(cluster))
         documents = cluster.create_database().documents
         acknowledged: list[Document] = []
 
@@ -82,6 +75,6 @@ def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_f
         cluster.wait_for_replicas(REGION)
         assert cluster.list_nodes("store") == stores
         cluster.kill_nodes(*list_stores(cluster))
-        restart_stores(cluster)
+        cluster.restart_nodes(*list_stores(cluster))
         cluster.wait_for_replicas(REGION)
         assert documents.find().to_list() == acknowledged

@@ -21,7 +21,7 @@ def move_to_disk(cluster: Cluster, stores: list[str], disk: Path) -> None:
     cluster.kill_nodes(*stores)
     for store in map(cluster.get_node, stores):
         Path(store.data_dir).symlink_to(shutil.move(store.data_dir, disk / store.name))
-        cluster.restart_node(store.name)
+    cluster.restart_nodes(*stores)
     cluster.wait_for_replicas(REGION)
 
 

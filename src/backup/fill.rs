@@ -3,6 +3,8 @@
 use super::CollectionDefinition;
 use super::archive::EntryReader;
 use super::definitions::RestoredCollection;
+use super::disk_space::CopyScheduler;
+use super::insert_window::{InsertPermit, InsertWindow};
 use crate::remote::is_retryable_error;
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
@@ -10,13 +12,11 @@ use futures_util::{TryStreamExt, stream};
 use hearthdb_client::{Client, Error, Session, retry_request};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use std::time::Instant;
 
 /// A larger document is inserted alone. A batch of this size has fewer than `maxWriteBatchSize` documents.
 const MAX_BATCH_BYTES: usize = 512 << 10;
 const MAX_BATCHES_IN_FLIGHT_PER_DATABASE: usize = 32;
-/// For all databases together. At a round trip of 150 ms, this allows 200 MB/s.
-pub const MAX_BYTES_IN_FLIGHT: usize = 32 << 20;
 
 async fn run_definition_command(
     client: &Client,
@@ -86,7 +86,7 @@ struct Batch<'a> {
     collection_name: &'a str,
     command: RawDocumentBuf,
     document_count: i64,
-    _permit: SemaphorePermit<'a>,
+    permit: InsertPermit<'a>,
 }
 
 struct BatchReader<'a> {
@@ -95,7 +95,7 @@ struct BatchReader<'a> {
     collections: &'a [CollectionDefinition],
     /// The record that did not fit into the previous batch.
     next_record: Option<RawDocumentBuf>,
-    byte_permits: &'a Semaphore,
+    window: &'a InsertWindow,
 }
 
 impl<'a> BatchReader<'a> {
@@ -103,8 +103,8 @@ impl<'a> BatchReader<'a> {
         while let Some(collection) = self.collections.first() {
             // The permit precedes the read, so that a database that waits for one holds no batch in memory.
             let record_bytes = self.next_record.as_ref().map_or(0, |record| record.as_bytes().len());
-            let permit_bytes = record_bytes.clamp(MAX_BATCH_BYTES, MAX_BYTES_IN_FLIGHT);
-            let mut permit = self.byte_permits.acquire_many(permit_bytes as u32).await?;
+            let permit_bytes = record_bytes.max(MAX_BATCH_BYTES);
+            let mut permit = self.window.acquire_permit(permit_bytes).await;
             let (mut documents, mut document_count, mut batch_bytes) = (RawArrayBuf::new(), 0, 0);
             loop {
                 let record = self.next_record.take().map_or_else(|| self.entry.read_record(), Ok)?;
@@ -112,7 +112,7 @@ impl<'a> BatchReader<'a> {
                     self.collections = &self.collections[1..];
                     break;
                 }
-                if batch_bytes + record.as_bytes().len().min(MAX_BYTES_IN_FLIGHT) > permit_bytes {
+                if batch_bytes + record.as_bytes().len() > permit_bytes {
                     self.next_record = Some(record);
                     break;
                 }
@@ -121,29 +121,29 @@ impl<'a> BatchReader<'a> {
                 documents.push(record);
             }
             if document_count > 0 {
-                drop(permit.split(permit_bytes.saturating_sub(batch_bytes)));
+                permit.reduce_size(batch_bytes);
                 // A document may predate its collection's validator.
                 let command = rawdoc! {
                     "insert": collection.name.as_str(), "documents": documents,
                     "bypassDocumentValidation": true, "bypassEmptyTsReplacement": true,
                 };
-                return Ok(Some(Batch { collection_name: &collection.name, command, document_count, _permit: permit }));
+                return Ok(Some(Batch { collection_name: &collection.name, command, document_count, permit }));
             }
         }
         Ok(None)
     }
 }
 
-/// Inserts the documents that follow the header in `entry`, and returns their numbers. `byte_permits` has
-/// `MAX_BYTES_IN_FLIGHT` permits.
+/// Inserts the documents that follow the header in `entry`, and returns their numbers.
 pub async fn insert_documents<'a>(
     client: &Client,
     database: &str,
     collections: &'a [CollectionDefinition],
     entry: EntryReader,
-    byte_permits: &'a Semaphore,
+    window: &'a InsertWindow,
+    scheduler: &CopyScheduler,
 ) -> anyhow::Result<DocumentCounts<'a>> {
-    let reader = BatchReader { entry, collections, next_record: None, byte_permits };
+    let reader = BatchReader { entry, collections, next_record: None, window };
     let batches = stream::try_unfold(reader, async |mut reader| {
         anyhow::Ok(reader.read_batch().await?.map(|batch| (batch, reader)))
     });
@@ -151,7 +151,13 @@ pub async fn insert_documents<'a>(
     let idle_sessions = RefCell::new(Vec::<Session>::new());
     let insert_batch = async |batch: Batch<'a>| {
         let mut session = idle_sessions.borrow_mut().pop().unwrap_or_else(|| client.start_session());
-        retry_request(Error::is_overload, async || session.run_retryable_write(database, &batch.command).await).await?;
+        let mut send_batch = async || {
+            let send_time = Instant::now();
+            session.run_retryable_write(database, &batch.command).await.map(|_| send_time.elapsed())
+        };
+        let round_trip =
+            scheduler.run_insert(async || Ok(retry_request(Error::is_overload, &mut send_batch).await?)).await?;
+        batch.permit.record_acknowledgement(round_trip);
         session.release_connection();
         idle_sessions.borrow_mut().push(session);
         Ok((batch.collection_name, batch.document_count))

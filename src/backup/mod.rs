@@ -2,10 +2,12 @@
 
 mod archive;
 mod definitions;
+mod disk_space;
 mod dump;
 mod fill;
 #[cfg(test)]
 mod fuzz_tests;
+mod insert_window;
 mod restore;
 mod schemas;
 mod snapshot;

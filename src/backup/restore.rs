@@ -8,10 +8,11 @@
 
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
 use super::definitions::{SchemaMismatch, find_schema_mismatch, list_restored_collections};
+use super::disk_space::{CopyScheduler, is_full_disk_error};
 use super::fill::{
-    DocumentCounts, MAX_BYTES_IN_FLIGHT, build_indexes, create_collections, insert_documents, restore_timestamp,
-    wait_for_adoption,
+    DocumentCounts, build_indexes, create_collections, insert_documents, restore_timestamp, wait_for_adoption,
 };
+use super::insert_window::InsertWindow;
 use super::schemas::read_newest_schemas;
 use super::staging::{StagedDatabase, StagingOptions};
 use super::users::restore_users;
@@ -30,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::rc::Rc;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 
 /// A switch fails if the live database was created, dropped or moved during the copy, and the copy starts again.
 const MAX_CONFLICT_COUNT: usize = 2;
@@ -142,7 +143,8 @@ struct Restorer<'a> {
     /// The schemas that are known to exist.
     schemas: Mutex<BTreeMap<String, Rc<TargetSchema>>>,
     newest_backup_schemas: tokio::sync::OnceCell<BTreeMap<String, SchemaDefinition>>,
-    byte_permits: Semaphore,
+    insert_window: InsertWindow,
+    copy_scheduler: CopyScheduler,
     progress: ProgressBar,
     summary: RefCell<Summary>,
     /// An error with which every later entry would fail too.
@@ -166,7 +168,8 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
         region_names,
         schemas: Mutex::default(),
         newest_backup_schemas: tokio::sync::OnceCell::new(),
-        byte_permits: Semaphore::new(MAX_BYTES_IN_FLIGHT),
+        insert_window: InsertWindow::new(),
+        copy_scheduler: CopyScheduler::default(),
         progress: create_progress_bar(selected_names.as_ref().map(|names| names.len() as u64).or(archive.entry_count)),
         summary: RefCell::default(),
         fatal_error: OnceCell::new(),
@@ -287,7 +290,11 @@ impl Restorer<'_> {
 
     async fn restore_entry(&self, entry: &Entry) -> anyhow::Result<()> {
         match entry.label.kind {
-            EntryKind::Database => self.restore_database(entry).await,
+            EntryKind::Database => {
+                let message = "the stores lack disk space; restoring one database at a time while they release it";
+                let print_warning = || self.print_warning(format_args!("{message}"));
+                self.copy_scheduler.run_copy(async || self.restore_database(entry).await, print_warning).await
+            }
             EntryKind::Schema if !self.args.without_schemas => {
                 self.create_missing_schema(&open_entry(entry).await?.read_value()?).await.map(drop)
             }
@@ -319,6 +326,7 @@ impl Restorer<'_> {
             }
             let error = match self.copy_and_switch(&header, reader, order).await {
                 Ok(document_count) => break document_count,
+                Err(error) if is_full_disk_error(&error) => return Err(error),
                 Err(error) => error,
             };
             order = match order {
@@ -393,8 +401,15 @@ impl Restorer<'_> {
             if let Some(timestamp) = header.latest_timestamp {
                 restore_timestamp(client, database, timestamp).await?;
             }
-            let document_counts =
-                insert_documents(client, database, &header.collections, reader, &self.byte_permits).await?;
+            let document_counts = insert_documents(
+                client,
+                database,
+                &header.collections,
+                reader,
+                &self.insert_window,
+                &self.copy_scheduler,
+            )
+            .await?;
             let is_outdated = match target.and_then(|target| target.find_mismatch(header, &document_counts)) {
                 // A database that cannot adopt the definition is expected to have other indexes.
                 Some(SchemaMismatch::Definitions) => adopts_schema,

@@ -455,6 +455,27 @@ def check_backup_over_slow_link_control(cluster: Cluster) -> Verdict:
     return back_up_over_slow_link(cluster, "--concurrency", 4)
 
 
+def restore_over_slow_link(cluster: Cluster, bytes_per_second: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    fill_databases(deployment, database_count=12, document_count=2000)
+    require_success(deployment, "backup", "--all", "--output", deployment.directory / "backup")
+    link = limit_client_bandwidth(cluster, deployment, bytes_per_second)
+    result = deployment.run_cli("restore", "--drop", "--input", deployment.directory / "backup", timeout_s=600)
+    return result.returncode == 0, f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}"
+
+
+@define_case(GROUP, is_slow=True)
+def check_restore_over_slow_link(cluster: Cluster) -> Verdict:
+    """A restore of 12 databases of 4 MB succeeds over a link of 3 Mbit/s."""
+    return restore_over_slow_link(cluster, 375_000)
+
+
+@define_case(GROUP, is_slow=True)
+def check_restore_over_slow_link_control(cluster: Cluster) -> Verdict:
+    """A restore of 12 databases of 4 MB succeeds over a link of 40 Mbit/s."""
+    return restore_over_slow_link(cluster, 5_000_000)
+
+
 def limit_region_bandwidth(cluster: Cluster, deployment: Deployment, bytes_per_second: int) -> RateLimitedLink:
     link = RateLimitedLink(bytes_per_second)
     regions = {name: region for region in REGIONS for name in deployment.list_nodes(region)}

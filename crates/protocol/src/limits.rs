@@ -6,6 +6,8 @@ use std::time::Duration;
 
 /// The `logicalSessionTimeoutMinutes` of `hello`. A driver may retry a write for this long.
 pub const SESSION_TIMEOUT_MINUTES: u64 = 30;
+/// The part of an `OutOfDiskSpace` message by which `restore` tells a full disk from a database's size limit.
+pub const FULL_DISK_MESSAGE: &str = "the disk of its store is full";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -232,6 +232,8 @@ pub enum DiskLatency {
 pub enum DiskSpace {
     #[default]
     Available,
+    /// The rest of the free space is for the clients' writes, so moves and restores wait.
+    Low,
     /// Only the reserve is free, which is for writes that free space.
     Reserve,
     /// The log cannot grow. The rest of its segment is for drops of databases.

@@ -45,6 +45,8 @@ pub struct Host {
     pub is_superseded: bool,
     /// The storage engine has reached the disk's reserve.
     pub is_space_low: bool,
+    /// Moves wait while the log's appended bytes are at least this. It is 0 while the disk has no room for them.
+    pub move_limit_bytes: u64,
     pub last_stall_time: Option<Instant>,
     /// Each group's share of `max_cached_bytes`.
     pub group_cache_bytes: u64,
@@ -76,6 +78,7 @@ impl Host {
             failure: None,
             is_superseded: false,
             is_space_low: false,
+            move_limit_bytes: u64::MAX,
             last_stall_time: None,
             outage_pacer: OutagePacer::default(),
             slow_write_count: 0,
@@ -131,6 +134,7 @@ impl Host {
         let space = match (self.log.is_disk_full(), self.is_space_low) {
             (true, _) => DiskSpace::Exhausted,
             (false, true) => DiskSpace::Reserve,
+            (false, false) if self.log.get_appended_bytes() >= self.move_limit_bytes => DiskSpace::Low,
             (false, false) => DiskSpace::Available,
         };
         DiskHealth {

@@ -21,13 +21,16 @@ const PROBE_BYTES: usize = 1 << 20;
 /// A link is slow if every probe takes longer, which means less than 66 MB/s.
 const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(16);
 const MIN_SLOW_SAMPLE_COUNT: u32 = 4;
-/// The interval doubles with each sample, up to `MAX_PROBE_INTERVAL`, which is also the timeout of a probe.
+/// The interval doubles with each sample, up to `MAX_PROBE_INTERVAL`.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(125);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(16);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(64);
 /// The interval of empty probes, and the delay of the first full one after a reply or a replica copy.
 const PROBE_DELAY: Duration = Duration::from_millis(750);
-/// A longer sample is discarded, because it more probably shows a pause of the peer.
+/// A longer sample may show a pause of the peer. Smaller probes follow it, because only a transfer gets shorter with them.
 const MAX_SAMPLE_DURATION: Duration = Duration::from_millis(750);
+/// Those probes are sized to take this long, and count if they take between half and twice as long.
+const REDUCED_PROBE_DURATION: Duration = Duration::from_millis(250);
 const BASE_RECOVERY_DURATION: Duration = Duration::from_millis(500);
 const OUTAGE_TO_RECOVERY_RATIO: u32 = 20;
 const MAX_PACED_OUTAGE_DURATION: Duration = Duration::from_secs(60);
@@ -47,8 +50,27 @@ struct Measurement {
     next_probe_time: Instant,
     /// The id and the send time of the unanswered probe.
     pending_probe: Option<(u64, Instant)>,
+    /// Replaces `PROBE_BYTES` after a sample above `MAX_SAMPLE_DURATION`.
+    reduced_probe_bytes: Option<usize>,
     sample_count: u32,
     min_duration: Option<Duration>,
+}
+
+impl Measurement {
+    /// Returns the time for `PROBE_BYTES`, given the last probe's `duration`. If that proves nothing, schedules another.
+    fn evaluate_sample(&mut self, duration: Duration, now: Instant) -> Option<Duration> {
+        (self.reduced_probe_bytes, self.next_probe_time) = match self.reduced_probe_bytes {
+            None if duration <= MAX_SAMPLE_DURATION => return Some(duration),
+            None => {
+                (Some((PROBE_BYTES as f64 * REDUCED_PROBE_DURATION.div_duration_f64(duration)).ceil() as usize), now)
+            }
+            Some(size_bytes) if (REDUCED_PROBE_DURATION / 2..=REDUCED_PROBE_DURATION * 2).contains(&duration) => {
+                return Some(duration.mul_f64(PROBE_BYTES as f64 / size_bytes as f64));
+            }
+            Some(_) => (None, now + MAX_PROBE_INTERVAL / 2),
+        };
+        None
+    }
 }
 
 struct Outage {
@@ -109,8 +131,9 @@ impl LinkMeter {
         {
             return None;
         }
+        let probe_bytes = measurement.reduced_probe_bytes.unwrap_or(PROBE_BYTES);
         let (timeout, size_bytes) =
-            if measurement.is_probe_full { (MAX_PROBE_INTERVAL, PROBE_BYTES) } else { (PROBE_DELAY, 0) };
+            if measurement.is_probe_full { (PROBE_TIMEOUT, probe_bytes) } else { (PROBE_DELAY, 0) };
         measurement.next_probe_time = now + timeout;
         Some((measurement.pending_probe.insert((random.random(), now)).0, size_bytes))
     }
@@ -128,10 +151,8 @@ impl LinkMeter {
         if measurement.is_probe_full || is_first_reply {
             return measurement.next_probe_time = if is_first_reply { now + PROBE_DELAY } else { now };
         }
-        if now - send_time > MAX_SAMPLE_DURATION {
-            return measurement.next_probe_time = now + MAX_PROBE_INTERVAL * 4;
-        }
-        let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(now - send_time - round_trip);
+        let Some(sample) = measurement.evaluate_sample(now - send_time - round_trip, now) else { return };
+        let duration = measurement.min_duration.unwrap_or(Duration::MAX).min(sample);
         measurement.min_duration = Some(duration);
         measurement.sample_count += 1;
         let interval = (MIN_PROBE_INTERVAL * (1 << measurement.sample_count.min(8))).min(MAX_PROBE_INTERVAL);
@@ -236,5 +257,48 @@ impl Replication {
     pub fn has_slow_interface(&self) -> bool {
         let pacer = &self.host.outage_pacer;
         pacer.links.keys().any(|node| pacer.is_slower_than(*node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+    use std::ops::Range;
+
+    const PEER: NodeId = NodeId(1);
+
+    /// Answers each probe of the period `seconds` after `get_delay_s(size_bytes)`, and returns the result.
+    fn measure_link(meter: &LinkMeter, seconds: Range<u64>, get_delay_s: impl Fn(f64) -> f64) -> Bandwidth {
+        let (mut now, mut random) = (Instant::from_micros(seconds.start * 1_000_000), SmallRng::seed_from_u64(1));
+        while now < Instant::from_micros(seconds.end * 1_000_000) {
+            now += Duration::from_millis(150);
+            if let Some((id, size_bytes)) = meter.start_probe(PEER, now, &mut random) {
+                now += Duration::from_secs_f64(get_delay_s(size_bytes as f64));
+                meter.handle_probe_reply(PEER, id, now);
+            }
+        }
+        meter.lock_state().links[&PEER].1
+    }
+
+    #[test]
+    fn measure_a_link_whose_probe_exceeds_the_sample_limit() {
+        for bytes_per_second in [20e6, 1.3e6, 375e3, 50e3] {
+            let meter = LinkMeter::default();
+            let duration = measure_link(&meter, 0..30, |size| 0.001 + size / bytes_per_second).slow_probe_duration;
+            let measured_bytes_per_second = PROBE_BYTES as f64 / duration.expect("the link is slow").as_secs_f64();
+            assert!((measured_bytes_per_second / bytes_per_second - 1.0).abs() < 0.01, "{measured_bytes_per_second}");
+            assert!(measure_link(&meter, 31..60, |_| 0.001).is_fast);
+        }
+    }
+
+    #[test]
+    fn ignore_pauses_of_the_peer_during_every_full_probe() {
+        for pause_s in [0.8, 3.0] {
+            let bandwidth =
+                measure_link(&LinkMeter::default(), 0..300, |size| if size > 0.0 { pause_s } else { 0.001 });
+            assert_eq!(bandwidth.slow_probe_duration, None);
+        }
     }
 }

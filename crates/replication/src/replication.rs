@@ -84,7 +84,7 @@ impl Replication {
             self.handle_timers();
         }
         let host = &mut self.host;
-        host.log.start_jobs(context, &host.config, host.now, host.is_space_low);
+        host.log.start_jobs(context, &host.config, host.now, host.is_space_low || host.move_limit_bytes == 0);
         while let Some(shard) = host.sending_shards.pop() {
             self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(host);
         }
@@ -145,6 +145,30 @@ impl Replication {
     /// Records whether the disk has only its reserve left. The leaders learn of it, and the log gives up its spares.
     pub fn set_space_low(&mut self, is_space_low: bool) {
         self.host.is_space_low = is_space_low;
+    }
+
+    /// Returns the entry data that the log has received since it was opened.
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.host.log.get_appended_bytes()
+    }
+
+    /// Limits what moves may add until the next measurement of free space, so that `margin_bytes` of the `spare_bytes`
+    /// remain however late that is. `appended_bytes` is the result of `get_appended_bytes` before this measurement.
+    pub fn limit_moves(&mut self, spare_bytes: u64, appended_bytes: u64, margin_bytes: u64) {
+        /// An entry occupies the log, a table, and the table that replaces that one. The rest is for estimation errors.
+        const MAX_SPACE_AMPLIFICATION: u64 = 4;
+        let worker_count = u64::from(self.host.config.worker_count);
+        // Each worker's log can grow by a whole segment at any time, which may take half of the margin.
+        let margin_bytes = margin_bytes.max(self.host.config.max_segment_bytes.saturating_mul(2 * worker_count));
+        self.host.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
+            .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
+    }
+
+    /// Returns whether a move into the led `shard` would fill no replica's disk. A follower whose disk is already full
+    /// counts as failed, like an unreachable one.
+    pub fn has_room_for_moves(&self, shard: ShardId) -> bool {
+        self.host.get_disk_health().space == DiskSpace::Available
+            && self.groups.get(&shard).is_some_and(|group| !group.has_follower_with_low_space(&self.host))
     }
 
     /// Returns whether a commit of the led `shard` needs a log that cannot grow.

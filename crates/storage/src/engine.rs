@@ -47,6 +47,15 @@ pub enum Pressure {
     DiskFull,
 }
 
+/// The state of the disk at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct SpaceMeasurement {
+    /// The free space beyond the reserve and the changes that were unwritten then.
+    pub spare_bytes: u64,
+    /// The last value that `Engine::set_appended_log_bytes` had received.
+    pub appended_log_bytes: u64,
+}
+
 /// A batch or chunk that is malformed, has an unknown version or fails its checksum. Nothing of it was applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -97,6 +106,12 @@ pub trait Engine: Send {
 
     /// Returns the free disk space beyond the reserve and the unwritten changes. It is negative on a full disk.
     fn get_spare_disk_bytes(&self) -> i64;
+
+    /// Returns the latest measurement. One starts every second, and may take any time.
+    fn get_space_measurement(&self) -> SpaceMeasurement;
+
+    /// Sets the value by which the caller can tell what it has logged since a measurement began.
+    fn set_appended_log_bytes(&mut self, appended_bytes: u64);
 
     /// Returns whether checkpoints fail for lack of disk space.
     fn has_exhausted_disk(&self) -> bool;

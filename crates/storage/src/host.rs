@@ -15,7 +15,10 @@ use crate::codec::verify_checksum;
 use crate::image::erasure::Clock;
 use crate::resources::Resources;
 use crate::shard_directory::ShardDirectory;
-use crate::{Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot, WriteBatch};
+use crate::{
+    Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot, SpaceMeasurement,
+    WriteBatch,
+};
 use bytes::Bytes;
 use cleanup::Cleanup;
 use health::Health;
@@ -193,6 +196,14 @@ impl Engine for Host {
         let unwritten_bytes = self.get_unwritten_bytes() + self.other_unwritten_bytes;
         let needed_bytes = self.resources.options.settings.min_free_disk_bytes.saturating_add(unwritten_bytes);
         0_i64.saturating_add_unsigned(self.health.available_bytes).saturating_sub_unsigned(needed_bytes)
+    }
+
+    fn get_space_measurement(&self) -> SpaceMeasurement {
+        self.health.get_space_measurement()
+    }
+
+    fn set_appended_log_bytes(&mut self, appended_bytes: u64) {
+        self.health.appended_log_bytes = appended_bytes;
     }
 
     fn has_exhausted_disk(&self) -> bool {

@@ -19,7 +19,7 @@ use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::Context;
 use hearthdb_replication::{Replication, decode_snapshot_metadata, encode_snapshot_metadata};
 use hearthdb_routing::Router;
-use hearthdb_storage::{Checkpoint, Engine, EngineEvent, EngineOptions, Pressure, open_engine};
+use hearthdb_storage::{Checkpoint, Engine, EngineEvent, EngineOptions, Pressure, SpaceMeasurement, open_engine};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -259,6 +259,9 @@ impl Host {
         }
         self.are_checkpoints_stalled = now - self.checkpoint_progress_time >= CHECKPOINT_STALL_TIMEOUT;
         self.replication.set_space_low(self.engine.get_pressure() == Pressure::DiskFull);
+        self.engine.set_appended_log_bytes(self.replication.get_appended_bytes());
+        let SpaceMeasurement { spare_bytes, appended_log_bytes } = self.engine.get_space_measurement();
+        self.replication.limit_moves(spare_bytes, appended_log_bytes, self.settings.storage.min_free_disk_bytes);
     }
 
     /// Returns this worker's copy of its region's map.

@@ -124,7 +124,7 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn has_room_for_moves(&self) -> bool {
-        self.host.has_disk_room(self.host.settings.storage.min_free_disk_bytes)
+        self.host.replication.has_room_for_moves(self.state.id.shard)
     }
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {

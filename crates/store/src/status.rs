@@ -54,8 +54,8 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
     let waiting_for =
         followers.map(|follower| (follower.node, follower.disk)).chain([own_disk]).find_map(|(node, disk)| {
             let action = match (disk.space, disk.latency) {
-                (DiskSpace::Available, DiskLatency::Stalled) => "complete a log write",
-                (DiskSpace::Available, _) => return None,
+                (DiskSpace::Available | DiskSpace::Low, DiskLatency::Stalled) => "complete a log write",
+                (DiskSpace::Available | DiskSpace::Low, _) => return None,
                 _ => "have free disk space",
             };
             Some(format!("{} to {action}", host.get_node_name(node)))

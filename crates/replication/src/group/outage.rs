@@ -3,6 +3,7 @@
 use super::Group;
 use crate::host::Host;
 use hearthdb_base::NodeId;
+use hearthdb_protocol::replication::DiskSpace;
 use hearthdb_protocol::replication::{DiskHealth, GroupMessage, MessageBody, ReplicaState};
 use hearthdb_protocol::service::WritePressure;
 use smallvec::SmallVec;
@@ -49,7 +50,10 @@ impl Group {
         let mut nodes = self.entries.get_membership().voters.clone();
         nodes.retain(|node| self.is_paced(host) && host.outage_pacer.is_slower_than(*node));
         // A voter with a slow or full disk would hand the shard back.
-        nodes.retain(|node| self.get_follower(*node).is_some_and(|progress| progress.disk == DiskHealth::default()));
+        let is_healthy = |disk: DiskHealth| {
+            disk.space < DiskSpace::Reserve && disk == DiskHealth { space: disk.space, ..DiskHealth::default() }
+        };
+        nodes.retain(|node| self.get_follower(*node).is_some_and(|progress| is_healthy(progress.disk)));
         let offset = self.shard.index as usize % nodes.len().max(1);
         nodes.rotate_left(offset);
         nodes.into_iter().any(|node| self.transfer_leadership(host, node).is_ok())

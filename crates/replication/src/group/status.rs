@@ -67,6 +67,10 @@ impl Group {
             && self.iterate_other_voters().filter(is_usable).count() < self.entries.get_membership().voters.len() / 2
     }
 
+    pub fn has_follower_with_low_space(&self, host: &Host) -> bool {
+        self.get_followers().iter().any(|progress| progress.disk.space == DiskSpace::Low && progress.is_reachable(host))
+    }
+
     /// After the failure of a faster voter, commits wait until the slowest one has caught up. So background copies must
     /// wait for it. In a data shard only a voter with long syncs is given up after `MAX_LAG_WAIT`, because copies that
     /// have resumed keep it from ever catching up.
@@ -79,7 +83,7 @@ impl Group {
                 && self.may_be_reachable(host, progress)
                 && progress.disk.latency != DiskLatency::Stalled
                 && !has_timed_out
-                && progress.disk.space == DiskSpace::Available
+                && progress.disk.space < DiskSpace::Reserve
                 && progress.is_lagging(host, &self.entries, self.commit_index)
         })
     }

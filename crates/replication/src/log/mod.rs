@@ -48,6 +48,8 @@ struct Segment {
     frame_ends: Vec<u64>,
     /// The file may hold entry data after the last frame.
     has_stale_tail: bool,
+    /// The frames may hold entry data.
+    has_entry_data: bool,
 }
 
 /// Returns how long one segment receives entries. A lagging replica can rely on the rest of `max_log_age`.
@@ -59,7 +61,7 @@ impl Segment {
     /// `file` is a spare, or new.
     fn new(mut file: SegmentFile, first_frame: FrameNumber) -> Self {
         let has_stale_tail = file.expiry_time.take().is_some();
-        Self { file, first_frame, frame_ends: Vec::new(), has_stale_tail }
+        Self { file, first_frame, frame_ends: Vec::new(), has_stale_tail, has_entry_data: false }
     }
 
     fn erase_tail(&self, pool: &mut SegmentPool) {
@@ -107,6 +109,8 @@ pub struct SharedLog {
     held_frames: BTreeMap<FrameNumber, (Instant, Instant)>,
     pending_records: Vec<Record>,
     pending_bytes: u64,
+    /// The entry data since the log was opened.
+    appended_bytes: u64,
     pending_frame: FrameNumber,
     durable_frame: FrameNumber,
     /// A read up to this frame has failed, so it should be truncated soon.
@@ -162,6 +166,7 @@ impl SharedLog {
             held_frames: BTreeMap::new(),
             pending_records: Vec::new(),
             pending_bytes: 0,
+            appended_bytes: 0,
             pending_frame: active.get_end_frame(),
             durable_frame: active.get_end_frame() - 1,
             damaged_frame: 0,
@@ -184,6 +189,7 @@ impl SharedLog {
     pub fn append_record(&mut self, record: Record) -> FrameNumber {
         if let Record::Entry { entry, .. } = &record {
             self.pending_bytes += entry.data.len() as u64;
+            self.appended_bytes += entry.data.len() as u64;
         }
         self.pending_records.push(record);
         self.pending_frame
@@ -205,6 +211,10 @@ impl SharedLog {
 
     pub fn get_pending_bytes(&self) -> u64 {
         self.pending_bytes
+    }
+
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.appended_bytes
     }
 
     /// Returns the recent write rate, from 0 when idle to 1 when busy.
@@ -308,7 +318,8 @@ impl SharedLog {
             self.rotation_time = None;
         }
         let active = self.segments.back_mut().expect("the log has a segment");
-        if active.file.expiry_time.is_none() && (self.pending_bytes > 0 || active.has_stale_tail) {
+        active.has_entry_data |= self.pending_bytes > 0;
+        if active.file.expiry_time.is_none() && (active.has_entry_data || active.has_stale_tail) {
             active.file.expiry_time = Some(now + config.max_log_age);
             self.rotation_time = Some(now + get_rotation_interval(config));
             self.pending_records.insert(0, Record::Time { unix_time_ms: context.get_unix_time_ms() });
@@ -453,7 +464,9 @@ impl SharedLog {
 
     /// Releases the oldest segment as soon as all records appended so far are durable.
     pub fn retire_oldest_segment(&mut self) {
-        let file = self.segments.pop_front().expect("the log has a closed segment").file;
+        let Segment { mut file, has_entry_data, .. } = self.segments.pop_front().expect("the log has a closed segment");
+        // The pool recycles a file only after the erasure of its stale tail, so only its frames can hold entry data then.
+        file.expiry_time.take_if(|_| !has_entry_data);
         self.release_file(file);
     }
 

@@ -72,8 +72,9 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
             Some(end_frame) if !frame_ends.is_empty() => {
                 // A torn frame, or the file's earlier use.
                 let has_stale_tail = buffer[offset..].iter().any(|byte| *byte != 0);
+                let has_entry_data = data_unix_time_ms.is_some();
                 let first_frame = end_frame - frame_ends.len() as u64;
-                log.segments.push_back(Segment { file, first_frame, frame_ends, has_stale_tail });
+                log.segments.push_back(Segment { file, first_frame, frame_ends, has_stale_tail, has_entry_data });
                 log.data_unix_times_ms.push(data_unix_time_ms.or(has_stale_tail.then_some(0)));
             }
             _ => log.unused_names.push(name),

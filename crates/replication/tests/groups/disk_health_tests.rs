@@ -66,6 +66,27 @@ fn refuse_writes_when_no_majority_has_disk_space() {
 }
 
 #[test]
+fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
+    const MARGIN_BYTES: u64 = 1 << 30;
+    for node in [A, B] {
+        let mut cluster = Cluster::with_group(3);
+        let has_room = |cluster: &Cluster| cluster.get_process(A).unwrap().replication.has_room_for_moves(SHARD);
+        for _measurement in 0..2 {
+            let replication = &mut cluster.get_node(node).process.as_mut().unwrap().replication;
+            replication.limit_moves(MARGIN_BYTES + 10_000, replication.get_appended_bytes(), MARGIN_BYTES);
+            for expected in [true, true, false] {
+                cluster.propose_entry(A, SHARD, 1000).unwrap();
+                cluster.advance_time(50);
+                assert_eq!((has_room(&cluster), get_write_pressure(&cluster)), (expected, WritePressure::None));
+            }
+        }
+        cluster.get_node(B).is_paused = true;
+        cluster.advance_time(2000);
+        assert_eq!(has_room(&cluster), node == B, "an unreachable follower stops no move");
+    }
+}
+
+#[test]
 fn pause_background_copies_while_the_slowest_voter_lags() {
     let mut cluster = Cluster::with_group(4);
     cluster.commit_entries(SHARD, 1);

@@ -385,7 +385,6 @@ fn erase_old_entries_beside_entries_that_cannot_commit() {
 }
 
 #[test]
-#[should_panic(expected = "an idle log keeps syncing")]
 fn stop_rotating_recycled_segments_in_an_idle_log() {
     for marker_count in 270..300 {
         let mut cluster = create_aging_cluster(21);

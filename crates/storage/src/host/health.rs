@@ -2,6 +2,7 @@
 
 use super::replica::Replica;
 use super::scheduler::FinishedJob;
+use crate::SpaceMeasurement;
 use crate::resources::Resources;
 use crate::shard_directory::ManifestState;
 use bytes::Bytes;
@@ -20,8 +21,16 @@ struct ScrubPosition {
     position: Option<Bytes>,
 }
 
+/// The writes that precede a measurement of free space.
+#[derive(Clone, Copy, Default)]
+struct WriteTotals {
+    unwritten_bytes: u64,
+    appended_log_bytes: u64,
+}
+
 pub(super) struct HealthOutput {
     available_bytes: Option<u64>,
+    write_totals: WriteTotals,
     scrub_position: Option<ScrubPosition>,
     generation_without_manifest: Option<u64>,
 }
@@ -29,6 +38,9 @@ pub(super) struct HealthOutput {
 pub(super) struct Health {
     resources: Arc<Resources>,
     pub available_bytes: u64,
+    /// From before `available_bytes` was measured.
+    write_totals: WriteTotals,
+    pub appended_log_bytes: u64,
     /// Since the last tick.
     pub applied_bytes: u64,
     /// `None` between passes.
@@ -41,7 +53,24 @@ pub(super) struct Health {
 impl Health {
     pub fn new(resources: Arc<Resources>, available_bytes: u64) -> Self {
         let (applied_bytes, scrub_position, ticks_until_scrub_pass, is_due, is_running) = Default::default();
-        Self { resources, available_bytes, applied_bytes, scrub_position, ticks_until_scrub_pass, is_due, is_running }
+        let (write_totals, appended_log_bytes) = Default::default();
+        Self {
+            resources,
+            available_bytes,
+            write_totals,
+            appended_log_bytes,
+            applied_bytes,
+            scrub_position,
+            ticks_until_scrub_pass,
+            is_due,
+            is_running,
+        }
+    }
+
+    pub fn get_space_measurement(&self) -> SpaceMeasurement {
+        let WriteTotals { unwritten_bytes, appended_log_bytes } = self.write_totals;
+        let needed_bytes = self.resources.options.settings.min_free_disk_bytes.saturating_add(unwritten_bytes);
+        SpaceMeasurement { spare_bytes: self.available_bytes.saturating_sub(needed_bytes), appended_log_bytes }
     }
 
     pub fn handle_tick(&mut self, unwritten_bytes: usize, disk_bytes: u64) {
@@ -55,7 +84,7 @@ impl Health {
         metrics::counter!("hearthdb_storage_applied_bytes_total").increment(std::mem::take(&mut self.applied_bytes));
     }
 
-    pub fn start_job(&mut self, replicas: &BTreeMap<ShardId, Replica>) -> Option<Job> {
+    pub fn start_job(&mut self, replicas: &BTreeMap<ShardId, Replica>, unwritten_bytes: u64) -> Option<Job> {
         if !self.is_due || self.is_running {
             return None;
         }
@@ -66,10 +95,12 @@ impl Health {
         }
         let scrub = self.scrub_position.take().and_then(|position| prepare_scrub(replicas, position, scrub_bytes));
         let file_system = self.resources.options.file_system.clone();
+        let write_totals = WriteTotals { unwritten_bytes, appended_log_bytes: self.appended_log_bytes };
         Some(Job::new(JobClass::Background, move || {
             let (scrub_position, generation) = scrub.map(|scrub| scrub()).unzip();
             FinishedJob::Health(HealthOutput {
                 available_bytes: file_system.get_available_bytes().ok(),
+                write_totals,
                 scrub_position,
                 generation_without_manifest: generation.flatten(),
             })
@@ -84,7 +115,9 @@ impl Health {
             replica.needs_maintenance = true;
         }
         self.is_running = false;
-        self.available_bytes = output.available_bytes.unwrap_or(self.available_bytes);
+        if let Some(available_bytes) = output.available_bytes {
+            (self.available_bytes, self.write_totals) = (available_bytes, output.write_totals);
+        }
         self.scrub_position = output.scrub_position;
     }
 }

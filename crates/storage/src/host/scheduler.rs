@@ -56,7 +56,8 @@ impl Host {
 
     pub(super) fn start_next_job(&mut self) -> Option<Job> {
         let job = self.cleanup.start_job(&self.resources, &self.writing_generations, self.clock.now);
-        job.or_else(|| self.start_write_job()).or_else(|| self.health.start_job(&self.replicas))
+        let unwritten_bytes = self.get_unwritten_bytes() + self.other_unwritten_bytes;
+        job.or_else(|| self.start_write_job()).or_else(|| self.health.start_job(&self.replicas, unwritten_bytes))
     }
 
     fn can_write(&self, replica: &Replica) -> bool {

@@ -5,11 +5,13 @@
 //! one more row per statement. No write is rejected on an estimate, and none that leaves the database smaller.
 
 use super::ServingCopy;
+use super::staged_name::NameState;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use crate::view::View;
 use crate::write_set::{WriteSet, to_bounds};
 use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::limits::FULL_DISK_MESSAGE;
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_query::{Maintenance, STATISTICS_KEYS, compute_size_change};
 
@@ -113,7 +115,10 @@ impl ServingCopy {
     }
 
     pub(super) fn build_disk_full_error(&self) -> CommandError {
-        let message = format!("write to database {:?} refused: the disk of its store is full", self.get_name());
+        let mut message = format!("write to database {:?} refused: {FULL_DISK_MESSAGE}", self.get_name());
+        if matches!(self.name_state, NameState::Staged { .. }) {
+            message += "; a restore needs at least twice storage.min_free_disk_bytes on each replica";
+        }
         CommandError::new(ErrorCode::OutOfDiskSpace, message)
     }
 }

@@ -66,6 +66,14 @@ impl ServingCopy {
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(reject_old_number(id.number, latest_number));
         }
+        // A restore stops where a move does. A large insert continues even if its own parts have used the room.
+        if statement.uses_staged_name
+            && properties.stores_documents
+            && progress.finished.is_none()
+            && !shard.context.has_room_for_moves()
+        {
+            shard.resources.rejected_writes.borrow_mut().add_write(id);
+        }
         if shard.resources.rejected_writes.borrow().contains_write(id) {
             return Ok(HandlerResult::RespondWhenApplied(
                 build_rejection(self.build_disk_full_error()),
