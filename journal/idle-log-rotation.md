@@ -1,10 +1,11 @@
-# An idle log keeps rotating recycled segments
+# An idle log kept rotating recycled segments
 
-**Found.** A model-run test of the log's erasure saw syncs in an idle log. 0e63468 has the bug too.
+**Found.** A model-run test of the log's erasure saw syncs in an idle log.
 
-**Cause.** By the code, a recycled segment gets an `expiry_time` for its stale tail and keeps it after the tail's erasure.
-Recycled again, it counts as stale and causes the next rotation.
+**Cause.** A recycled segment got an `expiry_time` for its stale tail and kept it after the tail's erasure. Recycled again, it
+counted as stale and caused the next rotation.
 
-**Open.** Untried: clear `expiry_time` on retiring a segment that received no entry data.
+**Fix.** A segment that received no entry data loses its `expiry_time` when it is retired. The pool recycles a file only after
+the erasure of its tail, so such a file holds nothing to erase.
 
-**Test.** `stop_rotating_recycled_segments_in_an_idle_log`, an expected failure.
+**Test.** `stop_rotating_recycled_segments_in_an_idle_log`, which also checks the erasure.

@@ -1,19 +1,21 @@
-# Queued moves filled the target's disks with unfinished copies
+# Queued moves filled the target's disks
 
 **Found.** A model-run test of the operator's procedures. After moves of 144 MB into disks of 100 MiB, 34 of 36 moves were
 unfinished, no byte was free, and the region refused all writes.
 
 **Cause.** The target took parts until its disk was full, and kept the unfinished copies while the moves retried.
 
-**Fix.** A shard takes parts only while twice `min_free_disk_bytes` is free on its leader's disk. On a full disk it deletes an
-unfinished copy.
+**Insufficient attempt.** A shard took parts only while twice `min_free_disk_bytes` was free on its leader's disk. But free space
+is measured once a second, and in that second the moves used the whole margin, for the log and again for the tables.
+Followers were not asked.
 
-**Tests.** The fault case `procedures.moves_beyond_target_capacity`, and `delete_an_unfinished_copy_on_a_full_disk` in
-`crates/transaction`.
+**Fix.** Each measurement lets a worker's log grow by a quarter of its share of the space above the margin. Beyond that, moves
+wait for the next measurement. Followers report this state with their acknowledgements. The margin covers two log segments per
+worker, and a log within it gives up its spares. On a full disk a shard deletes an unfinished copy.
 
-**Cost.** Moves stop 256 MiB earlier.
+**Tests.** `test_moves_wait_for_space_on_the_smallest_disk`, `stop_moves_before_they_use_the_measured_space_of_any_replica`,
+`delete_an_unfinished_copy_on_a_full_disk`, and the fault case `procedures.writes_during_excess_moves`.
 
-**Remains.** A move reserves no space, so fewer moves finish than would fit. A follower with a smaller disk is not asked.
+**Cost.** Moves stop at least 256 MiB earlier, and slow down before that. One nearly full store stops the moves into all its shards.
 
-**Open.** Such moves still cause error 14031 for other databases: `procedures.writes_during_excess_moves` is an expected
-failure. One run had no free space and refused writes for 50 s. No further fix has been tried.
+**Remains.** A move reserves no space, so fewer moves finish than would fit.

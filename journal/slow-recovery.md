@@ -18,7 +18,7 @@ was then ready after 2.4 to 3.5 s, and no shard stalled for over 0.9 s.
 | `large_commit_during_outage` | Each part of a commit waited while it held its database. | Only new commits wait. |
 | `rolling_restart_beside_slow_link`, `_disk` | A stopping store chose the slow one, which handed over again without a drain. | It prefers stores that accept leadership. |
 | `outage_with_zone_latency` | The round trip counted as transfer time. | That of an empty probe is subtracted. |
-| `outage_after_pauses` | A peer's pauses counted too. | Samples above 750 ms are discarded; shorter repeated pauses still count. |
+| `outage_after_pauses` | A peer's pauses counted too. | Samples above 750 ms [need a confirmation](unmeasured-slow-links.md); shorter repeated pauses still count. |
 | `outage_after_congestion` | A slow link was measured again too rarely. | Every 8 to 16 s. |
 
 **Cost.** For the first 60 s of such an outage, writes get a twentieth of the link and wait up to 500 ms each, and moves into the region

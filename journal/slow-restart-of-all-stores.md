@@ -6,5 +6,5 @@
 - **Fix.** A front holds new requests until its own region has been silent for 5 s.
 - **Test.** `test_requests_outlast_a_slow_restart_of_all_stores`.
 - **Cost.** If all stores of a front's region stay down, its first 133 comes 3.4 s later.
-- **Not covered.** A front's revocation proof still ends after 8 s. The sequential restarts of the test that found this
-  take over 6 s of those.
+- **Not covered.** A front's revocation proof still ends after 8 s. The test that found this reached that limit too, by its own
+  fault: `cluster restart` waits 3 s for each store that lacks a quorum. Tests now restart all stores with `restart_nodes`.

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from pymongo.errors import OperationFailure
 
-from harness import Cluster, Document, wait_until
+from harness import Document, wait_until
 from region_helpers import REGION, list_stores, run_region
 
 OUT_OF_DISK_SPACE = 14031
