@@ -273,9 +273,9 @@ mod tests {
     fn measure_link(meter: &LinkMeter, seconds: Range<u64>, get_delay_s: impl Fn(f64) -> f64) -> Bandwidth {
         let (mut now, mut random) = (Instant::from_micros(seconds.start * 1_000_000), SmallRng::seed_from_u64(1));
         while now < Instant::from_micros(seconds.end * 1_000_000) {
-            now += Duration::from_millis(150);
+            now = now + Duration::from_millis(150);
             if let Some((id, size_bytes)) = meter.start_probe(PEER, now, &mut random) {
-                now += Duration::from_secs_f64(get_delay_s(size_bytes as f64));
+                now = now + Duration::from_secs_f64(get_delay_s(size_bytes as f64));
                 meter.handle_probe_reply(PEER, id, now);
             }
         }
