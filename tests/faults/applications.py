@@ -1,0 +1,83 @@
+"""Checks application frameworks. The `mikro_orm_*` cases need `@mikro-orm/mongodb` 6.6 on NODE_PATH."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
+
+
+def run_payment(cluster: Cluster, scenario: str, has_conflict: bool) -> Verdict:
+    script = Path(__file__).with_suffix(".js")
+    command = ["node", str(script), cluster.get_uri(), cluster.create_database().name, scenario]
+    result = subprocess.run(
+        [*command, json.dumps(has_conflict)], capture_output=True, text=True, timeout=60, check=False
+    )
+    require_condition(result.returncode == 0, f"{script.name} succeeds, but it printed {result.stderr[-300:]!r}")
+    outcome = json.loads(result.stdout)
+    return outcome["error"] is None and outcome["status"] == "paid", str(outcome)
+
+
+@define_case("applications")
+def check_mikro_orm_retry(cluster: Cluster) -> Verdict:
+    """After a conflict, a repeated `transactional` stores the change of an entity that its callback loads."""
+    return run_payment(cluster, "mikroOrmAnyError", has_conflict=True)
+
+
+@define_case("applications")
+def check_mikro_orm_retry_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_payment(cluster, "mikroOrmAnyError", has_conflict=False)
+
+
+@define_case("applications")
+def check_mikro_orm_conflict_label(cluster: Cluster) -> Verdict:
+    """`transactional` reports a conflict with TransientTransactionError, and its retry commits."""
+    return run_payment(cluster, "mikroOrmTransientError", has_conflict=True)
+
+
+@define_case("applications")
+def check_mikro_orm_conflict_label_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_payment(cluster, "mikroOrmTransientError", has_conflict=False)
+
+
+@define_case("applications")
+def check_abort_handler_after_conflict(cluster: Cluster) -> Verdict:
+    """A Node.js program that aborts in its error handler sees TransientTransactionError, and its retry commits."""
+    return run_payment(cluster, "coreApi", has_conflict=True)
+
+
+@define_case("applications")
+def check_abort_handler_after_conflict_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_payment(cluster, "coreApi", has_conflict=False)
+
+
+def run_bulk_user_creation(cluster: Cluster, item: object) -> Verdict:
+    status = capture_status(cluster.client.admin.command, "createUsers", [item])
+
+    def list_audit_records() -> list[str]:
+        lines = [line for path in cluster.directory.rglob("*front*.log") for line in path.read_text().splitlines()]
+        return [line for line in lines if '"createUsers"' in line]
+
+    require_condition(wait_until(list_audit_records, 10), "the front logs createUsers")
+    arguments = json.loads(list_audit_records()[0])["arguments"]
+    return "audit-password" not in arguments, f"status={status}, arguments={arguments}"
+
+
+@define_case("applications")
+def check_password_in_malformed_item(cluster: Cluster) -> Verdict:
+    """The audit log omits the password of a createUsers item that is a (user, password) pair."""
+    return run_bulk_user_creation(cluster, ("ada", "audit-password"))
+
+
+@define_case("applications")
+def check_password_in_malformed_item_control(cluster: Cluster) -> Verdict:
+    """The same for an item that is a document."""
+    return run_bulk_user_creation(cluster, {"user": "ada", "pwd": "audit-password", "roles": []})
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
