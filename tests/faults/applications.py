@@ -1,4 +1,7 @@
-"""Checks application frameworks. The `mikro_orm_*` cases need `@mikro-orm/mongodb` 6.6 on NODE_PATH."""
+"""Checks application frameworks.
+
+The `mikro_orm_*` cases need `@mikro-orm/mongodb` 6.6 on NODE_PATH, and the `django_*` cases django-mongodb-backend 5.2.
+"""
 
 import json
 import subprocess
@@ -53,6 +56,27 @@ def check_abort_handler_after_conflict(cluster: Cluster) -> Verdict:
 def check_abort_handler_after_conflict_control(cluster: Cluster) -> Verdict:
     """The same without a conflict."""
     return run_payment(cluster, "coreApi", has_conflict=False)
+
+
+def run_django_requests(cluster: Cluster, has_conflict: bool) -> Verdict:
+    script = Path(__file__).with_name("applications_django.py")
+    command = [sys.executable, str(script), cluster.get_uri(), cluster.create_database().name, json.dumps(has_conflict)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    require_condition(result.returncode == 0, f"{script.name} succeeds, but it printed {result.stderr[-300:]!r}")
+    outcome = json.loads(result.stdout)
+    return outcome["statuses"][1:] == ["ValueError", "ok"] and outcome["balances"][1:] == [100, 50], str(outcome)
+
+
+@define_case("applications")
+def check_django_atomic_after_conflict(cluster: Cluster) -> Verdict:
+    """After a request with a conflict, a failing `atomic` block writes nothing and a correct one commits."""
+    return run_django_requests(cluster, has_conflict=True)
+
+
+@define_case("applications")
+def check_django_atomic_after_conflict_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_django_requests(cluster, has_conflict=False)
 
 
 def run_bulk_user_creation(cluster: Cluster, item: object) -> Verdict:
