@@ -89,6 +89,8 @@ pub enum StoreMessage {
         /// Set by the leader of the catalog.
         catalog_voters: Option<NodeList>,
     },
+    /// A catalog node answers an announcement with the region's other stores that have announced a new address.
+    AddressNotice(Vec<NodeDescriptor>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

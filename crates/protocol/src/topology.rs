@@ -58,6 +58,15 @@ impl Topology {
         self.regions.iter().find(|region| (region.id == other.id) != (region.name == other.name))
     }
 
+    /// Returns the store that has `name`, unless that is the asking node: a store of `store_region`.
+    pub fn find_name_conflict(&self, name: &str, store_region: Option<RegionId>) -> Option<&NodeDescriptor> {
+        let regions = self.regions.iter();
+        let mut owners =
+            regions.filter_map(|region| Some((region.id, region.stores.iter().find(|store| store.name == name)?)));
+        let is_own_name = owners.clone().any(|(region, _)| Some(region) == store_region);
+        owners.next().map(|(_, store)| store).filter(|_| !is_own_name)
+    }
+
     /// Returns whether the two topologies disagree on the id of a region, so that they cannot describe one cluster.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         other.regions.iter().any(|region| self.find_conflicting_region(region).is_some())

@@ -17,7 +17,7 @@ use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
 use hearthdb_protocol::region_map::{NodeList, RegionMap, RegionMapDelta};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::store::StoreMessage;
-use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::topology::{NodeRole, Topology};
 use hearthdb_protocol::worker::Context;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -41,6 +41,8 @@ const MAX_REDIRECTS_PER_TICK: u8 = 3;
 pub struct Router<T> {
     topology: Topology,
     own_region: Option<RegionId>,
+    own_name: String,
+    is_front: bool,
     failure: Option<String>,
     /// The first id of this router's calls and probes; 0 until the first use.
     first_id: u64,
@@ -65,6 +67,8 @@ impl<T> Router<T> {
         Self {
             topology,
             own_region: None,
+            own_name: String::new(),
+            is_front: false,
             failure: None,
             first_id: 0,
             next_id: 0,
@@ -86,6 +90,11 @@ impl<T> Router<T> {
     /// Makes `get_failure` report a topology from the catalog in which the node's region has another id.
     pub fn set_own_region(&mut self, region: RegionId) {
         self.own_region = Some(region);
+    }
+
+    /// Makes `get_failure` report a topology from the catalog in which a store has the name of this joining node.
+    pub fn set_own_name(&mut self, name: &str, role: NodeRole) {
+        (self.own_name, self.is_front) = (name.to_owned(), role == NodeRole::Front);
     }
 
     /// Returns the reason if the node's configuration contradicts the cluster, in which case the process must exit.
@@ -273,8 +282,25 @@ impl<T> Router<T> {
         }
         let get_own_name = |topology: &Topology| Some(topology.get_region(self.own_region?)?.name.clone());
         assert_eq!(get_own_name(topology), get_own_name(&self.topology), "the id of the node's region has changed");
+        if let Some(reason) = self.explain_name_conflict(topology) {
+            return self.failure = Some(reason);
+        }
         self.topology = topology.clone();
         self.register_topology(context);
+    }
+
+    /// Only the node that joins fails: a front at its first topology, or a store that its region has not registered.
+    fn explain_name_conflict(&self, topology: &Topology) -> Option<String> {
+        let store_region = self.own_region.filter(|_| !self.is_front);
+        let owner = topology.find_name_conflict(&self.own_name, store_region)?;
+        let has_joined = match store_region {
+            Some(region) => self.get_region_map(region).is_some_and(|map| map.get_store(owner.get_id()).is_some()),
+            None => self.topology.version > 0,
+        };
+        (!has_joined).then(|| {
+            let (name, region, address) = (&owner.name, &owner.region, &owner.peer_address);
+            format!("name={name:?} belongs to the store at {address} in region {region:?}; choose another --name")
+        })
     }
 
     /// Returns false from the detection of an outage until `region` answers again. The catalog is region 0.

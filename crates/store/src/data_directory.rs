@@ -4,7 +4,7 @@
 //! - `cluster-view` caches the topology and the region's map, so that a restarted region finds stores that no
 //!   configuration lists. If it is damaged, it is fetched again.
 //! - `lost-nodes` records the `--lost-nodes` of the last start, and how far it has been carried out.
-//! - `founding-id` says to which creation of the region the replicas belong.
+//! - `founding-id` says to which creation of the region the replicas belong, and `founding-id.marker` that it has existed.
 //! - `store-reports`, on a catalog node, holds what the stores have reported that their own disks may lose.
 //!
 //! A file is the little-endian CRC-32C of the rest, the little-endian `FORMAT_VERSION`, and a postcard value.

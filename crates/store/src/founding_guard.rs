@@ -13,10 +13,12 @@ use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::message::{Message, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
 use hearthdb_protocol::worker::Context;
-use std::io;
+use std::io::{self, ErrorKind::NotFound};
 use std::time::Duration;
 
 const FILE_NAME: &str = "founding-id";
+/// Shows that `FILE_NAME` has existed, so that its loss is not taken for an upgrade.
+const MARKER_FILE_NAME: &str = "founding-id.marker";
 /// The worker is not ready for this long after a message of another founding.
 const CONFLICT_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -28,8 +30,14 @@ pub(crate) struct FoundingGuard {
 impl FoundingGuard {
     /// Blocks.
     pub fn load(host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
-        let mut file = BackgroundFile::new(directory, FILE_NAME);
-        host.founding_id = file.read_or_create_value(host, (!host.is_empty()).then_some(0))?.flatten();
+        let mut file = BackgroundFile::new(directory.clone(), FILE_NAME);
+        let lacks_marker = directory.read_value::<()>(MARKER_FILE_NAME).is_err_and(|error| error.kind() == NotFound);
+        let is_upgrade = lacks_marker && !host.is_empty();
+        host.founding_id = file.read_or_create_value(host, is_upgrade.then_some(0))?.flatten();
+        if lacks_marker && !file.needs_write {
+            // After a failure, the next start tries again.
+            BackgroundFile::new(directory, MARKER_FILE_NAME).write_value(&());
+        }
         host.replication.set_founding_id(host.founding_id);
         Ok(Self { file, last_conflict: None })
     }

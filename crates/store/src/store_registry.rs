@@ -100,6 +100,17 @@ impl StoreRegistry {
         self.announced_stores.insert(store.get_id(), (store, now));
     }
 
+    /// Lets stores that have all changed their addresses find each other, because the map needs their quorum first.
+    pub fn build_address_notice(&self, host: &Host, receiver: &NodeDescriptor) -> Option<StoreMessage> {
+        let listed_stores = &host.router.get_topology().find_region(&receiver.region)?.stores;
+        let stores: Vec<_> = (self.announced_stores.values().map(|(store, _)| store))
+            .filter(|store| store.region == receiver.region && store.name != receiver.name)
+            .filter(|store| !listed_stores.contains(store))
+            .cloned()
+            .collect();
+        (!stores.is_empty()).then_some(StoreMessage::AddressNotice(stores))
+    }
+
     /// Ends the declaration of `node` unless it has `names`. Returns whether one remains.
     pub fn retain_declaration(&mut self, node: NodeId, names: &BTreeSet<String>) -> bool {
         let is_repeated = self.reports.declarations.get(&node.0) == Some(names);

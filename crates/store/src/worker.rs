@@ -161,6 +161,17 @@ impl StoreWorker {
         let host = &mut self.host;
         let get_wait_reason = || host.replication.get_status(shard).and_then(|status| status.wait_reason);
         match &request {
+            // The topology makes the sender exit. Registering it would redirect the other store's messages.
+            PlacementRequest::Heartbeat(report)
+                if host.get_map().get_store(report.node.get_id()).is_none()
+                    && host
+                        .router
+                        .get_topology()
+                        .find_name_conflict(&report.node.name, Some(host.region))
+                        .is_some() =>
+            {
+                return send_topology(context, host, caller.address);
+            }
             // Heartbeats spread the topology from the directory's leader to every worker of the region.
             PlacementRequest::Heartbeat(report) if report.topology_version != host.router.get_topology().version => {
                 send_topology(context, host, caller.address);
@@ -233,8 +244,16 @@ impl StoreWorker {
                 }
             }
             StoreMessage::StoreAnnouncement { store, lost_nodes } => {
+                if let Some(reply) = self.store_registry.build_address_notice(host, &store) {
+                    context.send_message(from, &Message::Store(reply));
+                }
                 self.store_registry.record_announcement(*store, lost_nodes, now)
             }
+            // Otherwise the map distributes the addresses.
+            StoreMessage::AddressNotice(stores) if !self.placement_client.is_placement_reachable() => {
+                stores.iter().for_each(|store| context.register_peer(store));
+            }
+            StoreMessage::AddressNotice(_) => {}
             StoreMessage::PositionReport { disk, positions } => self.store_registry.record_positions(disk, positions),
             StoreMessage::PositionQuery { id, disk } => {
                 context.send_message(from, &Message::Store(self.store_registry.build_position_reply(host, id, disk)));

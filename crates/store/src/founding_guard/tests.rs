@@ -1,4 +1,5 @@
 use crate::{StoreMemory, StoreSettings, StoreWorker};
+use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, Job, JobId, MemoryFileSystem, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta, ShardRecord, Versioned};
@@ -139,5 +140,21 @@ fn accept_a_newer_map_only_with_the_own_founding_id() {
         store.deliver_map(build_map(Some(7), 1));
         store.deliver_map(build_map(founding_id, 9));
         assert_eq!(store.query_map(), build_map(Some(7), expected_version), "founding_id={founding_id:?}");
+    }
+}
+
+#[test]
+fn take_a_missing_founding_id_for_an_upgrade_only_without_the_marker() {
+    for (file_names, expected_map) in
+        [(&["founding-id"][..], build_map(Some(7), 9)), (&["founding-id", "founding-id.marker"], build_map(Some(0), 1))]
+    {
+        let disk = Arc::new(MemoryFileSystem::new(1));
+        TestStore::open_store(&disk).deliver_map(build_map(Some(7), 1));
+        for file_name in file_names {
+            disk.remove_file(&format!("worker-0/{file_name}")).unwrap();
+        }
+        let mut store = TestStore::open_store(&disk);
+        store.deliver_map(build_map(Some(7), 9));
+        assert_eq!(store.query_map(), expected_map, "file_names={file_names:?}");
     }
 }
