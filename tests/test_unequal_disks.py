@@ -81,7 +81,10 @@ def test_full_store_removes_its_recycled_log_segments(tmp_path: Path) -> None:
         documents, log_directory = cluster.create_database().documents, disk / store / "worker-0" / "log"
         for id in range(160):
             documents.replace_one({"_id": 0}, generate_document(id) | {"_id": 0}, upsert=True)
-        used_segments = sorted(log_directory.glob("*.log"))[:-2]
+        # Later segments are spares, which an idle log need not use.
+        markers = wait_until(lambda: list(log_directory.glob("newest-*")), "the log has marked its newest segment")
+        active_number = max(int(marker.name.split("-")[1], 16) for marker in markers)
+        used_segments = [path for path in log_directory.glob("*.log") if int(path.name[:16], 16) < active_number]
         wait_until(lambda: not any(map(Path.exists, used_segments)), "the log has released its segments")
         assert len(list(log_directory.glob("*.log"))) > 4
         with contextlib.suppress(OSError):
