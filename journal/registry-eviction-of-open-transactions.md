@@ -6,4 +6,7 @@
 - **Fix.** Large records have their own table. Eviction from it discards only the lists of writes, which forbids a rerun.
 - **Test.** `keep_the_starts_of_open_transactions_beside_large_transactions`, `session_registry.commit_beside_new_sessions`.
 - **Cost.** Up to 32 MiB more on each store.
-- **Not covered.** By the table's size, a transaction during which about 100,000 other sessions start one.
+- **Second fix.** By the table's size, about 100,000 other sessions still evicted an open transaction. Its front now reads
+  the record every 500 ms, which makes it the most recently used one
+  (`refresh_the_record_of_a_transaction_only_while_it_is_open`). That costs two messages a second to each voter.
+- **Not covered.** Over 100,000 sessions of a region that have a transaction open within the same 500 ms.

@@ -1,5 +1,6 @@
 """Reruns and retries are judged correctly although the session registry lacks the session's earlier requests."""
 
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
@@ -17,6 +18,7 @@ from test_reruns import connect_asynchronous_driver, connect_mapper
 from test_session_identity import (
     FIRST,
     INCREMENT,
+    build_insert,
     commit_transaction,
     generate_transaction_fields,
     generate_write_fields,
@@ -79,6 +81,32 @@ def test_session_object_outlasts_a_restart(private_cluster: Cluster, store_count
             session.with_transaction(insert_entry)
         session.with_transaction(insert_entry)
     assert entries.count_documents({}) == 3 + (store_count == 1)
+
+
+def test_registry_outlasts_a_rolling_restart() -> None:
+    with run_cluster() as cluster:
+        # The home is in another region, so that the restarts end no transaction at its leader.
+        database, transactions = cluster.create_database("eu-west"), []
+        database.create_collection("entries")
+        other_front = cluster.connect_client(front_index=1)[database.name]
+        for index, (driver, has_failed) in enumerate(itertools.product([None, DriverInfo("async")], [False, True])):
+            target = cluster.connect_client(front_index=0, driver=driver)[database.name]
+            fields = generate_transaction_fields()
+            send_command(target, build_insert(index) | fields | FIRST)
+            if has_failed:
+                with expect_error(251):
+                    send_command(other_front, INCREMENT | fields)
+            transactions.append((target, fields, has_failed))
+        idle_target = connect_asynchronous_driver(cluster, database)
+        idle_target.entries.find_one()
+
+        for name in list_store_names(cluster):
+            cluster.restart_node(name)
+        for target, fields, has_failed in transactions:
+            with expect_error(251) if has_failed else nullcontext():
+                commit_transaction(target.client, fields)
+        assert database.entries.distinct("_id") == [0, 2]
+        send_command(idle_target, INCREMENT | generate_transaction_fields() | FIRST)
 
 
 def test_retry_follows_a_write_from_before_a_restart(private_cluster: Cluster) -> None:

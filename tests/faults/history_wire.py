@@ -25,7 +25,7 @@ def derive_salted_password(password: str, salt: bytes, iteration_count: int) -> 
 def get_code(reply: Reply) -> int:
     """Return 0 for success, else the code of the error or of the first write error."""
     if not reply.get("ok"):
-        return reply["code"]
+        return int(reply["code"])
     return reply["writeErrors"][0]["code"] if reply.get("writeErrors") else 0
 
 
@@ -51,6 +51,7 @@ class Connection:
         self.writer = None
 
     def send_request(self, database: str, command: dict[str, Any]) -> None:
+        assert self.writer, "the connection is not open"
         body = bson.encode({**command, "$db": database})
         self.writer.write(struct.pack("<iiiiIB", 21 + len(body), 1, 0, 2013, 0, 0) + body)
 

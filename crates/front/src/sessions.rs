@@ -10,7 +10,7 @@ mod document_writes;
 mod statement_queue;
 
 pub use document_writes::{is_repeated_statement, list_requirements};
-pub use statement_queue::{StatementQueue, Ticket, Wait, compute_poll_interval};
+pub use statement_queue::{Ticket, Wait, compute_poll_interval};
 
 use crate::command::{SessionId, SessionNumber};
 use crate::driver::ObjectMapper;
@@ -24,6 +24,7 @@ use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use sha2::{Digest, Sha256};
+use statement_queue::StatementQueue;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::{Arc, Mutex, Weak};
@@ -93,6 +94,8 @@ impl Transaction {
 pub struct Attempt {
     /// Set once the registry has shown that only this front has started the transaction.
     pub owner: Option<u64>,
+    /// Precedes every registration of the transaction by this front.
+    pub start_time: Instant,
     pub split_count: u8,
     pub writes: DocumentWrites,
     /// Set if the connection of a successful statement names one.
@@ -221,7 +224,8 @@ impl SessionTable {
             }
             session.id.number = request.number;
             session.last_use_time = now;
-            session.attempt = database_name.is_some().then(Box::default);
+            session.attempt =
+                database_name.is_some().then(|| Box::new(Attempt { start_time: now, ..Attempt::default() }));
             session.transaction = database_name.map(|database_name| Transaction {
                 phase: Phase::Executing,
                 database_name,
@@ -348,11 +352,12 @@ impl SessionTable {
         self.update_session(user, request, |session, _| session.attempt.as_deref_mut().map(update)).ok()?
     }
 
-    /// Returns `Attempt::owner` and the database's shard, while the transaction is open.
-    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Option<ShardId>)> {
+    /// Returns `Attempt::owner`, `Attempt::start_time` and the database's shard, while the transaction is open.
+    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Instant, Option<ShardId>)> {
         let result = self.update_session(user, request, |session, _| {
             let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_open())?;
-            Some((session.attempt.as_ref()?.owner?, transaction.store.as_ref().map(|store| store.route.home.shard)))
+            let attempt = session.attempt.as_ref()?;
+            Some((attempt.owner?, attempt.start_time, transaction.store.as_ref().map(|store| store.route.home.shard)))
         });
         result.ok()?
     }

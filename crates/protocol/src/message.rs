@@ -10,7 +10,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
 use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
-use crate::session_registry::SessionRecord;
+use crate::session_registry::{CopyPage, CopyRequest, RecordCoverage, SessionRecord};
 use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{NodeId, RegionId, ShardId};
@@ -74,9 +74,11 @@ pub enum Message {
     SessionRegistered {
         call: CallId,
         record: SessionRecord,
-        /// `record` has every fact that the store has received within this time.
-        memory_age_ms: u64,
+        coverage: RecordCoverage,
     },
+    /// Asks another voter of the directory for a page of its session registry.
+    CopyRegistry(CopyRequest),
+    RegistryCopied(Box<CopyPage>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,10 +2,12 @@
 //!
 //! A front registers facts at a majority of the voters of a directory shard, and receives the facts that they hold. Two
 //! majorities intersect, so it learns every fact whose registration had finished. No leader or log is involved.
+//! A voter that has restarted or joined copies the records of the others.
 
 use crate::data::TransactionId;
 use hearthdb_base::{DatabaseId, RegionId};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// A statement about one `txnNumber` of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +67,52 @@ pub const UNKNOWN_REQUIREMENT: SessionFact = SessionFact::RequiresWrite { hash: 
 pub struct SessionRecord {
     pub id: TransactionId,
     pub facts: Vec<SessionFact>,
+}
+
+/// Tells which facts a store's record may lack.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RecordCoverage {
+    /// The record has every fact that the store has confirmed to a finished registration within this time.
+    pub age: Duration,
+    /// The store is a voter of the directory, and has copied the records of the others since it started or joined.
+    pub is_recovered: bool,
+    /// Some facts come from another store, so their presence does not show that no later one was lost.
+    pub has_copied_facts: bool,
+    /// The time since another store last began to copy this one's records. That copy lacks later facts.
+    pub snapshot_age: Option<Duration>,
+}
+
+/// `RecordCoverage::age` for any record of a transaction, and for any record of a write.
+pub type TableAges = [Duration; 2];
+
+/// An index in the list of sessions that the source of a copy has made. With an unknown `snapshot_id`, the first one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyPosition {
+    pub snapshot_id: u64,
+    pub index: usize,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
+    /// Random. The source makes a new snapshot for each value.
+    pub recovery_id: u64,
+    pub position: CopyPosition,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopiedRecord {
+    pub record: SessionRecord,
+    pub is_write: bool,
+    pub idle_duration: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyPage {
+    pub request: CopyRequest,
+    /// The most recently used first.
+    pub records: Vec<CopiedRecord>,
+    pub next_position: Option<CopyPosition>,
+    pub ages: TableAges,
 }
 
 /// Returns whether the transaction with `facts` must make the writes that they list as `RequiresWrite`.

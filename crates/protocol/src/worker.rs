@@ -132,6 +132,25 @@ pub trait Context: Environment {
         false
     }
 
+    /// Makes `get_receive_time_ns` available for later input, at the cost of a system call per read.
+    fn enable_receive_times(&mut self, _connection: ConnectionId) {}
+
+    /// Returns the wall-clock time at which the kernel has received the start of the latest `ClientData`, or 0.
+    fn get_receive_time_ns(&self, _connection: ConnectionId) -> u64 {
+        0
+    }
+
+    /// Returns an upper bound of the input that has arrived and awaits a `ClientData` event.
+    fn get_max_unread_length(&self, _connection: ConnectionId) -> usize {
+        0
+    }
+
+    /// Returns whether every worker of the node has handled a `ClientData` of each connection that was readable at
+    /// `time`. Wakes the workers that may not have.
+    fn poll_input_barrier(&mut self, _time: Instant) -> bool {
+        true
+    }
+
     /// Returns the number of client connections above which the driver itself rejects new ones.
     fn get_max_client_count(&self) -> usize {
         usize::MAX

@@ -48,6 +48,8 @@ struct Client {
     /// waits for its reply costs no system call.
     has_deferred_input: bool,
     stalled_since: Option<Instant>,
+    /// That of the latest input. `None` unless the worker has enabled it.
+    receive_time_ns: Option<u64>,
     _permit: ClientPermit,
 }
 
@@ -61,6 +63,14 @@ impl Client {
 
     fn get_buffered_length(&self) -> usize {
         self.stream.get_buffered_length() + self.copied_part_bytes
+    }
+
+    fn read_input(&mut self, input: &mut Vec<u8>) -> io::Result<()> {
+        let Some(receive_time_ns) = &mut self.receive_time_ns else { return self.stream.read_input(input) };
+        *receive_time_ns = self.stream.peek_receive_time_ns().unwrap_or(0);
+        self.stream.read_input(input)?;
+        // A short read can end within a TLS record, and `InputProgress` requires that the worker sees the message.
+        if input.is_empty() { self.stream.read_input(input) } else { Ok(()) }
     }
 
     fn write_output(&mut self, mut max_part_bytes: usize) -> io::Result<()> {
@@ -119,6 +129,7 @@ impl Clients {
             is_pending: false,
             has_deferred_input: false,
             stalled_since: None,
+            receive_time_ns: None,
             _permit: permit,
         });
         self.next_serial += 1;
@@ -133,7 +144,7 @@ impl Clients {
         let mut is_broken = flags.intersects(EventFlags::ERR | EventFlags::HUP);
         if flags.contains(EventFlags::IN) && !is_broken {
             client.has_deferred_input = !client.is_readable();
-            is_broken = client.is_readable() && client.stream.read_input(input).is_err();
+            is_broken = client.is_readable() && client.read_input(input).is_err();
         }
         if is_broken {
             self.remove_client(index);
@@ -187,6 +198,24 @@ impl Clients {
             self.clients[index].is_closing = true;
             self.evict_client(index);
         }
+    }
+
+    pub fn enable_receive_times(&mut self, id: ConnectionId) {
+        if let Some(client) = self.find_open_client(id).map(|index| &mut self.clients[index]) {
+            client.receive_time_ns = client.stream.enable_receive_times().ok().map(|()| 0);
+        }
+    }
+
+    pub fn get_receive_time_ns(&self, id: ConnectionId) -> Option<u64> {
+        self.clients[self.find_open_client(id)?].receive_time_ns
+    }
+
+    pub fn get_max_unread_length(&self, id: ConnectionId) -> usize {
+        self.find_open_client(id).map_or(0, |index| self.clients[index].stream.get_max_unread_length())
+    }
+
+    pub fn get_client_count(&self) -> usize {
+        self.clients.len()
     }
 
     pub fn has_client_closed(&self, id: ConnectionId) -> bool {

@@ -5,6 +5,7 @@
 
 use crate::clients::ClientPermit;
 use crate::handshake::Hello;
+use crate::input_progress::InputProgress;
 use crate::peers::LinkKey;
 use crate::stream::Stream;
 use hearthdb_base::{Address, JobId, JobOutput};
@@ -37,6 +38,8 @@ pub enum Command {
     },
     ReportConnectFailure(LinkKey),
     GetStatus(oneshot::Sender<WorkerStatus>),
+    /// Wakes the loop after a request to its `InputProgress`.
+    PollSockets,
     StartShutdown,
 }
 
@@ -50,12 +53,13 @@ struct State {
 pub struct Inbox {
     state: Mutex<State>,
     event_descriptor: OwnedFd,
+    pub input_progress: InputProgress,
 }
 
 impl Inbox {
     pub fn new() -> io::Result<Self> {
         let event_descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self { state: Mutex::default(), event_descriptor })
+        Ok(Self { state: Mutex::default(), event_descriptor, input_progress: InputProgress::default() })
     }
 
     pub fn send_command(&self, command: Command) {

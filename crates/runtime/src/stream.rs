@@ -1,18 +1,21 @@
 //! An established non-blocking TCP connection, with or without TLS, and its unsent output.
 
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeSpec, TimeValLike};
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
-use std::io::{self, BufRead, ErrorKind, Write};
+use std::io::{self, BufRead, ErrorKind, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::net::TcpStream;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use tokio_rustls::TlsStream;
 
 /// The most ciphertext that one read takes.
 const MAX_TLS_READ_BYTES: usize = 64 << 10;
+const MAX_TLS_RECORD_PLAINTEXT_BYTES: usize = 16 << 10;
 
 /// Identifies the source of an epoll event.
 #[derive(Clone, Copy)]
@@ -116,6 +119,30 @@ impl Stream {
         match &mut self.tls {
             None => get_received_data(recv(&self.socket, spare_capacity(input), RecvFlags::empty())).map(drop),
             Some(tls) => read_tls_input(&self.socket, tls, input),
+        }
+    }
+
+    pub fn enable_receive_times(&self) -> io::Result<()> {
+        Ok(setsockopt(&self.socket, sockopt::ReceiveTimestampns, &true)?)
+    }
+
+    /// Returns the Unix time at which the kernel has received the first unread segment.
+    pub fn peek_receive_time_ns(&self) -> Option<u64> {
+        let (mut byte, mut control) = ([0], nix::cmsg_space!(TimeSpec));
+        let mut buffers = [IoSliceMut::new(&mut byte)];
+        let message =
+            recvmsg::<()>(self.socket.as_raw_fd(), &mut buffers, Some(&mut control), MsgFlags::MSG_PEEK).ok()?;
+        message.cmsgs().ok()?.find_map(|message| match message {
+            ControlMessageOwned::ScmTimestampns(time) => time.num_nanoseconds().try_into().ok(),
+            _ => None,
+        })
+    }
+
+    /// Returns an upper bound of the plaintext that reads yield without further input from the peer.
+    pub fn get_max_unread_length(&self) -> usize {
+        match rustix::io::ioctl_fionread(&self.socket) {
+            Ok(0) | Err(_) => 0,
+            Ok(length) => length as usize + self.tls.as_ref().map_or(0, |_| MAX_TLS_RECORD_PLAINTEXT_BYTES),
         }
     }
 

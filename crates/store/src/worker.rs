@@ -17,6 +17,7 @@ use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
 use crate::rebuild::{Grant, RebuildArbiter};
+use crate::registry_recovery::RegistryRecovery;
 use crate::settings::StoreSettings;
 use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
@@ -43,6 +44,7 @@ pub struct StoreWorker {
     host: Host,
     leaders: Leaders,
     session_registry: SessionRegistry,
+    registry_recovery: RegistryRecovery,
     applier: Applier,
     founding: Option<Founding>,
     founding_guard: FoundingGuard,
@@ -83,6 +85,7 @@ impl StoreWorker {
         Ok(Self {
             leaders: Leaders::new(&host.settings),
             session_registry: SessionRegistry::new(now),
+            registry_recovery: RegistryRecovery::default(),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
             founding_guard: FoundingGuard::load(&mut host, directory.clone())?,
@@ -142,9 +145,14 @@ impl StoreWorker {
                 context.send_message(from, &Message::MapReply { region, delta });
             }
             Message::RegisterSession { call, record } => {
-                let (record, memory_age) = self.session_registry.add_record(record, context.get_time());
-                let memory_age_ms = memory_age.as_millis() as u64;
-                context.send_message(from, &Message::SessionRegistered { call, record, memory_age_ms });
+                let (record, coverage) = self.session_registry.add_record(record, context.get_time());
+                context.send_message(from, &Message::SessionRegistered { call, record, coverage });
+            }
+            Message::CopyRegistry(request) => {
+                self.registry_recovery.handle_request(context, &mut self.session_registry, from, request);
+            }
+            Message::RegistryCopied(page) => {
+                self.registry_recovery.handle_page(context, host, &mut self.session_registry, from.node, *page);
             }
             Message::Store(message) => self.handle_store_message(context, from, message),
             answer => drop(host.router.handle_message(context, from, answer)),

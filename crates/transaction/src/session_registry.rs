@@ -2,7 +2,9 @@
 
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
-use hearthdb_protocol::session_registry::{SessionFact, SessionRecord, UNKNOWN_REQUIREMENT};
+use hearthdb_protocol::session_registry::{
+    CopiedRecord, RecordCoverage, SessionFact, SessionRecord, TableAges, UNKNOWN_REQUIREMENT,
+};
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 use std::collections::BTreeSet;
@@ -16,6 +18,8 @@ const ENTRY_BYTES: usize = 144;
 const MAX_FACT_COUNT: usize = 4096;
 /// A record with more statement hashes belongs to `large_transactions`.
 const MAX_ORDINARY_HASH_COUNT: usize = 4;
+/// A page of a copy ends once its records use this much memory, which about 700 ordinary ones do.
+const PAGE_MEMORY_BYTES: usize = 128 << 10;
 
 /// Transactions do not evict retryable writes, and the large records of object mappers evict neither.
 pub struct SessionRegistry {
@@ -23,20 +27,33 @@ pub struct SessionRegistry {
     /// An evicted record moves to `transactions` without its statement hashes, so its transaction can still commit.
     large_transactions: RecordTable,
     writes: RecordTable,
+    is_recovered: bool,
+    last_snapshot_time: Option<Instant>,
+}
+
+/// The sessions that a registry held at `time`.
+pub struct RegistrySnapshot {
+    sessions: Vec<SessionKey>,
+    time: Instant,
+    ages: TableAges,
 }
 
 struct RecordTable {
     records: LruCache<SessionKey, Entry, FxBuildHasher>,
     memory_bytes: usize,
-    /// No record that was used after this time has been lost.
-    complete_since: Instant,
+    start_time: Instant,
+    /// The copies from other stores cover this period before `start_time`.
+    recovered_duration: Duration,
+    /// No record that was used after this time has been evicted.
+    complete_since: Option<Instant>,
 }
 
 struct Entry {
     record: SessionRecord,
     /// The table's `complete_since` when it added the entry.
-    complete_since: Instant,
+    complete_since: Option<Instant>,
     last_use_time: Instant,
+    has_copied_facts: bool,
 }
 
 fn compute_memory_bytes(record: &SessionRecord) -> usize {
@@ -46,6 +63,10 @@ fn compute_memory_bytes(record: &SessionRecord) -> usize {
 fn is_statement_hash(fact: &SessionFact) -> bool {
     use SessionFact::{PreviousRan, Ran, RequiresWrite, Wrote};
     matches!(fact, Wrote { .. } | RequiresWrite { .. } | Ran { .. } | PreviousRan { .. })
+}
+
+fn is_large_record(record: &SessionRecord) -> bool {
+    record.facts.iter().filter(|fact| is_statement_hash(fact)).count() > MAX_ORDINARY_HASH_COUNT
 }
 
 /// Replaces the lists of writes in `record` with facts that refuse every rerun.
@@ -64,11 +85,13 @@ impl SessionRegistry {
             transactions: RecordTable::new(now),
             large_transactions: RecordTable::new(now),
             writes: RecordTable::new(now),
+            is_recovered: false,
+            last_snapshot_time: None,
         }
     }
 
-    /// Returns the session's record after `record` is merged into it, and for how long no fact of it has been lost.
-    pub fn add_record(&mut self, mut record: SessionRecord, now: Instant) -> (SessionRecord, Duration) {
+    /// Returns the session's record after `record` is merged into it.
+    pub fn add_record(&mut self, mut record: SessionRecord, now: Instant) -> (SessionRecord, RecordCoverage) {
         let is_write = self.writes.records.contains(&record.id.session)
             || matches!(
                 record.facts.first(),
@@ -82,31 +105,131 @@ impl SessionRegistry {
             );
         let session = record.id.session;
         let table = if is_write { &mut self.writes } else { &mut self.transactions };
-        let mut complete_since = table.complete_since;
+        let (mut complete_since, mut has_copied_facts) = (table.complete_since, false);
         if let Some(known_entry) = table.remove_entry(session).or_else(|| self.large_transactions.remove_entry(session))
         {
+            has_copied_facts = known_entry.has_copied_facts && known_entry.record.id.number >= record.id.number;
             record.merge_record(known_entry.record);
             complete_since = known_entry.complete_since;
         }
         record.facts.truncate(MAX_FACT_COUNT);
-        let entry = Entry { record: record.clone(), complete_since, last_use_time: now };
-        if record.facts.iter().filter(|fact| is_statement_hash(fact)).count() > MAX_ORDINARY_HASH_COUNT {
+        let coverage = RecordCoverage {
+            age: table.compute_age(complete_since, now),
+            is_recovered: self.is_recovered,
+            has_copied_facts,
+            snapshot_age: self.last_snapshot_time.map(|time| now - time),
+        };
+        let entry = Entry { record: record.clone(), complete_since, last_use_time: now, has_copied_facts };
+        if is_large_record(&record) {
             self.large_transactions.insert_entry(entry);
         } else {
             table.insert_entry(entry);
         }
+        self.evict_excess_entries();
+        (record, coverage)
+    }
+
+    fn evict_excess_entries(&mut self) {
         while let Some(mut entry) = self.large_transactions.evict_excess_entry() {
             discard_statement_hashes(&mut entry.record);
             self.transactions.insert_entry(entry);
         }
         while self.transactions.evict_excess_entry().or_else(|| self.writes.evict_excess_entry()).is_some() {}
-        (record, now - complete_since)
+    }
+
+    fn compute_table_ages(&self, now: Instant) -> TableAges {
+        [&self.transactions, &self.writes].map(|table| table.compute_age(table.complete_since, now))
+    }
+
+    pub fn create_snapshot(&mut self, now: Instant) -> RegistrySnapshot {
+        self.last_snapshot_time = Some(now);
+        let tables = [&self.transactions, &self.large_transactions, &self.writes];
+        let sessions = tables.into_iter().flat_map(|table| table.records.iter().map(|(session, _)| *session)).collect();
+        RegistrySnapshot { sessions, time: now, ages: self.compute_table_ages(now) }
+    }
+
+    /// Returns a page of the records of `snapshot` from `index` on, the index of the next page, and the ages for which
+    /// the pages up to this one have omitted nothing.
+    pub fn export_records(
+        &self,
+        snapshot: &RegistrySnapshot,
+        mut index: usize,
+        now: Instant,
+    ) -> (Vec<CopiedRecord>, Option<usize>, TableAges) {
+        let tables = [(&self.transactions, false), (&self.writes, true), (&self.large_transactions, false)];
+        let (mut records, mut memory_bytes) = (Vec::new(), 0);
+        while let Some(session) = snapshot.sessions.get(index).filter(|_| memory_bytes < PAGE_MEMORY_BYTES) {
+            index += 1;
+            records.extend(tables.iter().find_map(|&(table, is_write)| {
+                let entry = table.records.peek(session)?;
+                memory_bytes += compute_memory_bytes(&entry.record);
+                Some(CopiedRecord { record: entry.record.clone(), is_write, idle_duration: now - entry.last_use_time })
+            }));
+        }
+        let current_ages = self.compute_table_ages(now);
+        let ages = std::array::from_fn(|table| {
+            current_ages[table].min(snapshot.ages[table].saturating_add(now - snapshot.time))
+        });
+        (records, (index < snapshot.sessions.len()).then_some(index), ages)
+    }
+
+    /// Merges a record of another store. A new one is evicted before all present ones.
+    pub fn import_record(&mut self, CopiedRecord { record, is_write, idle_duration }: CopiedRecord, now: Instant) {
+        let session = record.id.session;
+        let last_use_time = Instant::default() + (now - Instant::default()).saturating_sub(idle_duration);
+        let tables = [&mut self.transactions, &mut self.large_transactions, &mut self.writes];
+        let default_index = if is_write { 2 } else { usize::from(is_large_record(&record)) };
+        let table_index = tables.iter().position(|table| table.records.contains(&session)).unwrap_or(default_index);
+        let table = &mut *tables[table_index];
+        if let Some(entry) = table.records.peek_mut(&session) {
+            let own_record = entry.record.clone();
+            entry.record.merge_record(record);
+            entry.record.facts.truncate(MAX_FACT_COUNT);
+            entry.record.facts.shrink_to_fit();
+            entry.has_copied_facts |= (entry.record.id, &entry.record.facts) != (own_record.id, &own_record.facts);
+            entry.last_use_time = entry.last_use_time.max(last_use_time);
+            table.memory_bytes += compute_memory_bytes(&entry.record);
+            table.memory_bytes -= compute_memory_bytes(&own_record);
+        } else {
+            let complete_since = table.complete_since;
+            table.insert_entry(Entry { record, complete_since, last_use_time, has_copied_facts: true });
+            table.records.demote(&session);
+        }
+        self.evict_excess_entries();
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.is_recovered
+    }
+
+    /// Called while the store is no voter, so that fronts do not send it their facts.
+    pub fn require_recovery(&mut self) {
+        self.is_recovered = false;
+    }
+
+    /// Records that the imported copies together are complete for `ages`.
+    pub fn finish_recovery(&mut self, ages: TableAges, now: Instant) {
+        self.is_recovered = true;
+        for (table, age) in [&mut self.transactions, &mut self.writes].into_iter().zip(ages) {
+            table.recovered_duration = age.saturating_sub(now - table.start_time);
+        }
     }
 }
 
 impl RecordTable {
     fn new(now: Instant) -> Self {
-        Self { records: LruCache::unbounded_with_hasher(FxBuildHasher), memory_bytes: 0, complete_since: now }
+        Self {
+            records: LruCache::unbounded_with_hasher(FxBuildHasher),
+            memory_bytes: 0,
+            start_time: now,
+            recovered_duration: Duration::ZERO,
+            complete_since: None,
+        }
+    }
+
+    fn compute_age(&self, complete_since: Option<Instant>, now: Instant) -> Duration {
+        let max_age = (now - self.start_time).saturating_add(self.recovered_duration);
+        complete_since.map_or(max_age, |time| max_age.min(now - time))
     }
 
     fn insert_entry(&mut self, entry: Entry) {
@@ -121,7 +244,7 @@ impl RecordTable {
     /// Removes the least recently used entry if the table exceeds `MAX_REGISTRY_BYTES`.
     fn evict_excess_entry(&mut self) -> Option<Entry> {
         let (&session, entry) = self.records.peek_lru().filter(|_| self.memory_bytes > MAX_REGISTRY_BYTES)?;
-        self.complete_since = self.complete_since.max(entry.last_use_time);
+        self.complete_since = self.complete_since.max(Some(entry.last_use_time));
         self.remove_entry(session)
     }
 }
@@ -145,12 +268,40 @@ mod tests {
         let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
         let mut registry = SessionRegistry::new(get_time(10));
         let mut get_age_s =
-            |session, seconds| registry.add_record(build_record(session, 1, 1), get_time(seconds)).1.as_secs();
+            |session, seconds| registry.add_record(build_record(session, 1, 1), get_time(seconds)).1.age.as_secs();
         for session in 1..=(MAX_REGISTRY_BYTES / ENTRY_BYTES) as u128 {
             assert_eq!(get_age_s(0, 20), 10);
             get_age_s(session, 20);
         }
         assert_eq!([get_age_s(0, 25), get_age_s(1, 25)], [15, 5]);
+    }
+
+    #[test]
+    fn copy_a_full_registry_with_its_eviction_order_and_age() {
+        let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let session_count = (MAX_REGISTRY_BYTES / ENTRY_BYTES) as u64;
+        let (mut source, now) = (SessionRegistry::new(get_time(0)), get_time(session_count));
+        for session in 0..session_count {
+            source.add_record(build_record(session.into(), 1, 1), get_time(session));
+        }
+        let (mut target, snapshot) = (SessionRegistry::new(now), source.create_snapshot(now));
+        target.add_record(build_record(u128::MAX, 1, 1), now);
+        let mut next_index = Some(0);
+        while let Some(index) = next_index {
+            let (records, index, ages) = source.export_records(&snapshot, index, now);
+            records.into_iter().for_each(|record| target.import_record(record, now));
+            next_index = index;
+            if index.is_none() {
+                target.finish_recovery(ages, now);
+            }
+        }
+        // The target's own record has evicted the oldest copied one.
+        let expected_age = source.compute_table_ages(now)[0] - Duration::from_secs(1);
+        assert_eq!(target.compute_table_ages(now), [expected_age, Duration::from_secs(session_count)]);
+        let (record, coverage) = target.add_record(build_record((session_count - 1).into(), 1, 2), now);
+        assert_eq!((record.facts.len(), coverage.has_copied_facts), (2, true));
+        let (record, coverage) = target.add_record(build_record(u128::MAX, 1, 2), now);
+        assert_eq!((record.facts.len(), coverage.has_copied_facts), (2, false));
     }
 
     #[test]

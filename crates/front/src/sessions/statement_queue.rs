@@ -45,22 +45,13 @@ impl StatementQueue {
             return None;
         }
         if known_index.is_none() {
-            self.add_ticket();
+            self.ticket_count += 1;
+            self.tickets.push_back(Ticket(self.ticket_count));
         }
         Some(Wait {
             ticket: Some(self.tickets[index]),
             delay: compute_poll_interval(index, busy_duration.unwrap_or_default()),
         })
-    }
-
-    pub fn add_ticket(&mut self) -> Ticket {
-        self.ticket_count += 1;
-        self.tickets.push_back(Ticket(self.ticket_count));
-        Ticket(self.ticket_count)
-    }
-
-    pub fn get_first_ticket(&self) -> Option<Ticket> {
-        self.tickets.front().copied()
     }
 
     pub fn remove_ticket(&mut self, ticket: Ticket) {

@@ -8,6 +8,7 @@
 //!   for more work.
 
 use super::FrontWorker;
+use super::arrival_order::ArrivalTicket;
 use super::continuation::{RequestJob, TimerId};
 use super::control::RequestOrigin;
 use super::duplicate_writes::WriteAttempt;
@@ -68,6 +69,10 @@ pub struct Connection {
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
     pub input: InputBuffer,
+    /// `Context::get_receive_time_ns` for the first bytes of the latest message.
+    pub receive_time_ns: u64,
+    /// Set while the kernel holds the remainder of the message in `input`.
+    pub input_ticket: Option<ArrivalTicket>,
     /// Whether the connection is in `FrontWorker::memory_waiters`.
     pub is_waiting_for_memory: bool,
     pub unsent_reply: Option<UnsentReply>,
@@ -139,6 +144,8 @@ impl FrontWorker {
             origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
+            receive_time_ns: 0,
+            input_ticket: None,
             is_waiting_for_memory: false,
             unsent_reply: None,
             login_charge: None,
@@ -179,6 +186,13 @@ impl FrontWorker {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.recent_reply_bytes = 0;
         if connection.input.is_empty() {
+            if connection.driver.has_concurrent_requests() {
+                // The first request has named the driver, and no login ends before the second.
+                if connection.request_count > 0 && matches!(connection.login, Login::None) {
+                    context.enable_receive_times(id);
+                }
+                connection.receive_time_ns = context.get_receive_time_ns(id);
+            }
             let is_one_small_message = (HEADER_BYTES..=MAX_UNCHARGED_MESSAGE_BYTES).contains(&data.len())
                 && read_u32(data) == Some(data.len() as u32);
             if is_one_small_message && connection.request.is_none() {
@@ -188,6 +202,7 @@ impl FrontWorker {
         }
         connection.input.append_data(data);
         self.process_buffered_input(context, id);
+        self.update_input_ticket(context, id);
     }
 
     /// Starts at most one request, so that a pipelining client gets one turn per flush.

@@ -270,8 +270,8 @@ impl Worker for FrontWorker {
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
                 self.router.record_long_run(call);
             }
-            Event::Message { from, message: Message::SessionRegistered { call, record, memory_age_ms } } => {
-                self.handle_registry_reply(context, from.node, call, record, memory_age_ms);
+            Event::Message { from, message: Message::SessionRegistered { call, record, coverage } } => {
+                self.handle_registry_reply(context, from.node, call, record, coverage);
             }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),

@@ -8,7 +8,7 @@ use super::continuation::Continuation;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::{CallId, Message};
 use hearthdb_protocol::region_map::NodeList;
-use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
+use hearthdb_protocol::session_registry::{RecordCoverage, SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -24,8 +24,11 @@ const MAX_SILENCE_AGE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub enum RequiredMemory {
     Nothing,
-    /// A store that lacks this fact may have lost later ones too.
-    Fact(SessionFact),
+    /// Every fact that followed `fact`, whose own registration began after `time`.
+    SinceFact {
+        fact: SessionFact,
+        time: Instant,
+    },
     /// Every fact from this long before the registration.
     Period(Duration),
 }
@@ -48,9 +51,25 @@ struct Registration {
     /// The stores that have answered without `required_memory`. They are not in `responders`.
     incomplete_responders: NodeList,
     start_time: Instant,
+    /// When the current `CallId` was first sent.
+    call_time: Instant,
     resend_time: Instant,
     deadline: Instant,
     resume: Continuation<Result<SessionRecord, RegistryError>>,
+}
+
+impl Registration {
+    /// Called once a majority has answered.
+    fn deliver_record(self, worker: &mut FrontWorker, context: &mut dyn Context) {
+        let result = match self.required_memory {
+            // Other stores stood in when `fact` was registered, and may have later facts too.
+            RequiredMemory::SinceFact { fact, .. } if !self.record.facts.contains(&fact) => {
+                Err(RegistryError::Incomplete)
+            }
+            _ => Ok(self.record),
+        };
+        (self.resume)(worker, context, result);
+    }
 }
 
 #[derive(Default)]
@@ -122,11 +141,32 @@ impl FrontWorker {
             required_memory,
             incomplete_responders: NodeList::new(),
             start_time: self.now,
+            call_time: self.now,
             resend_time: self.now,
             deadline,
             resume: Box::new(resume),
         };
         self.send_registration(context, call, registration);
+    }
+
+    /// Sends `record` once to the registry of the region of `shard`, and ignores the replies.
+    pub(super) fn send_unanswered_registration(
+        &mut self,
+        context: &mut dyn Context,
+        shard: ShardId,
+        record: SessionRecord,
+    ) {
+        let message = Message::RegisterSession { call: CallId(context.generate_random()), record };
+        for node in self.list_registry_nodes(context, shard) {
+            context.send_message(Address { node, worker: 0 }, &message);
+        }
+    }
+
+    fn list_registry_nodes(&mut self, context: &mut dyn Context, shard: ShardId) -> NodeList {
+        let mut nodes = NodeList::from_iter(self.list_registry_groups(context, shard).into_iter().flatten());
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
     }
 
     pub(super) fn handle_registry_reply(
@@ -135,16 +175,25 @@ impl FrontWorker {
         store: NodeId,
         call: CallId,
         record: SessionRecord,
-        memory_age_ms: u64,
+        coverage: RecordCoverage,
     ) {
         let Some(mut registration) = self.registry.registrations.remove(&call) else { return };
+        if coverage.snapshot_age.is_some_and(|age| age < self.now - registration.call_time) {
+            // Another responder may have restarted after its reply, and copied this store before the facts arrived.
+            registration.responders.clear();
+            registration.call_time = self.now;
+            let call = CallId(context.generate_random());
+            return self.send_registration(context, call, registration);
+        }
         let is_complete = match registration.required_memory {
             RequiredMemory::Nothing => true,
-            RequiredMemory::Fact(fact) => record.facts.contains(&fact),
-            RequiredMemory::Period(period) => {
-                Duration::from_millis(memory_age_ms) >= period + (self.now - registration.start_time)
+            RequiredMemory::SinceFact { fact, time } => {
+                (record.facts.contains(&fact) && !coverage.has_copied_facts)
+                    || (coverage.is_recovered && coverage.age >= self.now - time)
             }
+            RequiredMemory::Period(period) => coverage.age >= period + (self.now - registration.start_time),
         };
+        registration.incomplete_responders.retain(|node| *node != store);
         if is_complete {
             registration.responders.push(store);
         } else {
@@ -152,7 +201,7 @@ impl FrontWorker {
         }
         registration.record.merge_record(record);
         if self.check_majority(context, &registration) {
-            return (registration.resume)(self, context, Ok(registration.record));
+            return registration.deliver_record(self, context);
         }
         if self.is_required_memory_lost(context, &registration) {
             return (registration.resume)(self, context, Err(RegistryError::Incomplete));
@@ -191,7 +240,7 @@ impl FrontWorker {
                 }
                 self.registry.silent_regions.insert(registration.shard.region, self.now);
                 if self.check_majority(context, &registration) {
-                    (registration.resume)(self, context, Ok(registration.record));
+                    registration.deliver_record(self, context);
                     continue;
                 }
             }
@@ -213,10 +262,7 @@ impl FrontWorker {
             return (registration.resume)(self, context, Err(RegistryError::Silent));
         }
         let message = Message::RegisterSession { call, record: registration.record.clone() };
-        let mut nodes =
-            NodeList::from_iter(self.list_registry_groups(context, registration.shard).into_iter().flatten());
-        nodes.sort_unstable();
-        nodes.dedup();
+        let nodes = self.list_registry_nodes(context, registration.shard);
         for node in nodes.into_iter().filter(|node| !registration.responders.contains(node)) {
             context.send_message(Address { node, worker: 0 }, &message);
         }

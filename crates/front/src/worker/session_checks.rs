@@ -18,7 +18,7 @@ use crate::sessions::{Attempt, derive_transaction_id, derive_write_id, list_requ
 use bson::raw::RawDocumentBuf;
 use hearthdb_base::ShardId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{Route, User};
+use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
@@ -31,6 +31,8 @@ const MAX_SPLIT_COUNT: u8 = 5;
 const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A first statement that takes longer registers its start again before its reply, because a restart may have erased it.
 const START_RENEWAL_AGE: Duration = Duration::from_millis(250);
+/// A store evicts an open transaction only if over 100,000 other sessions are used within this time.
+const RECORD_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the time from the last registration of a start until the client has the statement's reply.
 const MAX_START_REPLY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the time from the client's sending of a first statement until its registration.
@@ -104,15 +106,23 @@ impl FrontWorker {
         let shard = ShardId::for_directory(self.shared.settings.region);
         let owner = *operation.local_owner.insert(context.generate_random());
         self.ensure_rerun_requirements(context, operation, id, move |worker, context, operation| {
-            worker.register_start(context, operation, shard, id, owner, |worker, context, mut operation, result| {
-                match result {
+            worker.register_start(
+                context,
+                operation,
+                shard,
+                id,
+                owner,
+                move |worker, context, mut operation, result| match result {
                     Ok(()) => {
                         operation.has_substitute_registration = worker.is_own_registry_silent();
+                        if let Some((user, number)) = operation.request.transaction {
+                            worker.schedule_record_refresh(user, number, id);
+                        }
                         resume(worker, context, operation);
                     }
                     Err(failure) => worker.fail_operation(context, &operation, failure),
-                }
-            });
+                },
+            );
         });
     }
 
@@ -233,6 +243,25 @@ impl FrontWorker {
         request
     }
 
+    /// Returns a shard of each region in which a transaction on a database at `home` has registered its start.
+    fn list_registry_shards(&self, home: Option<ShardId>) -> Vec<ShardId> {
+        let own_region = self.shared.settings.region;
+        let remote_home = home.filter(|shard| shard.region != own_region);
+        remote_home.into_iter().chain([ShardId::for_directory(own_region)]).collect()
+    }
+
+    /// Reads the records of the transaction `id` periodically while it is open, so that the stores evict others first.
+    fn schedule_record_refresh(&mut self, user: UserId, number: SessionNumber, id: TransactionId) {
+        self.continuations.await_time(self.now + RECORD_REFRESH_INTERVAL, move |worker, context| {
+            let Some((.., home)) = worker.sessions.get_open_owner(user, number) else { return };
+            for shard in worker.list_registry_shards(home) {
+                let query = SessionRecord { id, facts: Vec::new() };
+                worker.send_unanswered_registration(context, shard, query);
+            }
+            worker.schedule_record_refresh(user, number, id);
+        });
+    }
+
     /// Runs `commitTransaction`, after aborting the transaction if another front may have seen one of its statements.
     pub(super) fn start_commit(
         &mut self,
@@ -243,15 +272,13 @@ impl FrontWorker {
     ) -> Result<(), Failure> {
         let request = self.inherit_mapper(request, &user, &command);
         let number = command.role.get_transaction();
-        let Some((number, (owner, home))) =
+        let Some((number, (owner, start_time, home))) =
             number.and_then(|number| Some((number, self.sessions.get_open_owner(user.id, number)?)))
         else {
             return self.end_transaction(context, request, user, command, true, None);
         };
         let (id, command) = (derive_transaction_id(&user.name, number), command.detach());
-        let own_region = self.shared.settings.region;
-        let remote_home = home.filter(|shard| shard.region != own_region);
-        let shards = Vec::from_iter(remote_home.into_iter().chain([ShardId::for_directory(own_region)]));
+        let shards = self.list_registry_shards(home);
         let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Result<SessionRecord, _>>| {
             if records.iter().all(|record| record.as_ref().is_ok_and(|record| is_sole_owner(id, owner, record))) {
                 return command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
@@ -270,11 +297,8 @@ impl FrontWorker {
         });
         for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
-            let (start, deadline) = (SessionFact::Started { owner }, self.get_request_deadline(&request));
-            // Such a driver's application has seen the error of any statement that another front has refused.
-            let is_exempt = request.driver.has_single_first_statement && request.driver.mapper.is_none();
-            let memory = if is_exempt { RequiredMemory::Nothing } else { RequiredMemory::Fact(start) };
-            self.register_with_memory(context, shard, record, memory, deadline, part);
+            let memory = RequiredMemory::SinceFact { fact: SessionFact::Started { owner }, time: start_time };
+            self.register_with_memory(context, shard, record, memory, self.get_request_deadline(&request), part);
         }
         Ok(())
     }

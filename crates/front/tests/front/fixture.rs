@@ -11,7 +11,7 @@ use hearthdb_protocol::catalog::{DirectoryResponse, Entry};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, SessionKey, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
-use hearthdb_protocol::session_registry::SessionRecord;
+use hearthdb_protocol::session_registry::{RecordCoverage, SessionRecord};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worker};
 use rand::rngs::SmallRng;
@@ -127,6 +127,8 @@ pub struct Fixture {
     pub are_jobs_paused: bool,
     /// What every registry reports.
     pub memory_age_ms: u64,
+    pub coverage: RecordCoverage,
+    pub registration_count: usize,
     /// The registry of each store.
     session_records: Rc<RefCell<BTreeMap<(NodeId, SessionKey), SessionRecord>>>,
     term: u64,
@@ -206,6 +208,8 @@ impl Fixture {
             change_entry: Some,
             are_jobs_paused: false,
             memory_age_ms: u64::MAX,
+            coverage: RecordCoverage::default(),
+            registration_count: 0,
             session_records: Rc::default(),
             term: 1,
             connection_count: 0,
@@ -343,13 +347,14 @@ impl Fixture {
         match message {
             Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
             Message::RegisterSession { call, record } => {
+                self.registration_count += 1;
                 let mut records = self.session_records.borrow_mut();
                 let known_record = records.entry((store.node, record.id.session)).or_insert_with(|| record.clone());
                 known_record.merge_record(record);
                 Some(Message::SessionRegistered {
                     call,
                     record: known_record.clone(),
-                    memory_age_ms: self.memory_age_ms,
+                    coverage: RecordCoverage { age: Duration::from_millis(self.memory_age_ms), ..self.coverage },
                 })
             }
             Message::Probe(probe) => {

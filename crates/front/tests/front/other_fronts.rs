@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
+use std::time::Duration;
 
 const TRANSIENT: &[&str] = &["TransientTransactionError"];
 
@@ -76,6 +77,48 @@ fn never_commit_a_transaction_that_the_registry_has_lost() {
     assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
     front.clear_registries();
     assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+}
+
+#[test]
+fn count_a_copied_start_only_if_the_copy_covers_its_transaction() {
+    for (is_recovered, memory_age_ms, should_commit) in [(false, 5000, false), (true, 10, false), (true, 5000, true)] {
+        let (mut front, connection) = start_front();
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+        front.coverage.has_copied_facts = true;
+        (front.coverage.is_recovered, front.memory_age_ms) = (is_recovered, memory_age_ms);
+        if should_commit {
+            assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
+        } else {
+            assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+        }
+    }
+}
+
+#[test]
+fn repeat_a_registration_that_a_copy_may_have_missed() {
+    for (snapshot_age_ms, expected_count) in [(5000, 1), (10, 2)] {
+        let (mut front, connection) = start_front();
+        front.run_command(connection, build_handshake("PyMongo"));
+        front.unreachable_nodes.push("local");
+        front.send_command(connection, begin_transaction(build_insert(), 1));
+        front.unreachable_nodes.clear();
+        front.coverage.snapshot_age = Some(Duration::from_millis(snapshot_age_ms));
+        front.advance_time(200);
+        assert_eq!(front.registration_count, expected_count, "snapshot_age_ms={snapshot_age_ms}");
+    }
+}
+
+#[test]
+fn refresh_the_record_of_a_transaction_only_while_it_is_open() {
+    let (mut front, connection) = start_front();
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+    front.registration_count = 0;
+    front.advance_time(2000);
+    assert_eq!(front.registration_count, 4);
+    assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
+    front.registration_count = 0;
+    front.advance_time(2000);
+    assert_eq!(front.registration_count, 0);
 }
 
 #[test]
