@@ -122,15 +122,22 @@ def test_front_that_remembers_or_lists_a_current_store_starts_without_the_catalo
                 process.kill()
 
 
-def test_front_with_the_name_of_a_joined_store_exits() -> None:
+def test_front_with_the_name_of_a_joined_store_is_refused() -> None:
     with run_region() as cluster:
         store, front = add_store(cluster), cluster.list_nodes("front")[0]
         wait_until((Path(front.data_dir) / "stores.json").exists, "the topology lists the new store")
+        log_paths = list((cluster.directory / "logs").iterdir())
         cluster.kill_nodes(front.name)
         command = [str(BINARY_PATH), "front", "--config", str(get_config_path(cluster, front)), "--name", store]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=30)
-        assert result.returncode == 1 and "belongs to the store" in result.stderr
-        wait_until_ready(cluster, store)
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until(
+                    lambda: sum(path.read_text().count("refused a front") for path in log_paths) >= 10,
+                    "the stores have refused the front repeatedly",
+                )
+                wait_until_ready(cluster, store)
+            finally:
+                process.kill()
 
 
 def test_front_serves_while_its_log_is_not_read() -> None:

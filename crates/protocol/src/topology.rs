@@ -58,12 +58,12 @@ impl Topology {
         self.regions.iter().find(|region| (region.id == other.id) != (region.name == other.name))
     }
 
-    /// Returns the store that has `name`, unless that is the asking node: a store of `store_region`.
-    pub fn find_name_conflict(&self, name: &str, store_region: Option<RegionId>) -> Option<&NodeDescriptor> {
+    /// Returns another region's store that has `name`, unless `store_region` lists that name too.
+    pub fn find_name_conflict(&self, name: &str, store_region: RegionId) -> Option<&NodeDescriptor> {
         let regions = self.regions.iter();
         let mut owners =
             regions.filter_map(|region| Some((region.id, region.stores.iter().find(|store| store.name == name)?)));
-        let is_own_name = owners.clone().any(|(region, _)| Some(region) == store_region);
+        let is_own_name = owners.clone().any(|(region, _)| region == store_region);
         owners.next().map(|(_, store)| store).filter(|_| !is_own_name)
     }
 

@@ -17,7 +17,7 @@ use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
 use hearthdb_protocol::region_map::{NodeList, RegionMap, RegionMapDelta};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::store::StoreMessage;
-use hearthdb_protocol::topology::{NodeRole, Topology};
+use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -41,8 +41,7 @@ const MAX_REDIRECTS_PER_TICK: u8 = 3;
 pub struct Router<T> {
     topology: Topology,
     own_region: Option<RegionId>,
-    own_name: String,
-    is_front: bool,
+    own_store_name: Option<String>,
     failure: Option<String>,
     /// The first id of this router's calls and probes; 0 until the first use.
     first_id: u64,
@@ -67,8 +66,7 @@ impl<T> Router<T> {
         Self {
             topology,
             own_region: None,
-            own_name: String::new(),
-            is_front: false,
+            own_store_name: None,
             failure: None,
             first_id: 0,
             next_id: 0,
@@ -92,9 +90,9 @@ impl<T> Router<T> {
         self.own_region = Some(region);
     }
 
-    /// Makes `get_failure` report a topology from the catalog in which a store has the name of this joining node.
-    pub fn set_own_name(&mut self, name: &str, role: NodeRole) {
-        (self.own_name, self.is_front) = (name.to_owned(), role == NodeRole::Front);
+    /// Makes `get_failure` report a topology from the catalog in which another region has this joining store's name.
+    pub fn set_own_store_name(&mut self, name: &str) {
+        self.own_store_name = Some(name.to_owned());
     }
 
     /// Returns the reason if the node's configuration contradicts the cluster, in which case the process must exit.
@@ -289,14 +287,11 @@ impl<T> Router<T> {
         self.register_topology(context);
     }
 
-    /// Only the node that joins fails: a front at its first topology, or a store that its region has not registered.
+    /// Only a store that its region has not registered fails.
     fn explain_name_conflict(&self, topology: &Topology) -> Option<String> {
-        let store_region = self.own_region.filter(|_| !self.is_front);
-        let owner = topology.find_name_conflict(&self.own_name, store_region)?;
-        let has_joined = match store_region {
-            Some(region) => self.get_region_map(region).is_some_and(|map| map.get_store(owner.get_id()).is_some()),
-            None => self.topology.version > 0,
-        };
+        let owner = topology.find_name_conflict(self.own_store_name.as_ref()?, self.own_region?)?;
+        let has_joined =
+            self.get_region_map(self.own_region?).is_some_and(|map| map.get_store(owner.get_id()).is_some());
         (!has_joined).then(|| {
             let (name, region, address) = (&owner.name, &owner.region, &owner.peer_address);
             format!("name={name:?} belongs to the store at {address} in region {region:?}; choose another --name")

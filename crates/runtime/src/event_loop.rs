@@ -174,6 +174,9 @@ impl EventLoop {
                 self.deliver_event(Event::ClientConnected(connection));
                 self.handle_readiness(Token::Client(index), EventFlags::IN);
             }
+            Command::AddPeer { remote, .. } if self.context.peers.has_name_conflict(&remote) => {
+                tracing::error!(name = remote.node.name, "refused a front with the name of a store; change its --name");
+            }
             Command::AddPeer { stream, remote, is_outbound } => {
                 let index = self.context.peers.add_connection(stream, *remote, is_outbound);
                 self.handle_readiness(Token::Peer(index), EventFlags::IN);

@@ -66,6 +66,7 @@ impl Link {
 struct Connection {
     link: LinkKey,
     remote: NodeIdentity,
+    is_front: bool,
     stream: Stream,
     /// The received part of an incomplete frame.
     partial_frame: Vec<u8>,
@@ -175,6 +176,12 @@ impl Peers {
             .then_some((&mut link.queued_frames, &mut link.queued_large_messages))
     }
 
+    /// Returns whether `remote` is a front whose connection would replace that of a store with the same name.
+    pub fn has_name_conflict(&self, remote: &Hello) -> bool {
+        remote.peer_address.is_empty()
+            && self.connections.iter().any(|(_, other)| !other.is_front && other.remote.name == remote.node.name)
+    }
+
     /// Returns the index of the new connection.
     pub fn add_connection(&mut self, mut stream: Stream, remote: Hello, is_outbound: bool) -> usize {
         let key = LinkKey { address: remote.get_source(), channel: remote.channel };
@@ -197,6 +204,7 @@ impl Peers {
         let index = self.connections.insert(Connection {
             link: key,
             remote: remote.node,
+            is_front: remote.peer_address.is_empty(),
             stream,
             partial_frame: Vec::new(),
             large_messages: mem::take(&mut link.queued_large_messages),

@@ -95,7 +95,7 @@ impl Host {
         let mut router = Router::new(settings.topology.clone());
         if settings.node.role == NodeRole::Store {
             router.set_own_region(region);
-            router.set_own_name(&settings.node.name, NodeRole::Store);
+            router.set_own_store_name(&settings.node.name);
         }
         router.update_topology(context, &settings.topology);
         context.register_peer(&settings.node);

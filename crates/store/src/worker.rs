@@ -172,11 +172,7 @@ impl StoreWorker {
             // The topology makes the sender exit. Registering it would redirect the other store's messages.
             PlacementRequest::Heartbeat(report)
                 if host.get_map().get_store(report.node.get_id()).is_none()
-                    && host
-                        .router
-                        .get_topology()
-                        .find_name_conflict(&report.node.name, Some(host.region))
-                        .is_some() =>
+                    && host.router.get_topology().find_name_conflict(&report.node.name, host.region).is_some() =>
             {
                 return send_topology(context, host, caller.address);
             }

@@ -153,7 +153,6 @@ impl FrontWorker {
         let now = context.get_time();
         let mut router = Router::new(settings.topology.clone());
         router.set_own_region(settings.region);
-        router.set_own_name(&settings.node_name, hearthdb_protocol::topology::NodeRole::Front);
         let max_connection_count = settings.options.max_connections.min(context.get_max_client_count());
         Self {
             now,
