@@ -18,5 +18,8 @@ record never replaces a live store's address.
 saves the stores of each new topology in a file, and adds them to its configuration's at the next start. A damaged file, or one
 for a configuration without a common node, is ignored. `operations.front_restart_after_store_replacement` passes unchanged.
 
-**Remains.** A front without that file, such as a new one, needs the current stores in its configuration. Two live stores of
-one name in different regions are not refused.
+**Third fix.** In a model-run test, stores that had replaced the founders restarted together at new addresses, and never found
+each other. A catalog node now answers a store's announcement with its peers' new addresses, which the store uses while
+placement is unreachable (`maintenance.joined_stores_at_new_addresses`).
+
+**Remains.** A front without that file, such as a new one, needs the current stores in its configuration.
