@@ -94,8 +94,8 @@ pub struct SchemaHint {
     pub version: u64,
     /// The `collections` document of that version. Sent only in response to `DataResponse::SchemaRequired`.
     pub collections: Option<Bytes>,
-    /// The front's wall clock when it knew no newer version. That clock may be ahead of the leader's, so the
-    /// router lowers the time to its estimate of the leader's clock, and to 0 in a resend after `LIFETIME_MS`.
+    /// The front's wall clock when it knew no newer version. A resend of the request does not advance it, and sets
+    /// it to 0 after `LIFETIME_MS`, because that clock may be ahead of the leader's.
     pub unix_time_ms: i64,
 }
 

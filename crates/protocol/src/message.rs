@@ -53,8 +53,6 @@ pub enum Message {
     ProbeReply {
         shards: Vec<ShardId>,
         reply: ProbeReply,
-        /// The sender's wall clock.
-        unix_time_ms: i64,
     },
     Replication(ReplicationMessage),
     Store(StoreMessage),

@@ -1,6 +1,5 @@
 //! The state of one call.
 
-use crate::peer_clocks::PeerClocks;
 use crate::route::Route;
 use hearthdb_base::{Address, Instant, NodeId};
 use hearthdb_protocol::data::{DataOperation, DataRequest, SchemaHint};
@@ -113,26 +112,12 @@ impl<T> Call<T> {
         }
     }
 
-    pub fn get_schema_hint_mut(&mut self) -> Option<&mut SchemaHint> {
-        match &mut self.message {
-            Message::Request { request: Request::Data(request), .. } => request.operation.get_schema_hint_mut(),
-            _ => None,
-        }
-    }
-
-    pub fn send_request(
-        &mut self,
-        context: &mut dyn Context,
-        route: &Route,
-        node: NodeId,
-        clocks: &PeerClocks,
-        now: Instant,
-    ) {
-        let start_time = self.start_time;
-        if let Some(hint) = self.get_schema_hint_mut() {
-            let is_recent = now - start_time < Duration::from_millis(SchemaHint::LIFETIME_MS as u64);
-            let max_time_ms = if is_recent { clocks.estimate_unix_time_ms(node, start_time) } else { 0 };
-            hint.unix_time_ms = hint.unix_time_ms.min(max_time_ms);
+    pub fn send_request(&mut self, context: &mut dyn Context, route: &Route, node: NodeId, now: Instant) {
+        if now - self.start_time >= Duration::from_millis(SchemaHint::LIFETIME_MS as u64)
+            && let Message::Request { request: Request::Data(request), .. } = &mut self.message
+            && let Some(hint) = request.operation.get_schema_hint_mut()
+        {
+            hint.unix_time_ms = 0;
         }
         context.send_message(route.get_address(node), &self.message);
         self.recipient = Some(node);

@@ -8,7 +8,6 @@
 //! and most calls complete before the first tick.
 
 use crate::call::{Call, CallOptions, Completion, UnconfirmedResponse};
-use crate::peer_clocks::PeerClocks;
 use crate::region::Region;
 use crate::route::{ProbeScope, Route};
 use crate::topology::{TopologyVerdict, judge_topology};
@@ -51,7 +50,6 @@ pub struct Router<T> {
     completions: VecDeque<Completion<T>>,
     regions: Vec<Region>,
     routes: Vec<Route>,
-    peer_clocks: PeerClocks,
     route_indexes: FxHashMap<ShardId, usize>,
     /// The routes whose `probe_scope` is not `None`.
     routes_to_probe: Vec<usize>,
@@ -76,7 +74,6 @@ impl<T> Router<T> {
             completions: VecDeque::new(),
             regions: Vec::new(),
             routes: Vec::new(),
-            peer_clocks: PeerClocks::default(),
             route_indexes: FxHashMap::default(),
             routes_to_probe: Vec::new(),
             probe_targets: Vec::new(),
@@ -123,12 +120,7 @@ impl<T> Router<T> {
             return id;
         }
         if let Some(leader) = route.leader {
-            call.send_request(context, route, leader, &self.peer_clocks, now);
-            if call.get_schema_hint_mut().is_some_and(|hint| hint.version > 0)
-                && self.peer_clocks.needs_sample(leader, now)
-            {
-                self.schedule_probe(route_index, ProbeScope::AllCandidates);
-            }
+            call.send_request(context, route, leader, now);
             self.next_tick_time.get_or_insert_with(|| now + TICK_INTERVAL);
             if options.expects_claim {
                 self.schedule_probe(route_index, ProbeScope::Followers);
@@ -191,10 +183,7 @@ impl<T> Router<T> {
                 self.calls.entry(call).and_modify(|call| call.is_accepted &= call.recipient != Some(from.node));
             }
             Message::NotLeader { call, leader } => self.handle_not_leader(context, from.node, call, leader),
-            Message::ProbeReply { shards, reply, unix_time_ms } => {
-                self.peer_clocks.record_sample(from.node, unix_time_ms, context.get_time());
-                self.handle_probe_reply(context, from.node, &shards, reply);
-            }
+            Message::ProbeReply { shards, reply } => self.handle_probe_reply(context, from.node, &shards, reply),
             Message::MapReply { region, delta } => {
                 self.update_region_map(context, region, *delta);
                 let region_index = self.resolve_region(region);
@@ -598,7 +587,7 @@ impl<T> Router<T> {
             if call.is_withheld {
                 self.complete_call(id, Err(CallError::OutcomeUnknown));
             } else {
-                call.send_request(context, route, node, &self.peer_clocks, now);
+                call.send_request(context, route, node, now);
             }
         }
     }

@@ -13,7 +13,6 @@ use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
 use hearthdb_routing::{CallOptions, Router};
 use std::time::Duration;
 
-const STORE_TIME_MS: i64 = 1_000_000;
 const SHARD: ShardId = ShardId { region: RegionId(1), index: 2, worker: 0 };
 const INCARNATION: Incarnation = Incarnation(1);
 const NAMES: [&str; 3] = ["a", "b", "c"];
@@ -102,15 +101,6 @@ impl Fixture {
         self.router.start_call(&mut self.context, SHARD, Request::ListContention, options, ())
     }
 
-    fn start_read(&mut self, unix_time_ms: i64) {
-        let statement = Statement::new(Default::default(), 1, UserId(1), Default::default());
-        let operation =
-            DataOperation::Read { statement, schema: SchemaHint { version: 1, unix_time_ms, ..SchemaHint::default() } };
-        let request = Request::Data(DataRequest { database: DatabaseId(1), epoch: 1, operation });
-        let options = CallOptions { timeout: Duration::from_secs(10), expects_claim: true };
-        self.router.start_call(&mut self.context, SHARD, request, options, ());
-    }
-
     /// Flushes, and returns the id of the newest probe.
     fn flush_probes(&mut self) -> u64 {
         self.router.flush(&mut self.context);
@@ -152,10 +142,7 @@ impl Fixture {
             incarnation: INCARNATION,
             leader: Some(NodeId::from_name(leader)),
         })];
-        self.deliver_message(
-            from,
-            Message::ProbeReply { unix_time_ms: STORE_TIME_MS, shards: vec![SHARD], reply: ProbeReply { id, answers } },
-        );
+        self.deliver_message(from, Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
     }
 
     fn assert_recipients(&self, call: CallId, expected_names: &[&str]) {
@@ -291,22 +278,13 @@ fn resend_rarely_to_a_live_leader_until_the_timeout() {
 }
 
 #[test]
-fn lower_the_time_of_a_schema_hint_to_the_clock_of_its_recipient() {
-    let mut fixture = Fixture::new();
-    fixture.start_read(STORE_TIME_MS + 30_000);
-    let probe_id = fixture.flush_probes();
-    assert!(fixture.context.probes.contains(&(NodeId::from_name("a"), probe_id)));
-    fixture.deliver_answer("a", probe_id, 1, "a", true);
-    fixture.advance_time(40);
-    fixture.start_read(STORE_TIME_MS + 30_040);
-    assert_eq!(fixture.context.hint_times_ms, [0, STORE_TIME_MS + 40]);
-}
-
-#[test]
 fn clear_the_time_of_a_schema_hint_in_a_late_resend() {
     let mut fixture = Fixture::new();
-    fixture.deliver_answer("a", 0, 1, "a", true);
-    fixture.start_read(7);
+    let statement = Statement::new(Default::default(), 1, UserId(1), Default::default());
+    let operation = DataOperation::Read { statement, schema: SchemaHint { unix_time_ms: 7, ..SchemaHint::default() } };
+    let request = Request::Data(DataRequest { database: DatabaseId(1), epoch: 1, operation });
+    let options = CallOptions { timeout: Duration::from_secs(10), expects_claim: true };
+    fixture.router.start_call(&mut fixture.context, SHARD, request, options, ());
     for _ in 0..10 {
         fixture.advance_time(490);
         let probe_id = fixture.flush_probes();
@@ -364,7 +342,7 @@ fn probe_a_reported_leader_that_becomes_known_later() {
         leader: Some(leader),
     })];
     let reply = ProbeReply { id, answers };
-    fixture.deliver_message("b", Message::ProbeReply { unix_time_ms: STORE_TIME_MS, shards: vec![SHARD], reply });
+    fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply });
     fixture.router.add_connected_store(SHARD.region, leader);
     fixture.advance_time(300);
     assert!(fixture.context.probes.iter().any(|(node, _)| *node == leader));
@@ -499,10 +477,7 @@ fn count_a_superseded_instance_toward_no_quorum() {
         incarnation: Incarnation(2),
         leader: None,
     })];
-    fixture.deliver_message(
-        "b",
-        Message::ProbeReply { unix_time_ms: STORE_TIME_MS, shards: vec![SHARD], reply: ProbeReply { id, answers } },
-    );
+    fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
     assert!(fixture.router.poll_completion().is_none(), "it is part of a majority");
     fixture.deliver_answer("c", id, 1, "a", false);
     assert!(fixture.router.poll_completion().is_none(), "it is part of a unanimous quorum");

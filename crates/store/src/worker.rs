@@ -128,8 +128,7 @@ impl StoreWorker {
             }
             Message::Probe(Probe { id, shards }) => {
                 let answers = shards.iter().map(|shard| host.replication.get_probe_answer(*shard)).collect();
-                let (reply, unix_time_ms) = (ProbeReply { id, answers }, context.get_unix_time_ms());
-                context.send_message(from, &Message::ProbeReply { shards, reply, unix_time_ms });
+                context.send_message(from, &Message::ProbeReply { shards, reply: ProbeReply { id, answers } });
             }
             Message::Replication(message) => {
                 // After a restart, the placement shard may be led by a store that is newer than the cached map.

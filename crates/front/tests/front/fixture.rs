@@ -365,7 +365,7 @@ impl Fixture {
                     ..Default::default()
                 });
                 let reply = ProbeReply { id: probe.id, answers: probe.shards.iter().map(|_| answer).collect() };
-                Some(Message::ProbeReply { shards: probe.shards, reply, unix_time_ms: 0 })
+                Some(Message::ProbeReply { shards: probe.shards, reply })
             }
             Message::Request { call, shard, request: Request::Data(request) } => {
                 let home = Home { shard, epoch: request.epoch };
