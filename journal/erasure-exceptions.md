@@ -20,3 +20,6 @@
 | No free space, or a slow disk | A checkpoint must store the live rows before the dead ones can go. |
 | The receiver of a long replica copy | It learns of a drop from the log that follows the copy, like any replica that lags. |
 | A deadline below 15 s | Erasure takes several ticks of 1 s. Refusing such a value would stop nodes at the upgrade. |
+
+**An untested attempt.** Commit 9c2d257 lets writes that get ENOSPC use a preallocated unnamed file. It narrows the wait on a
+disk without free space, but changes every file write. It is reverted until someone else has tried to break it.

@@ -41,6 +41,7 @@ const MAX_REDIRECTS_PER_TICK: u8 = 3;
 pub struct Router<T> {
     topology: Topology,
     own_region: Option<RegionId>,
+    own_store_name: Option<String>,
     failure: Option<String>,
     /// The first id of this router's calls and probes; 0 until the first use.
     first_id: u64,
@@ -65,6 +66,7 @@ impl<T> Router<T> {
         Self {
             topology,
             own_region: None,
+            own_store_name: None,
             failure: None,
             first_id: 0,
             next_id: 0,
@@ -86,6 +88,11 @@ impl<T> Router<T> {
     /// Makes `get_failure` report a topology from the catalog in which the node's region has another id.
     pub fn set_own_region(&mut self, region: RegionId) {
         self.own_region = Some(region);
+    }
+
+    /// Makes `get_failure` report a topology from the catalog in which another region has this joining store's name.
+    pub fn set_own_store_name(&mut self, name: &str) {
+        self.own_store_name = Some(name.to_owned());
     }
 
     /// Returns the reason if the node's configuration contradicts the cluster, in which case the process must exit.
@@ -273,8 +280,22 @@ impl<T> Router<T> {
         }
         let get_own_name = |topology: &Topology| Some(topology.get_region(self.own_region?)?.name.clone());
         assert_eq!(get_own_name(topology), get_own_name(&self.topology), "the id of the node's region has changed");
+        if let Some(reason) = self.explain_name_conflict(topology) {
+            return self.failure = Some(reason);
+        }
         self.topology = topology.clone();
         self.register_topology(context);
+    }
+
+    /// Only a store that its region has not registered fails.
+    fn explain_name_conflict(&self, topology: &Topology) -> Option<String> {
+        let owner = topology.find_name_conflict(self.own_store_name.as_ref()?, self.own_region?)?;
+        let has_joined =
+            self.get_region_map(self.own_region?).is_some_and(|map| map.get_store(owner.get_id()).is_some());
+        (!has_joined).then(|| {
+            let (name, region, address) = (&owner.name, &owner.region, &owner.peer_address);
+            format!("name={name:?} belongs to the store at {address} in region {region:?}; choose another --name")
+        })
     }
 
     /// Returns false from the detection of an outage until `region` answers again. The catalog is region 0.

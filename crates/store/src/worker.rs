@@ -17,6 +17,7 @@ use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
 use crate::quorum_override::QuorumOverride;
 use crate::rebuild::{Grant, RebuildArbiter};
+use crate::registry_recovery::RegistryRecovery;
 use crate::settings::StoreSettings;
 use crate::snapshot_receiver::SnapshotReceiver;
 use crate::snapshot_sender::SnapshotSender;
@@ -43,6 +44,7 @@ pub struct StoreWorker {
     host: Host,
     leaders: Leaders,
     session_registry: SessionRegistry,
+    registry_recovery: RegistryRecovery,
     applier: Applier,
     founding: Option<Founding>,
     founding_guard: FoundingGuard,
@@ -83,6 +85,7 @@ impl StoreWorker {
         Ok(Self {
             leaders: Leaders::new(&host.settings),
             session_registry: SessionRegistry::new(now),
+            registry_recovery: RegistryRecovery::default(),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
             founding_guard: FoundingGuard::load(&mut host, directory.clone())?,
@@ -142,9 +145,14 @@ impl StoreWorker {
                 context.send_message(from, &Message::MapReply { region, delta });
             }
             Message::RegisterSession { call, record } => {
-                let (record, memory_age) = self.session_registry.add_record(record, context.get_time());
-                let memory_age_ms = memory_age.as_millis() as u64;
-                context.send_message(from, &Message::SessionRegistered { call, record, memory_age_ms });
+                let (record, coverage) = self.session_registry.add_record(record, context.get_time());
+                context.send_message(from, &Message::SessionRegistered { call, record, coverage });
+            }
+            Message::CopyRegistry(request) => {
+                self.registry_recovery.handle_request(context, &mut self.session_registry, from, request);
+            }
+            Message::RegistryCopied(page) => {
+                self.registry_recovery.handle_page(context, host, &mut self.session_registry, from.node, *page);
             }
             Message::Store(message) => self.handle_store_message(context, from, message),
             answer => drop(host.router.handle_message(context, from, answer)),
@@ -161,6 +169,13 @@ impl StoreWorker {
         let host = &mut self.host;
         let get_wait_reason = || host.replication.get_status(shard).and_then(|status| status.wait_reason);
         match &request {
+            // The topology makes the sender exit. Registering it would redirect the other store's messages.
+            PlacementRequest::Heartbeat(report)
+                if host.get_map().get_store(report.node.get_id()).is_none()
+                    && host.router.get_topology().find_name_conflict(&report.node.name, host.region).is_some() =>
+            {
+                return send_topology(context, host, caller.address);
+            }
             // Heartbeats spread the topology from the directory's leader to every worker of the region.
             PlacementRequest::Heartbeat(report) if report.topology_version != host.router.get_topology().version => {
                 send_topology(context, host, caller.address);
@@ -233,8 +248,16 @@ impl StoreWorker {
                 }
             }
             StoreMessage::StoreAnnouncement { store, lost_nodes } => {
+                if let Some(reply) = self.store_registry.build_address_notice(host, &store) {
+                    context.send_message(from, &Message::Store(reply));
+                }
                 self.store_registry.record_announcement(*store, lost_nodes, now)
             }
+            // Otherwise the map distributes the addresses.
+            StoreMessage::AddressNotice(stores) if !self.placement_client.is_placement_reachable() => {
+                stores.iter().for_each(|store| context.register_peer(store));
+            }
+            StoreMessage::AddressNotice(_) => {}
             StoreMessage::PositionReport { disk, positions } => self.store_registry.record_positions(disk, positions),
             StoreMessage::PositionQuery { id, disk } => {
                 context.send_message(from, &Message::Store(self.store_registry.build_position_reply(host, id, disk)));
