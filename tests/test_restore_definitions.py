@@ -21,7 +21,6 @@ from harness import (
     wait_until,
 )
 from test_backup import read_contents
-from test_fault_cases import BrokenPromiseError
 from test_restore import UNIQUE_TITLE, assert_round_trip, restore_backup, write_backup
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 from test_schemas import describe_after_use
@@ -116,7 +115,6 @@ def test_new_ttl_applies_only_if_the_restored_database_adopts_its_version(
     assert ("until it can adopt its schema" in warnings) == has_duplicate
 
 
-@pytest.mark.xfail(reason="a restore shortens the TTL before the adoption", raises=BrokenPromiseError, strict=True)
 def test_shorter_ttl_waits_for_the_adoption_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
     client, schema = cluster.connect_client(), generate_name("schema")
     apply_indexes(client, schema, build_ttl_index(YEAR_S))
@@ -127,8 +125,11 @@ def test_shorter_ttl_waits_for_the_adoption_after_a_restore(cluster: Cluster, tm
     assert database.entries.count_documents({}) == 3
     restore_backup(cluster, path, "--drop")
     database.command("compact", "entries")
-    if (document_count := database.entries.count_documents({})) != 3:
-        raise BrokenPromiseError(f"{document_count=}, although the database has not adopted the shorter TTL")
+    assert database.entries.count_documents({}) == 3
+    database.entries.update_one({}, {"$set": {"title": "other"}})
+    database.entries.update_one({"title": "same"}, {"$set": {"title": "third"}})
+    wait_until(lambda: describe_after_use(database)["schemaVersion"] == 2, "the database adopts version 2")
+    assert database.entries.count_documents({}) == 2
 
 
 def test_previous_version_does_not_outlast_the_adoption(cluster: Cluster, tmp_path: Path) -> None:

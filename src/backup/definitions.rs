@@ -2,7 +2,7 @@
 
 use super::{CollectionDefinition, DatabaseHeader};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
-use hearthdb_document::{Collation, Document, ExpiryScope, Value, Writer, compare_values};
+use hearthdb_document::{Collation, Document, ExpiryScope, Value, compare_values};
 use std::collections::BTreeMap;
 
 /// The arguments of `restoreCollection`.
@@ -10,6 +10,8 @@ pub struct RestoredCollection<'a> {
     pub name: &'a str,
     pub options: &'a RawDocument,
     pub indexes: Vec<RawDocumentBuf>,
+    /// The backup's version of the schema, if a later one has shortened a TTL of the collection.
+    pub schema_version: Option<i64>,
 }
 
 /// What a database would lose by following a definition of its schema.
@@ -99,13 +101,13 @@ impl CollectionView<'_> {
         scope == ExpiryScope::from_index(listed)
     }
 
-    /// Returns whether a TTL that the restore does not shorten may exceed one of this declaration, on the field and filter
+    /// Returns whether a TTL of the collection may exceed one of this declaration, on the field and filter
     /// of `index`. The adoption compares all such indexes with each other, so it needs all of them or none.
-    fn has_longer_ttl_beside(&self, index: Document<'_>, is_shortened: impl Fn(Document<'_>) -> bool) -> bool {
+    fn has_longer_ttl_beside(&self, index: Document<'_>) -> bool {
         let scope = ExpiryScope::from_index(index);
         let is_related = |other: &Document<'_>| ExpiryScope::from_index(*other).has_same_path_and_filter(&scope);
         let declared_seconds = self.iter_declared_indexes().filter(is_related).filter_map(get_ttl_seconds).min();
-        let is_longer = |other| get_ttl_seconds(other) > declared_seconds && !is_shortened(other);
+        let is_longer = |other| get_ttl_seconds(other) > declared_seconds;
         get_ttl_seconds(index).and(declared_seconds).is_some() && self.iter_indexes().filter(is_related).any(is_longer)
     }
 
@@ -161,17 +163,9 @@ pub fn find_schema_mismatch(
     mismatches.max()
 }
 
-fn replace_ttl(index: Document<'_>, seconds: Option<i64>) -> RawDocumentBuf {
-    let mut writer = Writer::default();
-    for (name, value) in index.iter_named() {
-        writer.append(name, seconds.filter(|_| name == "expireAfterSeconds").map_or(value, Value::from));
-    }
-    RawDocumentBuf::from_bytes(writer.into_bytes()).expect("the writer produces a document")
-}
-
 /// Returns the database's own definitions, and of its schema's indexes either all or only those that keep a longer TTL
-/// than the definition `target` declares. The first adoption replaces these indexes, and shortens no TTL. A TTL
-/// is shortened here, if `is_target_newer` than the entry's copy of the schema and has changed it.
+/// than the definition `target` declares. The first adoption replaces these indexes. It shortens a TTL only if
+/// `is_target_newer` than the entry's copy, in the same sequence of versions, and has changed that TTL.
 pub fn list_restored_collections<'a>(
     header: &'a DatabaseHeader,
     target: Option<&'a RawDocument>,
@@ -181,22 +175,26 @@ pub fn list_restored_collections<'a>(
     let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
     let mut collections = Vec::new();
     for (view, target_view) in views.into_iter().zip(list_collections(header, target)) {
-        let find_new_ttl = |index: Document<'_>| {
+        let is_shortened = |index: Document<'_>| {
             let shorter_ttl = target_view
                 .find_declared_ttl(index)
                 .filter(|seconds| view.is_schema_index(index) && Some(*seconds) < get_ttl_seconds(index));
-            shorter_ttl.filter(|_| is_target_newer && shorter_ttl != view.find_declared_ttl(index))
+            is_target_newer && shorter_ttl.is_some() && shorter_ttl != view.find_declared_ttl(index)
         };
-        let build_index = |index| {
+        let build_index = |specification: &RawDocumentBuf| {
+            let index = to_document(specification);
             let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
-            let keeps_ttl = target_view.has_longer_ttl_beside(index, |other| find_new_ttl(other).is_some());
-            let new_ttl = find_new_ttl(index);
-            (is_own || includes_all_indexes || keeps_ttl).then(
-                || rawdoc! {"specification": replace_ttl(index, new_ttl), "isFromSchema": is_from_schema, "isFromCommand": is_own},
+            (is_own || includes_all_indexes || target_view.has_longer_ttl_beside(index)).then(
+                || rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own},
             )
         };
-        let indexes = view.iter_indexes().filter_map(build_index).collect();
-        collections.push(RestoredCollection { name: &view.own.name, options: &view.own.options, indexes });
+        let schema = header.schema.as_ref().filter(|_| view.iter_indexes().any(is_shortened));
+        collections.push(RestoredCollection {
+            name: &view.own.name,
+            options: &view.own.options,
+            indexes: view.effective.indexes.iter().filter_map(build_index).collect(),
+            schema_version: schema.and_then(|schema| schema.version),
+        });
     }
     collections
 }

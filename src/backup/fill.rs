@@ -6,6 +6,7 @@ use super::definitions::RestoredCollection;
 use super::disk_space::CopyScheduler;
 use super::insert_window::{InsertPermit, InsertWindow};
 use crate::remote::is_retryable_error;
+use bson::raw::cstr;
 use bson::spec::BinarySubtype;
 use bson::{Binary, RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
 use futures_util::{TryStreamExt, stream};
@@ -39,7 +40,10 @@ async fn restore_collection(
     let encode_definition = |bytes: &[u8]| Binary { subtype: BinarySubtype::Generic, bytes: bytes.to_vec() };
     let options = encode_definition(collection.options.as_bytes());
     let indexes = RawArrayBuf::from_iter(indexes.iter().map(|index| encode_definition(index.as_bytes())));
-    let command = rawdoc! {"restoreCollection": collection.name, "options": options, "indexes": indexes};
+    let mut command = rawdoc! {"restoreCollection": collection.name, "options": options, "indexes": indexes};
+    if let Some(version) = collection.schema_version {
+        command.append(cstr!("schemaVersion"), version);
+    }
     run_definition_command(client, database, command).await
 }
 

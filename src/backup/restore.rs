@@ -68,7 +68,7 @@ enum FillError {
     AdoptionFailed(String),
     #[error("the schema's definition may be older than the database's")]
     OutdatedSchema,
-    #[error("the schema adds a TTL, which could delete the documents that prevent its adoption")]
+    #[error("the schema adds or shortens a TTL, which could delete the documents that prevent its adoption")]
     NewExpiry,
 }
 
@@ -392,10 +392,16 @@ impl Restorer<'_> {
     ) -> anyhow::Result<(i64, Option<String>)> {
         let (mut target, mut is_target_newer) = (None, false);
         if let Some(copy) = &header.schema {
-            is_target_newer = target.insert(self.create_missing_schema(copy).await?).is_current_for(copy);
+            let target = target.insert(self.create_missing_schema(copy).await?);
+            // A created schema starts again at version 1, so it cannot tell which TTLs have changed since the copy.
+            is_target_newer = !target.is_created && target.is_current_for(copy);
         }
         let (target, adopts_schema) = (target.as_deref(), order == FillOrder::SchemaFirst);
-        ensure!(!(adopts_schema && target.is_some_and(|target| target.adds_ttl(header))), FillError::NewExpiry);
+        let definition = target.map(|target| &*target.collections);
+        let collections = list_restored_collections(header, definition, is_target_newer, !adopts_schema);
+        let expires_more = target.is_some_and(|target| target.adds_ttl(header))
+            || collections.iter().any(|collection| collection.schema_version.is_some());
+        ensure!(!(adopts_schema && expires_more), FillError::NewExpiry);
         let options = StagingOptions {
             name: self.args.new_name.as_ref().unwrap_or(&header.name),
             region: self.args.region.as_deref(),
@@ -404,8 +410,6 @@ impl Restorer<'_> {
             should_replace: self.args.drop,
         };
         let (client, staged) = (&self.connection.client, StagedDatabase::create(self.connection, &options).await?);
-        let definition = target.map(|target| &*target.collections);
-        let collections = list_restored_collections(header, definition, is_target_newer, !adopts_schema);
         let database = if adopts_schema { &staged.name } else { &staged.name_without_schema };
         let fill = async {
             // A collection's collation is fixed at its creation, so the schema must not create the collection first.

@@ -119,7 +119,7 @@ impl Statement<'_> {
         })
     }
 
-    /// Records the unadopted schema version that preceded the restore of a collection's TTLs, and so does not shorten them.
+    /// Records the schema version that a collection's restored TTLs follow. Only a later one shortens them.
     pub fn set_restored_version(&self, collection_id: u16, version: Option<u64>) -> Result<()> {
         if self.borrow_metadata().find_restored_version(collection_id) == version {
             return Ok(());

@@ -111,10 +111,10 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         }
         let versions = ttl_versions.get(record.name.as_str()).and_then(|versions| versions.as_array());
         let get_ttl_version = |position| versions?.iter_values().nth(position)?.as_integer();
-        let adopted_version = statement.context.schema.adopted_version as i64;
-        let base_version = adopted_version.max(metadata.find_restored_version(record.id).unwrap_or(0) as i64);
+        let base_version =
+            metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
-        let has_ttl_changed = |position| adopted_version > 0 && get_ttl_version(position) > Some(base_version);
+        let has_ttl_changed = |position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
         apply_declaration(record, declaration, has_ttl_changed)
     };
     let mut records = Vec::new();

@@ -21,7 +21,7 @@ fn parse_definition<'a>(value: Value<'a>, name: &str) -> Result<Document<'a>> {
 /// Creates the collection and the indexes that do not exist yet. They come from listings of stored definitions, so the
 /// checks for new input do not apply.
 pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &["options", "indexes"])?;
+    check_option_names(command, &["options", "indexes", "schemaVersion"])?;
     let name = parse_collection_name(command)?;
     statement.environment.charge_work(4 * command.get("options").get_payload_bytes())?;
     let options = merge_options(Document::EMPTY, parse_definition(command.get("options"), "options")?)?;
@@ -54,6 +54,11 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         return Ok(output);
     }
     statement.define_collection(record)?;
+    let collection_id = statement.get_metadata().require_collection(name)?.record.id;
+    if !command.get("schemaVersion").is_nullish() {
+        let version = command.get("schemaVersion").require_count("schemaVersion")?;
+        statement.set_restored_version(collection_id, Some(version as u64))?;
+    }
     Ok(StatementOutput::from_reply(Writer::default()))
 }
 

@@ -85,7 +85,7 @@ pub(crate) struct Definitions {
     pub collections: Vec<CollectionRecord>,
     pub progress: Progress,
     pub expiry_holds: Vec<ExpiryHold>,
-    /// The ids of restored collections, each with the schema version that was waiting for its adoption then.
+    /// The ids of restored collections, each with the newest schema version that does not shorten its TTLs.
     pub restored_versions: Vec<(u16, u64)>,
     /// The ids of the collections whose hold timed out, so that the schema's TTL may have deleted documents of a dump.
     pub timed_out_holds: BTreeSet<u16>,
