@@ -23,6 +23,5 @@
   shows it. If a front's clock is over 1 s behind, only the directory confirms the latest documents, and requests wait up to 1 s.
 - **Third fix:** A model-run check showed that a front whose clock was 30 s ahead still confirmed the old version. The router now clears the time
   in a request that it has held for 1 s by its monotonic clock (`clear_the_time_of_a_schema_hint_in_a_late_resend`).
-- **Open:** A model-run test with skewed clocks lost documents to such a request that had waited in a paused store's socket
-  (`machine_faults.raised_ttl_with_front_clock_ahead`). Commit c6601db passes that case by estimating the leader's clock. It is
-  reverted because `resend_ordinary_write_at_every_separate_failover` then failed.
+- **Fourth fix:** A model-run test with skewed clocks lost documents to such a request that had waited in a paused store's socket.
+  [A front now returns the leader's own time](front-clock-ahead-of-a-raised-ttl.md), which replaces the second and third fixes.

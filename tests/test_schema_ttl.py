@@ -103,6 +103,24 @@ def test_request_with_an_outdated_version_deletes_nothing() -> None:
         assert entries.count_documents({"created_at": {"$exists": True}}) == 1
 
 
+def test_documents_expire_without_a_proof_of_the_directory() -> None:
+    with run_cluster(["us-east", "eu-west"]) as cluster:
+        client, schema = cluster.connect_client("eu-west"), generate_name("schema")
+        apply_indexes(client, schema, build_ttl_index(HOUR_S))
+        client.admin.command("createDatabase", "user_1", region="eu-west", schema=schema)
+        client.user_1.entries.insert_many([build_entry(HOUR_S - 3), build_entry(0)])
+        # A proof needs the first region. The front serves for 8 s without a new one.
+        names = [node.name for node in cluster.list_nodes("store") if node.name.startswith("us-east")]
+        for name in names:
+            cluster.pause_node(name)
+        try:
+            time.sleep(3)
+            assert client.user_1.entries.count_documents({}) == 1
+        finally:
+            for name in names:
+                cluster.resume_node(name)
+
+
 def test_coll_mod_refuses_a_ttl_of_nan(cluster: Cluster) -> None:
     database = cluster.create_database()
     database.command("createIndexes", "entries", indexes=[build_ttl_index(YEAR_S)])

@@ -94,14 +94,32 @@ pub struct SchemaHint {
     pub version: u64,
     /// The `collections` document of that version. Sent only in response to `DataResponse::SchemaRequired`.
     pub collections: Option<Bytes>,
-    /// The front's wall clock when it knew no newer version. A resend of the request does not advance it, and sets
-    /// it to 0 after `LIFETIME_MS`, because that clock may be ahead of the leader's.
-    pub unix_time_ms: i64,
+    pub confirmation: SchemaConfirmation,
 }
 
 impl SchemaHint {
-    /// How long a hint confirms its version. It covers the way to the leader, and a small clock offset.
+    /// How long after its confirmation a version may still expire documents.
     pub const LIFETIME_MS: i64 = 1000;
+}
+
+/// When the version of a `SchemaHint` was the newest one that its front knew. The leader cannot tell how long a request
+/// was delayed, so it trusts only a time of its own clock that the front has returned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaConfirmation {
+    /// The leader may ask with `DataResponse::SchemaUnconfirmed`.
+    #[default]
+    Unrequested,
+    /// The front knew no newer version after it had received this time.
+    Confirmed(LeaderTime),
+    /// The request is older than `SchemaHint::LIFETIME_MS`, so its front may have been paused or cut off.
+    Declined,
+}
+
+/// A reading of the wall clock of the shard's leader in `term`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderTime {
+    pub term: u64,
+    pub unix_time_ms: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,6 +217,9 @@ pub enum DataResponse {
     StaleCopy {
         copy_token: u64,
     },
+    /// This delivery of a `Read`, `Write` or `Begin` was not executed, because documents are due and the directory has not
+    /// confirmed the schema's version. Resend the request with `SchemaHint::confirmation`.
+    SchemaUnconfirmed(LeaderTime),
 }
 
 /// The state of the transaction after a statement.

@@ -2,7 +2,7 @@
 
 use crate::route::Route;
 use hearthdb_base::{Address, Instant, NodeId};
-use hearthdb_protocol::data::{DataOperation, DataRequest, SchemaHint};
+use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Channel, Message, Request, Response};
 use hearthdb_protocol::placement::PlacementRequest;
 use hearthdb_protocol::probe::TermClaim;
@@ -113,12 +113,6 @@ impl<T> Call<T> {
     }
 
     pub fn send_request(&mut self, context: &mut dyn Context, route: &Route, node: NodeId, now: Instant) {
-        if now - self.start_time >= Duration::from_millis(SchemaHint::LIFETIME_MS as u64)
-            && let Message::Request { request: Request::Data(request), .. } = &mut self.message
-            && let Some(hint) = request.operation.get_schema_hint_mut()
-        {
-            hint.unix_time_ms = 0;
-        }
         context.send_message(route.get_address(node), &self.message);
         self.recipient = Some(node);
         self.silent_holder.take_if(|(holder, _)| *holder == node);

@@ -2,7 +2,7 @@
 
 use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_protocol::catalog::UserId;
-use hearthdb_protocol::data::{DataOperation, DataRequest, SchemaHint, Statement};
+use hearthdb_protocol::data::{DataOperation, DataRequest, Statement};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
 use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta, ShardRecord, Versioned};
@@ -22,7 +22,6 @@ struct RecordingContext {
     now: Instant,
     requests: Vec<(NodeId, CallId)>,
     probes: Vec<(NodeId, u64)>,
-    hint_times_ms: Vec<i64>,
     cancellations: Vec<(NodeId, CallId)>,
 }
 
@@ -53,10 +52,6 @@ impl Context for RecordingContext {
                 request: Request::Data(DataRequest { operation: DataOperation::Cancel { call }, .. }),
                 ..
             } => self.cancellations.push((to.node, *call)),
-            Message::Request {
-                request: Request::Data(DataRequest { operation: DataOperation::Read { schema, .. }, .. }),
-                ..
-            } => self.hint_times_ms.push(schema.unix_time_ms),
             Message::Request { call, .. } => self.requests.push((to.node, *call)),
             Message::Probe(probe) => self.probes.push((to.node, probe.id)),
             _ => {}
@@ -275,22 +270,6 @@ fn resend_rarely_to_a_live_leader_until_the_timeout() {
     }
     fixture.assert_recipients(call, &["a"; 4]);
     assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::OutcomeUnknown);
-}
-
-#[test]
-fn clear_the_time_of_a_schema_hint_in_a_late_resend() {
-    let mut fixture = Fixture::new();
-    let statement = Statement::new(Default::default(), 1, UserId(1), Default::default());
-    let operation = DataOperation::Read { statement, schema: SchemaHint { unix_time_ms: 7, ..SchemaHint::default() } };
-    let request = Request::Data(DataRequest { database: DatabaseId(1), epoch: 1, operation });
-    let options = CallOptions { timeout: Duration::from_secs(10), expects_claim: true };
-    fixture.router.start_call(&mut fixture.context, SHARD, request, options, ());
-    for _ in 0..10 {
-        fixture.advance_time(490);
-        let probe_id = fixture.flush_probes();
-        fixture.deliver_answer("a", probe_id, 1, "a", true);
-    }
-    assert_eq!(fixture.context.hint_times_ms[..2], [7, 0]);
 }
 
 #[test]

@@ -23,7 +23,9 @@ use hearthdb_catalog::{RefreshReason, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::activity::RequestTrace;
 use hearthdb_protocol::catalog::{self, Reply, Role, Route, STAGED_NAME_PREFIX, Schema, User};
-use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, Home, SchemaHint, Statement};
+use hearthdb_protocol::data::{
+    DataOperation, DataRequest, DataResponse, Home, LeaderTime, SchemaConfirmation, SchemaHint, Statement,
+};
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
@@ -318,10 +320,31 @@ impl FrontWorker {
             *hint = SchemaHint {
                 version: schema.version,
                 collections: needs_definition.then(|| schema.collections.clone()),
-                unix_time_ms: context.get_unix_time_ms(),
+                confirmation: SchemaConfirmation::Unrequested,
             };
         }
         self.send_when_admitted(context, operation, route);
+    }
+
+    /// Resends an operation in response to `DataResponse::SchemaUnconfirmed`.
+    fn confirm_schema_version(
+        &mut self,
+        context: &mut dyn Context,
+        mut operation: Box<Operation>,
+        route: Route,
+        time: LeaderTime,
+    ) {
+        let schema = route.schema.as_ref().and_then(|name| self.directory.get_cached_schema(name));
+        let known_version = schema.map(|schema| schema.version);
+        let age = context.get_time() - operation.request.arrival_time;
+        let Some(hint) = operation.get_schema_hint().filter(|hint| Some(hint.version) == known_version) else {
+            return self.admit_operation(context, operation, route);
+        };
+        hint.confirmation = match age < Duration::from_millis(SchemaHint::LIFETIME_MS as u64) {
+            true => SchemaConfirmation::Confirmed(time),
+            false => SchemaConfirmation::Declined,
+        };
+        self.send_operation(context, operation, route);
     }
 
     pub(super) fn send_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
@@ -441,6 +464,10 @@ impl FrontWorker {
                     return self.fail_undelivered_operation(context, &operation, "it has moved");
                 }
                 operation.lost_leader_count = 0;
+                if let Some(hint) = operation.get_schema_hint() {
+                    // The new home's leader has another clock, and may have the same term.
+                    hint.confirmation = SchemaConfirmation::Unrequested;
+                }
                 self.send_operation(context, operation, Route { home, ..route });
             }
             DataResponse::Lost if operation.lost_route == Some((route.database, route.home)) => {
@@ -460,6 +487,7 @@ impl FrontWorker {
                 operation.needs_schema_definition = true;
                 self.admit_operation(context, operation, route);
             }
+            DataResponse::SchemaUnconfirmed(time) => self.confirm_schema_version(context, operation, route, time),
             DataResponse::StaleCopy { copy_token } => {
                 self.record_copy_token(route.database, copy_token);
                 self.send_operation(context, operation, route);

@@ -217,7 +217,9 @@ impl ServingCopy {
             if self.is_schema_required(shard, hint)? {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
-            self.wait_for_expiry(shard, hint, progress)?;
+            if let Some(response) = self.wait_for_expiry(shard, hint, progress)? {
+                return Ok(HandlerResult::Respond(response, Validity::Permanent));
+            }
         }
         match *operation {
             DataOperation::Read { ref statement, .. } => self.run_read(shard, statement, progress),

@@ -4,7 +4,8 @@
 //!
 //! # Invariants
 //! - A database with a schema deletes only documents that were due when its version was confirmed to be the current one,
-//!   by the directory, or by a recent request that the directory does not contradict. Otherwise it deletes nothing.
+//!   by the directory, or by a front that the directory does not contradict. Otherwise it deletes nothing.
+//! - Every confirmation is a time of this leader's clock. No other machine's clock is compared with it.
 //! - It deletes nothing while a newer version is known whose longer and removed TTLs are not stored yet.
 
 use super::ServingCopy;
@@ -12,7 +13,7 @@ use crate::shard::Shard;
 use crate::task::{Blocked, ExpiryWait, Progress};
 use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
-use hearthdb_protocol::data::SchemaHint;
+use hearthdb_protocol::data::{DataResponse, LeaderTime, SchemaConfirmation, SchemaHint};
 use hearthdb_query::{ExpiryForecast, Maintenance, SchemaContext};
 use std::time::Duration;
 
@@ -87,17 +88,18 @@ impl ServingCopy {
 
     /// Waits until the applied state lacks the documents that had expired when the request arrived. Later ones do not
     /// count, or else a database in which documents expire continuously would make every request wait for the limit.
+    /// Returns a response if the front must first confirm the schema's version.
     pub(super) fn wait_for_expiry(
         &mut self,
         shard: &mut Shard<'_>,
         hint: &SchemaHint,
         progress: &mut Progress,
-    ) -> Result<(), Blocked> {
+    ) -> Result<Option<DataResponse>, Blocked> {
         self.refresh_forecast(shard);
         let expiry = &self.expiry;
         let is_applied = expiry.unapplied_time_ms.is_none();
         if is_applied && expiry.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none()) {
-            return Ok(());
+            return Ok(None);
         }
         let now_ms = shard.context.get_unix_time_ms();
         let wait = progress.expiry_wait.get_or_insert(ExpiryWait {
@@ -110,7 +112,7 @@ impl ServingCopy {
         let has_covering_step =
             expiry.applied_step_count > wait.applied_step_count && expiry.applied_time_ms >= Some(wait.arrival_time_ms);
         if has_covering_step || (is_applied && !is_due) {
-            return Ok(());
+            return Ok(None);
         }
         let schema_time_ms = expiry.forecast.as_ref().and_then(|forecast| forecast.schema_time_ms);
         let mut lookup_deadline = None;
@@ -121,21 +123,46 @@ impl ServingCopy {
                 &self.executor.settings.name,
                 progress.timer.received_at,
             );
-            if lookup_deadline.is_none() {
-                self.confirm_schema_ttls(
-                    wait.arrival_time_ms.min(hint.unix_time_ms.saturating_add(SchemaHint::LIFETIME_MS)),
-                );
+            if lookup_deadline.is_none()
+                && let Some(response) = self.confirm_request_version(shard, hint, wait.arrival_time_ms)
+            {
+                return Ok(Some(response));
             }
         }
         if self.has_expiry_work(wait.arrival_time_ms) {
             self.executor.add_maintenance(Maintenance::Continue);
         } else if is_applied && hint.version == 0 {
             // The request bypasses the schema of a staged database, so nothing confirms its version.
-            return Ok(());
+            return Ok(None);
         }
         let deadline = wait.deadline.min(*self.expiry.backlog_started_at.get_or_insert(shard.now) + MAX_EXPIRY_WAIT);
         let deadline = lookup_deadline.unwrap_or(deadline).min(deadline);
-        if shard.now < deadline { Err(Blocked::WaitUntil(deadline)) } else { Ok(()) }
+        if shard.now < deadline { Err(Blocked::WaitUntil(deadline)) } else { Ok(None) }
+    }
+
+    /// Confirms the schema's version up to `arrival_time_ms`, if the latest lookup or else the front allows that. Returns
+    /// the response that asks the front, unless it has answered.
+    fn confirm_request_version(
+        &mut self,
+        shard: &Shard<'_>,
+        hint: &SchemaHint,
+        arrival_time_ms: i64,
+    ) -> Option<DataResponse> {
+        let add_lifetime = |time_ms: i64| time_ms.saturating_add(SchemaHint::LIFETIME_MS);
+        let known_time_ms =
+            self.expiry.confirmed_time_ms.max(self.schema.lookup.get_result_time_ms().map(add_lifetime));
+        let term = shard.context.get_term();
+        let time_ms = match hint.confirmation {
+            _ if known_time_ms >= Some(arrival_time_ms) => arrival_time_ms,
+            SchemaConfirmation::Confirmed(time) if time.term == term => add_lifetime(time.unix_time_ms),
+            SchemaConfirmation::Declined => return None,
+            _ => {
+                let time = LeaderTime { term, unix_time_ms: shard.context.get_unix_time_ms() };
+                return Some(DataResponse::SchemaUnconfirmed(time));
+            }
+        };
+        self.confirm_schema_ttls(time_ms.min(arrival_time_ms));
+        None
     }
 
     /// Starts the deletion of the documents that have expired while no request arrived.

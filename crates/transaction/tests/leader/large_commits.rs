@@ -201,7 +201,8 @@ fn stage_the_index_build_of_a_schema_on_a_full_disk() {
     let shard = &mut create_large_database();
     shard.context.pressure = WritePressure::DiskFull;
     let collections = doc! {"habits": {"indexes": [{"key": {"icon": 1}, "name": "by_icon"}]}};
-    let schema = SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()), unix_time_ms: 0 };
+    let schema =
+        SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()), ..SchemaHint::default() };
     let caller = shard.send_operation(Session::new(1).build_write(&build_delete(doc! {"_id": 0}), schema));
     while shard.get_response(caller).is_none() {
         shard.run_jobs();

@@ -21,7 +21,7 @@ fn run_with_unique_title(
     if matches!(response, DataResponse::SchemaRequired) {
         let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title", "unique": true}]}};
         let schema =
-            SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()), unix_time_ms: 0 };
+            SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()), ..SchemaHint::default() };
         response = shard.run_operation(build_operation(schema));
     }
     get_error_code(&response)

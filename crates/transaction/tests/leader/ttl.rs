@@ -3,8 +3,9 @@
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::{DateTime, Document, doc};
-use hearthdb_protocol::data::{DataResponse, SchemaHint};
+use hearthdb_protocol::data::{DataResponse, LeaderTime, SchemaConfirmation, SchemaHint};
 use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::LeaderContext;
 use hearthdb_protocol::worker::Environment;
 use std::time::Duration;
 
@@ -128,6 +129,11 @@ fn answer_a_waiting_request_after_the_wall_clock_steps_back() {
     assert!(callers.iter().all(|caller| shard.get_response(*caller).is_some()));
 }
 
+fn build_confirmation(shard: &TestShard) -> SchemaConfirmation {
+    let (term, unix_time_ms) = (shard.context.get_term(), shard.context.get_unix_time_ms());
+    SchemaConfirmation::Confirmed(LeaderTime { term, unix_time_ms })
+}
+
 /// Sends a write with a version of the schema whose TTL is `ttl_seconds`, and which indexes `fields` of `notes`.
 fn announce_schema(shard: &mut TestShard, version: u64, ttl_seconds: i32, fields: &[&str]) {
     let indexes: Vec<_> = fields.iter().map(|field| doc! {"key": {*field: 1}}).collect();
@@ -135,7 +141,7 @@ fn announce_schema(shard: &mut TestShard, version: u64, ttl_seconds: i32, fields
     let hint = SchemaHint {
         version,
         collections: Some(collections.to_vec().unwrap().into()),
-        unix_time_ms: shard.context.get_unix_time_ms(),
+        confirmation: build_confirmation(shard),
     };
     shard.send_operation(Session::new(200 + version).build_write(&build_increment(0), hint));
 }
@@ -161,12 +167,38 @@ fn delete_nothing_by_the_version_of_a_request_from_before_the_due_time() {
     shard.run_until_idle();
     let insert = build_insert([build_expiring_habit(shard, 1, 10_000)]);
     Session::new(1).run_write(shard, &insert);
-    let hint = SchemaHint { version: 1, collections: None, unix_time_ms: shard.context.get_unix_time_ms() };
+    let hint = SchemaHint { version: 1, collections: None, confirmation: build_confirmation(shard) };
     shard.advance_time(Duration::from_secs(20));
     let caller = shard.send_operation(Session::new(2).build_write(&build_increment(0), hint));
     shard.advance_time(Duration::from_secs(3));
     assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
     assert!(shard.has_stored_bytes(b"secret"));
+}
+
+#[test]
+fn delete_by_the_version_of_a_request_only_after_its_front_returns_this_leaders_time() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    announce_schema(shard, 1, 0, &[]);
+    shard.run_until_idle();
+    let insert = build_insert([build_expiring_habit(shard, 1, 10_000)]);
+    Session::new(1).run_write(shard, &insert);
+    shard.advance_time(Duration::from_secs(20));
+    let send_write = |shard: &mut TestShard, confirmation| {
+        let hint = SchemaHint { version: 1, collections: None, confirmation };
+        let caller = shard.send_operation(Session::new(2).build_write(&build_increment(0), hint));
+        shard.advance_time(Duration::from_millis(1200));
+        shard.get_response(caller).unwrap()
+    };
+    let DataResponse::SchemaUnconfirmed(time) = send_write(shard, SchemaConfirmation::Unrequested) else {
+        panic!("the leader must ask for a confirmation");
+    };
+    let other_leader_time = LeaderTime { term: time.term + 1, ..time };
+    let response = send_write(shard, SchemaConfirmation::Confirmed(other_leader_time));
+    assert!(matches!(response, DataResponse::SchemaUnconfirmed(_)));
+    assert_eq!(get_error_code(&send_write(shard, SchemaConfirmation::Declined)), None);
+    assert!(shard.has_stored_bytes(b"secret"));
+    assert_eq!(get_error_code(&send_write(shard, SchemaConfirmation::Confirmed(time))), None);
+    assert!(!shard.has_stored_bytes(b"secret"));
 }
 
 #[test]

@@ -38,6 +38,8 @@ enum Step {
 pub(crate) struct SchemaLookup {
     call: Option<(CallId, Step)>,
     started_at: Option<Instant>,
+    /// The time in the result of the latest lookup, if that has succeeded.
+    result_time_ms: Option<i64>,
 }
 
 impl SchemaLookup {
@@ -45,10 +47,14 @@ impl SchemaLookup {
         self.call.as_ref().map(|(call, _)| *call)
     }
 
+    pub fn get_result_time_ms(&self) -> Option<i64> {
+        self.result_time_ms
+    }
+
     /// Does nothing while a lookup is running.
     pub fn start_lookup(&mut self, shard: &mut Shard<'_>, database_name: &str) {
         if self.call.is_none() {
-            self.started_at = Some(shard.now);
+            (self.started_at, self.result_time_ms) = (Some(shard.now), None);
             let names = [database_name.to_owned(), build_recovered_name(database_name, shard.database)];
             let request = DirectoryRequest::Lookup { history_number: 0, keys: names.map(EntryKey::Route).into() };
             self.start_call(shard, request, Step::Route);
@@ -87,6 +93,7 @@ impl SchemaLookup {
                 let time_ms = send_time_ms.saturating_sub_unsigned(proof.age_us?.div_ceil(1000));
                 let (position, cache) = ((proof.history.number, proof.control_sequence), &shard.state.schema_cache);
                 if let Some(schema) = cache.schemas.get(&schema_name).filter(|_| cache.position == position) {
+                    self.result_time_ms = Some(time_ms);
                     return Some((schema.clone(), time_ms));
                 }
                 let keys = vec![EntryKey::Schema(schema_name.to_string())];
@@ -103,6 +110,7 @@ impl SchemaLookup {
                     *cache = SchemaCache { position, ..SchemaCache::default() };
                 }
                 cache.schemas.insert(schema_name, schema.clone());
+                self.result_time_ms = Some(time_ms);
                 Some((schema, time_ms))
             }
             _ => None,
