@@ -279,6 +279,18 @@ def test_ttl_of_another_cluster_does_not_override_an_own_one(
     assert client.admin.command("describeDatabase", database.name).get("schema") == (None if has_document else schema)
 
 
+def test_database_without_its_schema_gets_the_longer_ttl(cluster: Cluster, target: Cluster, tmp_path: Path) -> None:
+    schema, client = generate_name("schema"), target.connect_client()
+    collections = {"entries": {"indexes": [build_ttl_index(YEAR_S)]}, "notes": {"indexes": [build_ttl_index(HOUR_S)]}}
+    client.admin.command("applySchema", schema, collections=collections)
+    apply_indexes(cluster.connect_client(), schema, build_ttl_index(HOUR_S))
+    database = cluster.create_database(schema=schema)
+    database.notes.insert_one(build_entry(2 * HOUR_S))
+    restore_backup(target, write_backup(cluster, tmp_path, database))
+    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+    assert client[database.name].entries.index_information()["retention"]["expireAfterSeconds"] == YEAR_S
+
+
 def test_dropped_collection_gets_its_collation_back(cluster: Cluster) -> None:
     client, schema, collation = cluster.connect_client(), generate_name("schema"), {"locale": "de"}
     client.admin.command("applySchema", schema, collections={})

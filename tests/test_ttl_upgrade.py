@@ -8,11 +8,11 @@ import pytest
 
 from control import PASSWORD
 from data_fixture import FIXTURE_REGIONS
-from harness import Client, open_cluster, run_cluster, wait_until
+from harness import Client, open_cluster, run_cluster, run_hearthdb, wait_until
 from test_restore import restore_backup
 from test_schema_ttl import HOUR_S, apply_indexes, build_ttl_index, get_adopted_version
 from test_schemas import describe_after_use
-from ttl_fixture import BACKUP_FILE_NAME, ENTRY_COUNT, RAISED_TTL_S, TTL_FIXTURE_DIRECTORY
+from ttl_fixture import BACKUP_FILE_NAME, ENTRY_COUNT, RAISED_TTL_S, TTL_BACKUP_DIRECTORY, TTL_FIXTURE_DIRECTORY
 
 
 @pytest.fixture(scope="module", params=sorted(TTL_FIXTURE_DIRECTORY.iterdir()), ids=lambda path: path.name)
@@ -66,3 +66,17 @@ def test_backup_without_versions_keeps_its_ttl_under_any_version(cluster_directo
             apply_indexes(client, "modified", build_ttl_index(HOUR_S - version))
         restore_backup(target, cluster_directory / BACKUP_FILE_NAME)
         assert (client.modified.entries.count_documents({}), get_adopted_version(client.modified)) == (ENTRY_COUNT, 3)
+
+
+@pytest.mark.parametrize("path", sorted(TTL_BACKUP_DIRECTORY.iterdir()), ids=lambda path: path.name)
+@pytest.mark.parametrize("flags", [[], ["--without-schemas"]], ids=str)
+def test_backup_with_an_outdated_ttl_keeps_its_documents(path: Path, flags: list[str]) -> None:
+    with run_cluster(["us-east"]) as target:
+        client = target.connect_client()
+        warnings = run_hearthdb("restore", "--input", path, "--dir", target.directory, *flags).stderr
+        for change, expected_ttl_s in [("raised", RAISED_TTL_S), ("removed", None)]:
+            for database in (client[change], client[f"{change}_beside_added"]):
+                assert database.entries.count_documents({}) == ENTRY_COUNT
+                assert database.notes.count_documents({}) == 1
+                assert database.entries.index_information()["retention"].get("expireAfterSeconds") == expected_ttl_s
+        assert f"has no TTL instead of {HOUR_S} s" in warnings

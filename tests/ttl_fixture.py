@@ -1,4 +1,4 @@
-"""The contents of `tests/ttl_fixtures`. As a program, writes the archive of a release up to 6d89d5c:
+"""The contents of `tests/ttl_fixtures` and `tests/ttl_backups`. As a program, writes the files of a release up to 6d89d5c:
 
 HEARTHDB_BINARY=PATH python tests/ttl_fixture.py RELEASE
 """
@@ -10,10 +10,11 @@ from pathlib import Path
 
 from control import PASSWORD
 from data_fixture import FIXTURE_REGIONS, build_topology_arguments, clear_file_metadata
-from harness import Cluster, open_cluster, run_hearthdb
+from harness import Cluster, open_cluster, run_cluster, run_hearthdb
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
 
 TTL_FIXTURE_DIRECTORY = Path(__file__).with_name("ttl_fixtures")
+TTL_BACKUP_DIRECTORY = Path(__file__).with_name("ttl_backups")
 BACKUP_FILE_NAME = "modified.backup"
 RAISED_TTL_S = 60 * YEAR_S
 # Each has a schema of its name, and `ENTRY_COUNT` entries that version 1 expires shortly after the archive is written.
@@ -52,5 +53,23 @@ def write_fixture(release_name: str) -> Path:
     return path
 
 
+def write_unadopted_backup(release_name: str) -> Path:
+    """No database can adopt version 2, which raises or removes the TTL of `entries`, and may add one to `notes`."""
+    path = TTL_BACKUP_DIRECTORY / f"{release_name}.backup"
+    with run_cluster(["us-east"]) as cluster:
+        client = cluster.connect_client()
+        for change, indexes in [("raised", [build_ttl_index(RAISED_TTL_S)]), ("removed", [])]:
+            for name, note_indexes in [(change, []), (f"{change}_beside_added", [build_ttl_index(HOUR_S)])]:
+                apply_indexes(client, name, build_ttl_index(HOUR_S))
+                client.admin.command("createDatabase", name, region="us-east", schema=name)
+                client[name].entries.insert_many({"day": 1, **build_entry(HOUR_S - 10)} for _ in range(ENTRY_COUNT))
+                client[name].notes.insert_one(build_entry(HOUR_S - 10))
+                entries = {"indexes": [*indexes, {"key": {"day": 1}, "unique": True}]}
+                collections = {"entries": entries, "notes": {"indexes": note_indexes}}
+                client.admin.command("applySchema", name, collections=collections)
+        run_hearthdb("backup", "--region", "us-east", "--output", path, "--dir", cluster.directory)
+    return path
+
+
 if __name__ == "__main__":
-    print(write_fixture(sys.argv[1]))
+    print(write_fixture(sys.argv[1]), write_unadopted_backup(sys.argv[1]))

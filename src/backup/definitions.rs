@@ -2,7 +2,7 @@
 
 use super::{CollectionDefinition, DatabaseHeader};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
-use hearthdb_document::{Collation, Document, ExpiryScope, Value, compare_values};
+use hearthdb_document::{Collation, Document, ExpiryScope, Value, Writer, compare_values};
 use std::collections::BTreeMap;
 
 /// The arguments of `restoreCollection`.
@@ -161,6 +161,48 @@ pub fn find_schema_mismatch(
         }
     });
     mismatches.max()
+}
+
+/// `None` removes the TTL.
+fn replace_ttl(index: Document<'_>, seconds: Option<i64>) -> RawDocumentBuf {
+    let mut writer = Writer::default();
+    for (name, value) in index.iter_named() {
+        writer.append(
+            name,
+            if name == "expireAfterSeconds" { seconds.map_or(Value::Missing, Value::from) } else { value },
+        );
+    }
+    RawDocumentBuf::from_bytes(writer.into_bytes()).expect("the writer produces a document")
+}
+
+/// Makes the schema's definitions the database's own. A TTL of the schema may be outdated, and no adoption will correct it.
+/// So it is lengthened or removed, as by an adoption of the entry's copy and of the definition `target`. Returns a
+/// description of each changed index.
+pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) -> Vec<String> {
+    let Some(copy) = header.schema.take() else { return Vec::new() };
+    let [views, target_views] =
+        [&*copy.collections, target.unwrap_or(&copy.collections)].map(|schema| list_collections(header, Some(schema)));
+    let (mut replacements, mut descriptions) = (Vec::new(), Vec::new());
+    for (collection_position, (view, target_view)) in views.iter().zip(&target_views).enumerate() {
+        for (position, index) in view.iter_indexes().enumerate().filter(|(_, index)| view.is_schema_index(*index)) {
+            let Some(seconds) = get_ttl_seconds(index) else { continue };
+            let declared = [view, target_view].map(|view| view.find_declared_ttl(index));
+            // An index that `createIndexes` has made too outlasts its declaration.
+            let is_removed = declared.contains(&None) && view.find_own_index(index).is_none();
+            let new_seconds = (!is_removed).then(|| declared.into_iter().flatten().fold(seconds, i64::max));
+            if new_seconds != Some(seconds) {
+                let new_ttl = new_seconds.map_or("no TTL".into(), |seconds| format!("a TTL of {seconds} s"));
+                let (name, collection_name) = (index.get("name").as_str().unwrap_or_default(), &view.effective.name);
+                descriptions
+                    .push(format!("index {name:?} of {collection_name:?} has {new_ttl} instead of {seconds} s"));
+                replacements.push((collection_position, position, replace_ttl(index, new_seconds)));
+            }
+        }
+    }
+    for (collection_position, position, index) in replacements {
+        header.collections[collection_position].indexes[position] = index;
+    }
+    descriptions
 }
 
 /// Returns the database's own definitions, and of its schema's indexes either all or only those that keep a longer TTL

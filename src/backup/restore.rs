@@ -7,7 +7,7 @@
 //! - A failed entry is reported and does not stop the others, unless the connection or the login has failed.
 
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
-use super::definitions::{SchemaMismatch, find_schema_mismatch, list_restored_collections};
+use super::definitions::{SchemaMismatch, detach_schema, find_schema_mismatch, list_restored_collections};
 use super::disk_space::{CopyScheduler, is_full_disk_error};
 use super::fill::{
     DocumentCounts, build_indexes, create_collections, insert_documents, restore_timestamp, wait_for_adoption,
@@ -324,11 +324,14 @@ impl Restorer<'_> {
 
     async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
         let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
-        let mut is_schema_outdated = false;
+        let (mut is_schema_outdated, mut ttl_changes) = (false, Vec::new());
         let document_count = loop {
             let mut reader = open_entry(entry).await?;
             let mut header: DatabaseHeader = reader.read_value()?;
-            header.schema.take_if(|_| self.args.without_schemas || is_schema_outdated);
+            if let Some(copy) = header.schema.as_ref().filter(|_| self.args.without_schemas || is_schema_outdated) {
+                let target = self.schemas.lock().await.get(&copy.name).cloned();
+                ttl_changes = detach_schema(&mut header, target.as_ref().map(|target| &*target.collections));
+            }
             if header.schema.is_none() && order == FillOrder::SchemaFirst {
                 order = FillOrder::IndexesFirst;
             }
@@ -374,6 +377,12 @@ impl Restorer<'_> {
                 "{} has no schema, and the validators and indexes of the backup as its own, because the schema \
                  may be older than they are; to keep the schema, apply its newest version, without a TTL index \
                  that the database lacks, and restore again",
+                entry.label
+            ));
+        }
+        for change in ttl_changes {
+            self.print_warning(format_args!(
+                "{}: {change}, because a version of its schema keeps documents longer; to shorten it, use collMod",
                 entry.label
             ));
         }
