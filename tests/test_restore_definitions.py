@@ -132,6 +132,19 @@ def test_shorter_ttl_waits_for_the_adoption_after_a_restore(cluster: Cluster, tm
     assert database.entries.count_documents({}) == 2
 
 
+def test_suspended_ttl_stays_suspended_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
+    schema = generate_name("schema")
+    apply_indexes(cluster.connect_client(), schema, build_ttl_index(HOUR_S))
+    database = cluster.create_database(schema=schema)
+    database.command("create", "entries", idIndex={"key": {"_id": 1}, "name": "_id_"})
+    database.entries.insert_many(build_entry(age_s) for age_s in (2 * HOUR_S, 2 * YEAR_S))
+    restore_backup(cluster, write_backup(cluster, tmp_path, database), "--drop")
+    database.command("compact", "entries")
+    assert database.entries.count_documents({}) == 2
+    database.command("createIndexes", "entries", indexes=[build_ttl_index(YEAR_S)], ignoreUnknownIndexOptions=True)
+    assert database.entries.count_documents({}) == 1
+
+
 def test_previous_version_does_not_outlast_the_adoption(cluster: Cluster, tmp_path: Path) -> None:
     client, schema = cluster.connect_client(), generate_name("schema")
     apply_indexes(client, schema, build_ttl_index(HOUR_S), validator={"title": {"$exists": True}})

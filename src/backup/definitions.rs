@@ -1,7 +1,7 @@
 //! Decides which definitions of an entry a restore gives to the database, and which it leaves to the schema.
 
 use super::{CollectionDefinition, DatabaseHeader};
-use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use bson::{DateTime, RawDocument, RawDocumentBuf, rawdoc};
 use hearthdb_document::{Collation, Document, ExpiryScope, Value, Writer, compare_values};
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ pub struct RestoredCollection<'a> {
     pub indexes: Vec<RawDocumentBuf>,
     /// The backup's version of the schema, if a later one has shortened a TTL of the collection.
     pub schema_version: Option<i64>,
+    pub expiry_hold_end: Option<DateTime>,
 }
 
 /// What a database would lose by following a definition of its schema.
@@ -236,6 +237,7 @@ pub fn list_restored_collections<'a>(
             options: &view.own.options,
             indexes: view.effective.indexes.iter().filter_map(build_index).collect(),
             schema_version: schema.and_then(|schema| schema.version),
+            expiry_hold_end: view.own.expiry_hold_end,
         });
     }
     collections

@@ -44,6 +44,9 @@ async fn restore_collection(
     if let Some(version) = collection.schema_version {
         command.append(cstr!("schemaVersion"), version);
     }
+    if let Some(end_time) = collection.expiry_hold_end {
+        command.append(cstr!("expiryHoldEnd"), end_time);
+    }
     run_definition_command(client, database, command).await
 }
 

@@ -17,7 +17,7 @@ mod users;
 pub use dump::{BackupArgs, write_backup};
 pub use restore::{RestoreArgs, restore_backup};
 
-use bson::{Document, RawDocumentBuf, Timestamp};
+use bson::{DateTime, Document, RawDocumentBuf, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroUsize;
 
@@ -76,4 +76,7 @@ struct CollectionDefinition {
     options: RawDocumentBuf,
     /// As `listIndexes` reports them, without the index on `_id`.
     indexes: Vec<RawDocumentBuf>,
+    /// Until when `mongorestore` has suspended the schema's TTLs. Only in `own_collections`, from format version 3.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expiry_hold_end: Option<DateTime>,
 }

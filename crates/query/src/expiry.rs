@@ -88,11 +88,15 @@ impl Statement<'_> {
         {
             return Ok(());
         }
+        self.set_expiry_hold(collection_id, i64::MAX)
+    }
+
+    /// Stores a hold until `end_time_ms`, or for at most `EXPIRY_HOLD_MS`.
+    pub fn set_expiry_hold(&self, collection_id: u16, end_time_ms: i64) -> Result<()> {
+        let end_time_ms = end_time_ms.min(self.context.now_ms.saturating_add(EXPIRY_HOLD_MS));
         self.change_definitions(|definitions| {
             definitions.expiry_holds.retain(|hold| hold.collection_id != collection_id);
-            definitions
-                .expiry_holds
-                .push(ExpiryHold { collection_id, end_time_ms: now_ms.saturating_add(EXPIRY_HOLD_MS) });
+            definitions.expiry_holds.push(ExpiryHold { collection_id, end_time_ms });
         })
     }
 

@@ -209,7 +209,8 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
         Filter::parse(filter.require_document("filter")?, &scope)?
     };
     let mut results = Vec::new();
-    for collection in statement.get_metadata().get_collections() {
+    let metadata = statement.get_metadata();
+    for collection in metadata.get_collections() {
         let name = collection.record.name.as_str();
         statement.environment.charge_work(1500 + collection.record.options.len())?;
         // Deriving the UUID from the namespace keeps the stored definitions equal across databases.
@@ -217,12 +218,14 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
         let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &digest[..16]) };
         let (options, id_index) = (collection.build_options()?, collection.get_primary_index().build_specification());
         let options: &[u8] = if excludes_schema { &collection.record.options } else { &options };
+        let hold = metadata.find_expiry_hold(collection.record.id).filter(|_| excludes_schema);
         let description = build_document! {
             "name" => name,
             "type" => "collection",
             "options" => Document::new(options),
             "info" => information.as_value(),
             "idIndex" => id_index.as_value(),
+            "expiryHoldEnd" => hold.map_or(Value::Missing, |hold| Value::Date(hold.end_time_ms)),
         };
         if filter.matches_document(description.as_document(), &scope)? {
             results.push(if is_name_only {

@@ -21,7 +21,7 @@ fn parse_definition<'a>(value: Value<'a>, name: &str) -> Result<Document<'a>> {
 /// Creates the collection and the indexes that do not exist yet. They come from listings of stored definitions, so the
 /// checks for new input do not apply.
 pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &["options", "indexes", "schemaVersion"])?;
+    check_option_names(command, &["options", "indexes", "schemaVersion", "expiryHoldEnd"])?;
     let name = parse_collection_name(command)?;
     statement.environment.charge_work(4 * command.get("options").get_payload_bytes())?;
     let options = merge_options(Document::EMPTY, parse_definition(command.get("options"), "options")?)?;
@@ -58,6 +58,13 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
     if !command.get("schemaVersion").is_nullish() {
         let version = command.get("schemaVersion").require_count("schemaVersion")?;
         statement.set_restored_version(collection_id, Some(version as u64))?;
+    }
+    match command.get("expiryHoldEnd") {
+        Value::Date(time_ms) if time_ms > statement.context.now_ms => {
+            statement.set_expiry_hold(collection_id, time_ms)?
+        }
+        Value::Date(_) | Value::Missing | Value::Null => {}
+        value => fail!(TypeMismatch, "'expiryHoldEnd' needs a date, but got {value}"),
     }
     Ok(StatementOutput::from_reply(Writer::default()))
 }
