@@ -5,10 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Database, Document, generate_name, run_cluster
+from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
 from test_restore import UNIQUE_TITLE, restore_backup, write_backup
 from test_schema_ownership import ID_INDEX
 from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
+from test_schemas import describe_after_use
 
 IGNORE_CASE: Document = {"collation": {"locale": "en", "strength": 2}}
 
@@ -61,12 +62,16 @@ def test_restore_keeps_both_ttls(cluster: Cluster, tmp_path: Path, indexes: list
     assert get_ttls(database) == expected_ttls
 
 
-def test_restore_shortens_only_the_changed_ttl_without_an_adoption(cluster: Cluster, tmp_path: Path) -> None:
+def test_restore_shortens_only_the_changed_ttl_at_a_later_adoption(cluster: Cluster, tmp_path: Path) -> None:
     database, schema = create_with_indexes(cluster, build_draft_index(2 * HOUR_S), build_any_case_index(YEAR_S))
     insert_uppercase_drafts(database)
     path = write_backup(cluster, tmp_path, database)
     apply_indexes(database.client, schema, build_draft_index(HOUR_S), build_any_case_index(YEAR_S), UNIQUE_TITLE)
     restore_backup(cluster, path, "--drop")
+    database.command("compact", "entries")
+    assert get_ttls(database) == {"retention": 2 * HOUR_S, "any_case": YEAR_S}
+    database.entries.update_one({}, {"$set": {"title": "other"}})
+    wait_until(lambda: describe_after_use(database)["schemaVersion"] == 2, "the database adopts version 2")
     database.command("compact", "entries")
     assert (database.entries.count_documents({}), get_ttls(database)) == (2, {"retention": HOUR_S, "any_case": YEAR_S})
 
