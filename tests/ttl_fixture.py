@@ -1,4 +1,4 @@
-"""The contents of `tests/ttl_fixtures` and `tests/ttl_backups`. As a program, writes the files of a release up to 6d89d5c:
+"""The contents of `tests/ttl_fixtures` and `tests/ttl_backups`. As a program, writes those of a release up to 6d89d5c:
 
 HEARTHDB_BINARY=PATH python tests/ttl_fixture.py RELEASE
 """

@@ -1,8 +1,7 @@
 //! Drives a router with scripted messages in virtual time.
 
 use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId};
-use hearthdb_protocol::catalog::UserId;
-use hearthdb_protocol::data::{DataOperation, DataRequest, Statement};
+use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
 use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta, ShardRecord, Versioned};
