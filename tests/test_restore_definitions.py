@@ -322,6 +322,21 @@ def test_create_gives_no_collation_to_a_declared_unique_index(cluster: Cluster) 
         cluster.create_database(schema=schema).command("create", "entries", collation=collation)
 
 
+def test_create_changes_no_collation_of_a_declared_ttl_filter(cluster: Cluster) -> None:
+    client, schema, collation = cluster.connect_client(), generate_name("schema"), {"locale": "en", "strength": 2}
+    client.admin.command("applySchema", schema, collections={})
+    database = cluster.create_database(schema=schema)
+    database.command("create", "entries", collation={"locale": "de"})
+    apply_indexes(client, schema, build_ttl_index(HOUR_S) | {"partialFilterExpression": {"state": "draft"}})
+    database.entries.drop()
+    for target_database in (cluster.create_database(schema=schema), database):
+        with expect_error(48):
+            target_database.command("create", "entries", collation=collation)
+    database.command("create", "entries", collation={"locale": "de"})
+    apply_indexes(client, schema, build_ttl_index(HOUR_S) | {"partialFilterExpression": {"state": 1}})
+    cluster.create_database(schema=schema).command("create", "entries", collation=collation)
+
+
 def test_schema_changes_a_repeated_index_after_the_restore(cluster: Cluster, tmp_path: Path) -> None:
     client, schema = cluster.connect_client(), generate_name("schema")
     index = {"key": {"title": 1}, "name": "by_title", "collation": {"locale": "de"}}

@@ -1,6 +1,6 @@
 //! `create`, `collMod`, `drop`, `renameCollection` and `listCollections`.
 
-use hearthdb_document::{Collation, Document, Filter, Result, Value, Writer, compare_values};
+use hearthdb_document::{Collation, Document, ExpiryScope, Filter, Result, Value, Writer, compare_values};
 use sha2::{Digest, Sha256};
 
 use super::read::open_list_cursor;
@@ -8,7 +8,7 @@ use super::{check_option_names, get_option, iter_options, parse_collection_name,
 use crate::StatementOutput;
 use crate::definition::check_new_collection_name;
 use crate::metadata::{
-    Collection, CollectionRecord, VALIDATION_OPTIONS, check_validation_options, merge_options,
+    Collection, CollectionRecord, IndexRecord, VALIDATION_OPTIONS, check_validation_options, merge_options,
     normalize_index_specification,
 };
 use crate::statement::Statement;
@@ -27,12 +27,20 @@ fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord) -> Res
 }
 
 /// A unique index that has no collation would inherit that of `options` only at the next adoption, which could then fail.
-/// An index that has it shows that the collection had it before `drop`.
+/// An index that has it shows that the collection had it before `drop`. The filter of a TTL index could then match other
+/// documents, also if the index has inherited another collation.
 fn accepts_collation(collection: &Collection<'_>, options: &[u8]) -> bool {
     let (collation, indexes) = (Document::new(options).get("collation"), collection.get_secondary_indexes());
+    let changes_expiry_scope = |index: &IndexRecord| {
+        let scope = ExpiryScope::from_index(Document::new(&index.specification));
+        let mut inherited_scope = scope;
+        inherited_scope.collation = collation;
+        index.get_ttl_seconds().is_some() && inherited_scope != scope
+    };
     indexes
         .iter()
         .all(|index| !index.is_unique || index.collation.is_some() || index.get_collation_specification() == collation)
+        && (collation.is_missing() || !collection.record.indexes.iter().any(changes_expiry_scope))
 }
 
 pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
