@@ -118,8 +118,12 @@ pub trait Engine: Send {
 
     fn get_unwritten_bytes(&self) -> u64;
 
-    /// Tells the engine the sum of `get_unwritten_bytes` over the other engines on its disk.
-    fn set_other_unwritten_bytes(&mut self, unwritten_bytes: u64);
+    /// Returns the part of `get_unwritten_bytes` that running checkpoints have already added to the disk.
+    fn get_checkpoint_progress_bytes(&self) -> u64;
+
+    /// Tells the engine the sums of `get_unwritten_bytes` and `get_checkpoint_progress_bytes` over the other engines on
+    /// its disk.
+    fn set_other_unwritten_bytes(&mut self, unwritten_bytes: u64, progress_bytes: u64);
 
     /// Returns the bytes that the shard occupies on disk, plus its unwritten changes.
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64;

@@ -42,6 +42,9 @@ pub(crate) struct Host {
     /// The last checkpoint of some replica failed for lack of disk space.
     has_exhausted_disk: bool,
     other_unwritten_bytes: u64,
+    other_progress_bytes: u64,
+    /// The unwritten bytes of all engines that were already on the disk at the last measurement of its free space.
+    measured_progress_bytes: u64,
     cleanup: Cleanup,
     health: Health,
     events: VecDeque<EngineEvent>,
@@ -88,7 +91,17 @@ impl Host {
         self.resident_keyspace_count = self.iterate_replicas().map(|replica| replica.resident_keyspaces.len()).sum();
         let has_exhausted_disk = self.iterate_replicas().any(|replica| replica.has_exhausted_disk);
         self.has_exhausted_disk = has_exhausted_disk;
+        self.limit_measured_progress();
         self.should_schedule = true;
+    }
+
+    fn sum_progress_bytes(&self) -> u64 {
+        self.get_checkpoint_progress_bytes() + self.other_progress_bytes
+    }
+
+    /// Removes the progress of checkpoints that have ended since the measurement.
+    fn limit_measured_progress(&mut self) {
+        self.measured_progress_bytes = self.measured_progress_bytes.min(self.sum_progress_bytes());
     }
 
     /// Forgets the table lists and cached results of the shard that has the most, as its next checkpoint would.
@@ -193,7 +206,8 @@ impl Engine for Host {
     }
 
     fn get_spare_disk_bytes(&self) -> i64 {
-        let unwritten_bytes = self.get_unwritten_bytes() + self.other_unwritten_bytes;
+        let unwritten_bytes =
+            (self.get_unwritten_bytes() + self.other_unwritten_bytes).saturating_sub(self.measured_progress_bytes);
         let needed_bytes = self.resources.options.settings.min_free_disk_bytes.saturating_add(unwritten_bytes);
         0_i64.saturating_add_unsigned(self.health.available_bytes).saturating_sub_unsigned(needed_bytes)
     }
@@ -214,8 +228,13 @@ impl Engine for Host {
         self.unwritten_bytes as u64
     }
 
-    fn set_other_unwritten_bytes(&mut self, unwritten_bytes: u64) {
-        self.other_unwritten_bytes = unwritten_bytes;
+    fn get_checkpoint_progress_bytes(&self) -> u64 {
+        self.iterate_replicas().map(Replica::get_checkpoint_progress_bytes).sum()
+    }
+
+    fn set_other_unwritten_bytes(&mut self, unwritten_bytes: u64, progress_bytes: u64) {
+        (self.other_unwritten_bytes, self.other_progress_bytes) = (unwritten_bytes, progress_bytes);
+        self.limit_measured_progress();
     }
 
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {

@@ -50,6 +50,8 @@ pub(crate) struct ShardDirectory {
     pub resources: Arc<Resources>,
     /// Above the number of every file in the directory, including those that failed checkpoints have left.
     pub next_file_number: AtomicU64,
+    /// What the running write job has added to the disk, or 0 without one.
+    pub checkpoint_progress_bytes: AtomicU64,
     pub readers: ReaderRegistry,
     damage: OnceLock<String>,
 }
@@ -62,6 +64,7 @@ impl ShardDirectory {
             path: format!("{}/{shard}-{}-{generation}", resources.options.directory, shard.worker),
             resources: resources.clone(),
             next_file_number: AtomicU64::new(0),
+            checkpoint_progress_bytes: AtomicU64::new(0),
             readers: ReaderRegistry::default(),
             damage: OnceLock::new(),
         })

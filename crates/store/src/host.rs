@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 /// Checkpoints count as stalled once they have blocked writes for this long without freeing any memory.
@@ -79,6 +79,7 @@ pub(crate) struct Host {
     empty_map: RegionMap,
     /// This worker's part of `StoreSettings::unwritten_bytes`.
     shared_unwritten_bytes: u64,
+    shared_progress_bytes: u64,
     checkpoint_progress_time: Instant,
     pub are_checkpoints_stalled: bool,
 }
@@ -131,6 +132,7 @@ impl Host {
             jobs: FxHashMap::default(),
             failure: None,
             shared_unwritten_bytes: 0,
+            shared_progress_bytes: 0,
             checkpoint_progress_time: context.get_time(),
             are_checkpoints_stalled: false,
             empty_map: RegionMap::default(),
@@ -252,9 +254,17 @@ impl Host {
     pub fn update_disk_health(&mut self, now: Instant) {
         let own_bytes = self.engine.get_unwritten_bytes();
         let previous_bytes = std::mem::replace(&mut self.shared_unwritten_bytes, own_bytes);
-        let previous_total =
-            self.settings.unwritten_bytes.fetch_add(own_bytes.wrapping_sub(previous_bytes), Ordering::Relaxed);
-        self.engine.set_other_unwritten_bytes(previous_total - previous_bytes);
+        let progress_bytes = self.engine.get_checkpoint_progress_bytes();
+        let previous_progress_bytes = std::mem::replace(&mut self.shared_progress_bytes, progress_bytes);
+        // Replaces this worker's part of `sum`, and returns the other workers' part.
+        let exchange_part = |sum: &AtomicU64, old_bytes: u64, new_bytes: u64| {
+            sum.fetch_add(new_bytes.wrapping_sub(old_bytes), Ordering::Relaxed) - old_bytes
+        };
+        let sums = &self.settings.unwritten_bytes;
+        self.engine.set_other_unwritten_bytes(
+            exchange_part(&sums.total_bytes, previous_bytes, own_bytes),
+            exchange_part(&sums.progress_bytes, previous_progress_bytes, progress_bytes),
+        );
         if own_bytes < previous_bytes || self.engine.get_pressure() != Pressure::Overloaded {
             self.checkpoint_progress_time = now;
         }

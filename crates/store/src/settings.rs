@@ -26,7 +26,7 @@ pub struct StoreSettings {
     /// Shared by the node's workers.
     pub memory: StoreMemory,
     /// The changes that the node's workers have yet to checkpoint. It starts at 0.
-    pub unwritten_bytes: Arc<AtomicU64>,
+    pub unwritten_bytes: Arc<UnwrittenBytes>,
     /// Shared by the node's workers.
     pub link_meter: LinkMeter,
     pub placement: PlacementSettings,
@@ -70,4 +70,12 @@ impl StoreSettings {
             ..defaults
         }
     }
+}
+
+/// Sums over the engines of a node's workers.
+#[derive(Debug, Default)]
+pub struct UnwrittenBytes {
+    pub(crate) total_bytes: AtomicU64,
+    /// The part that running checkpoints have already added to the disk.
+    pub(crate) progress_bytes: AtomicU64,
 }

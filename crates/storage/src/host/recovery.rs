@@ -39,6 +39,8 @@ impl Host {
             resident_keyspace_count: 0,
             has_exhausted_disk: false,
             other_unwritten_bytes: 0,
+            other_progress_bytes: 0,
+            measured_progress_bytes: 0,
             cleanup: Cleanup::default(),
             health: Health::new(resources.clone(), file_system.get_available_bytes()?),
             events: VecDeque::new(),

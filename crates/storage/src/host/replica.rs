@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 /// Changes are written after at most this many ticks, so that drops and deletes free their space. A short erasure
 /// deadline lowers it.
@@ -173,6 +174,12 @@ impl Replica {
 
     pub fn get_unwritten_bytes(&self) -> usize {
         self.active.memory_bytes + self.frozen.iter().map(|frozen| frozen.changes.memory_bytes).sum::<usize>()
+    }
+
+    /// Returns the part of `get_unwritten_bytes` that the running write job has already added to the disk.
+    pub fn get_checkpoint_progress_bytes(&self) -> u64 {
+        let job_bytes = self.frozen.front().map_or(0, |frozen| frozen.changes.memory_bytes as u64);
+        job_bytes.min(self.directory.checkpoint_progress_bytes.load(Ordering::Relaxed))
     }
 
     pub fn get_size_bytes(&self) -> u64 {

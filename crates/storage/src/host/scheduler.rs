@@ -11,6 +11,7 @@ use crate::{Engine, EngineEvent, Pressure};
 use hearthdb_base::file_system::is_disk_full_error;
 use hearthdb_base::{Instant, Job, JobClass};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 pub(super) const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -143,12 +144,16 @@ impl Host {
         match job {
             FinishedJob::Write { directory, reason, result } => self.finish_write(&directory, reason, result),
             FinishedJob::Cleanup(output) => self.cleanup.finish_job(output, &mut self.events),
-            FinishedJob::Health(output) => self.health.finish_job(output, &mut self.replicas),
+            FinishedJob::Health(output) => {
+                self.health.finish_job(output, &mut self.replicas);
+                self.measured_progress_bytes = self.sum_progress_bytes();
+            }
         }
     }
 
     fn finish_write(&mut self, directory: &ShardDirectory, reason: WriteReason, result: Result<FinishedWrite>) {
         self.writing_generations.remove(&directory.generation);
+        directory.checkpoint_progress_bytes.store(0, Ordering::Relaxed);
         self.erasing_generation.take_if(|generation| *generation == directory.generation);
         let Some(replica) = self.find_generation(directory).filter(|replica| replica.role != Role::Damaged) else {
             return;

@@ -67,6 +67,7 @@ impl<'a> SegmentWriter<'a> {
         keyspaces.extend(keyspace.filter(|keyspace| keyspaces.last() != Some(keyspace)));
         open_segment.append(contents)?;
         self.written_bytes += contents.len() as u64;
+        self.directory.checkpoint_progress_bytes.store(self.written_bytes, Ordering::Relaxed);
         let segment_bytes = self.directory.resources.sizes.segment_bytes;
         if let Some(full_segment) = slot.take_if(|open_segment| open_segment.get_length() >= segment_bytes) {
             full_segment.finish(&mut self.finished_segments)?;

@@ -44,7 +44,7 @@ pub fn collect_chunks(export_chunk: impl Fn(Option<Bytes>) -> Result<ExportChunk
 pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub events: Vec<EngineEvent>,
-    now: Instant,
+    pub now: Instant,
     pub unix_time_ms: i64,
     log_index: u64,
 }

@@ -1,9 +1,11 @@
-//! A lack of file descriptors, and manifests that are missing or cannot be removed.
+//! A lack of file descriptors or disk space, and manifests that are missing or cannot be removed.
 
-use crate::driver::{Driver, OTHER_SHARD, SHARD, get_options};
+use crate::driver::{Driver, OTHER_SHARD, SHARD, generate_bytes, get_options};
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_base::file_system::FileSystem;
-use hearthdb_storage::{KeyspaceId, Pressure};
+use hearthdb_storage::{EngineOptions, KeyspaceId, Pressure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 const BUDGET_BYTES: usize = 1 << 20;
 
@@ -18,6 +20,48 @@ fn checkpoint_without_descriptors_is_no_full_disk() {
     disk.set_has_free_descriptors(true);
     driver.advance_time(2);
     assert_eq!((driver.engine.list_shards()[0].1.applied_index, driver.count_damage_events()), (1, 0));
+}
+
+const CAPACITY_BYTES: u64 = 3 << 20;
+
+/// Returns an engine whose unwritten changes need two thirds of its disk.
+fn open_with_unwritten_changes(disk: &MemoryFileSystem) -> Driver {
+    disk.set_capacity_bytes(CAPACITY_BYTES);
+    let mut driver = Driver::open(get_options(disk, 64 * BUDGET_BYTES));
+    let value = generate_bytes(&mut SmallRng::seed_from_u64(0), 2 << 20);
+    driver.apply_batch(|batch| batch.put(KeyspaceId(1), b"key", &value));
+    driver
+}
+
+#[test]
+fn running_checkpoint_needs_its_disk_space_only_once() {
+    let mut driver = open_with_unwritten_changes(&MemoryFileSystem::new(0));
+    let initial_bytes = driver.engine.get_spare_disk_bytes();
+    driver.engine.request_checkpoint(SHARD);
+    let output = driver.engine.poll_job(driver.now).unwrap().run();
+    assert_eq!(driver.engine.get_spare_disk_bytes(), initial_bytes, "no measurement has seen the new file");
+    driver.advance_time(1);
+    assert_eq!(driver.engine.get_pressure(), Pressure::None);
+    assert!(driver.engine.get_spare_disk_bytes().abs_diff(initial_bytes) < 64 << 10);
+
+    driver.engine.handle_job(output);
+    driver.apply_batch(|batch| batch.put(KeyspaceId(2), b"key", &vec![0; 2 << 20]));
+    assert_eq!(driver.engine.get_pressure(), Pressure::DiskFull, "later changes need space of their own");
+}
+
+#[test]
+fn running_checkpoint_of_another_engine_needs_its_disk_space_only_once() {
+    let disk = MemoryFileSystem::new(0);
+    let mut driver = open_with_unwritten_changes(&disk);
+    let mut other = Driver::open(EngineOptions { directory: "other".into(), ..get_options(&disk, BUDGET_BYTES) });
+    driver.engine.request_checkpoint(SHARD);
+    let _output = driver.engine.poll_job(driver.now).unwrap().run();
+    let unwritten_bytes = driver.engine.get_unwritten_bytes();
+    other.engine.set_other_unwritten_bytes(unwritten_bytes, driver.engine.get_checkpoint_progress_bytes());
+    other.advance_time(1);
+    assert_eq!(other.engine.get_pressure(), Pressure::None);
+    other.engine.set_other_unwritten_bytes(unwritten_bytes, 0);
+    assert_eq!(other.engine.get_pressure(), Pressure::DiskFull, "later changes need space of their own");
 }
 
 #[test]
