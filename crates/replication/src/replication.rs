@@ -28,6 +28,8 @@ pub struct Replication {
     pub(crate) groups: Groups,
     catch_up_reader: CatchUpReader,
     heartbeat_time: Instant,
+    /// At the last `flush`.
+    previous_space: DiskSpace,
 }
 
 impl Replication {
@@ -42,7 +44,8 @@ impl Replication {
         checkpoints: &[(ShardId, SnapshotMetadata)],
     ) -> io::Result<Self> {
         let (host, groups) = restore_groups(context, config, file_system, checkpoints)?;
-        Ok(Self { heartbeat_time: host.now, host, groups, catch_up_reader: CatchUpReader::default() })
+        let (catch_up_reader, previous_space) = Default::default();
+        Ok(Self { heartbeat_time: host.now, host, groups, catch_up_reader, previous_space })
     }
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
@@ -85,6 +88,11 @@ impl Replication {
         }
         let host = &mut self.host;
         host.log.start_jobs(context, &host.config, host.now, host.is_space_low || host.move_limit_bytes == 0);
+        let space = host.get_disk_health().space;
+        if std::mem::replace(&mut self.previous_space, space) > space.max(DiskSpace::Low) {
+            // A leader that refuses writes for lack of space sends no append, whose reply would correct it.
+            self.groups.values().for_each(|group| group.report_disk_health(host));
+        }
         while let Some(shard) = host.sending_shards.pop() {
             self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(host);
         }

@@ -135,6 +135,12 @@ impl Group {
         }
     }
 
+    pub fn report_disk_health(&self, host: &mut Host) {
+        if let Role::Follower { leader: Some(leader), contact_time: Some(_) } = self.role {
+            self.send_message(host, leader, self.create_reply(host, AppendResult::Unchanged));
+        }
+    }
+
     fn advance_follower_commit(&mut self, host: &mut Host, commit_index: u64) {
         self.commit_index = self.commit_index.max(commit_index);
         self.announce_commit(host);

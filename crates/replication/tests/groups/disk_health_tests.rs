@@ -66,6 +66,21 @@ fn refuse_writes_when_no_majority_has_disk_space() {
 }
 
 #[test]
+fn accept_writes_as_soon_as_a_follower_has_disk_space() {
+    let mut cluster = Cluster::with_group(3);
+    cluster.get_node(C).is_paused = true;
+    for delay_ms in (1000..1500).step_by(70) {
+        for (is_space_low, wait_ms, expected) in
+            [(true, delay_ms, WritePressure::DiskFull), (false, 10, WritePressure::None)]
+        {
+            cluster.update_replication(B, |replication| replication.set_space_low(is_space_low));
+            cluster.advance_time(wait_ms);
+            assert_eq!(get_write_pressure(&cluster), expected, "delay_ms={delay_ms}");
+        }
+    }
+}
+
+#[test]
 fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
     const MARGIN_BYTES: u64 = 1 << 30;
     for node in [A, B] {
