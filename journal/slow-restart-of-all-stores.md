@@ -8,3 +8,4 @@
 - **Cost.** If all stores of a front's region stay down, its first 133 comes 3.4 s later.
 - **Not covered.** A front's revocation proof still ends after 8 s. The test that found this reached that limit too, by its own
   fault: `cluster restart` waits 3 s for each store that lacks a quorum. Tests now restart all stores with `restart_nodes`.
+  That test keeps its intervals of 3 s in a cluster of three regions, where other directories renew the proof.

@@ -1,7 +1,7 @@
 """A store that returns with an old or empty disk causes no stale answer, and is rebuilt from its peers."""
 
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -9,7 +9,7 @@ import pymongo
 import pytest
 from pymongo.errors import PyMongoError
 
-from harness import Cluster, Database, Node, run_cluster
+from harness import REGIONS, Cluster, Database, Node, run_cluster
 from journal_writers import check_entries, run_writers, write_entry
 
 REGION = "us-east"
@@ -82,15 +82,21 @@ def test_replace_every_disk_in_turn_under_load(region_cluster: Cluster, tmp_path
             region_cluster.wait_for_replicas(REGION)
 
 
+# The bad disk runs alone, and then with one good disk, for `interval_s` each. In a single region the fronts' revocation
+# proofs expire 8 s after the kill, which two intervals of 3 s can exceed. Other regions' directories renew them.
+@pytest.mark.parametrize(("regions", "interval_s"), [([REGION], 1.5), (REGIONS, 3)])
 @pytest.mark.parametrize("disk_kind", ["old", "empty"])
-def test_restart_all_stores_with_one_bad_disk(region_cluster: Cluster, disk_kind: str, tmp_path: Path) -> None:
-    stores = region_cluster.list_nodes("store")
-    with run_writers([region_cluster.create_database() for _ in range(8)]) as writers:
-        prepare_bad_disk(region_cluster, stores[0], disk_kind, tmp_path)
-        writers.wait_for_commits()
-        region_cluster.kill_nodes(*(store.name for store in stores))
-        replace_disk(stores[0], tmp_path)
-        # The bad disk runs alone, and then with one good disk, for two election timeouts each.
-        region_cluster.restart_nodes(*(store.name for store in stores), interval_s=1.5)
-        writers.wait_for_commits()
-        region_cluster.wait_for_replicas(REGION)
+def test_restart_all_stores_with_one_bad_disk(
+    regions: Sequence[str], interval_s: float, disk_kind: str, tmp_path: Path
+) -> None:
+    with run_cluster(regions) as cluster:
+        cluster.wait_for_replicas(REGION)
+        stores = cluster.list_nodes("store", REGION)
+        with run_writers([cluster.create_database(REGION) for _ in range(8)]) as writers:
+            prepare_bad_disk(cluster, stores[0], disk_kind, tmp_path)
+            writers.wait_for_commits()
+            cluster.kill_nodes(*(store.name for store in stores))
+            replace_disk(stores[0], tmp_path)
+            cluster.restart_nodes(*(store.name for store in stores), interval_s=interval_s)
+            writers.wait_for_commits()
+            cluster.wait_for_replicas(REGION)
