@@ -73,6 +73,26 @@ def test_outdated_replicas_are_replaced_on_a_disk_without_room_for_two_copies(tm
         assert documents.count_documents({}) == 801
 
 
+def wait_for_spare_segments(log_directory: Path) -> list[Path]:
+    """Waits until the log has released its closed segments, and returns those that follow the active one."""
+
+    def get_number(path: Path) -> int:
+        return int(path.name[:16], 16)
+
+    markers = wait_until(lambda: list(log_directory.glob("newest-*")), "the log has marked its newest segment")
+    active_number = max(int(marker.name.split("-")[1], 16) for marker in markers)
+    used_segments = [path for path in log_directory.glob("*.log") if get_number(path) < active_number]
+    wait_until(lambda: not any(map(Path.exists, used_segments)), "the log has released its segments")
+    return [path for path in log_directory.glob("*.log") if get_number(path) > active_number]
+
+
+def read_segment(path: Path) -> bytes:
+    """Returns no bytes if the log has released the segment."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return b""
+
+
 def test_full_store_removes_its_recycled_log_segments(tmp_path: Path) -> None:
     log_settings = [f"raft_log.checkpoint_log_bytes={32 << 20}", "storage.erasure_deadline_seconds=8"]
     with mount_small_disk(tmp_path) as disk, run_region(*SETTINGS, *log_settings) as cluster:
@@ -81,11 +101,17 @@ def test_full_store_removes_its_recycled_log_segments(tmp_path: Path) -> None:
         documents, log_directory = cluster.create_database().documents, disk / store / "worker-0" / "log"
         for id in range(160):
             documents.replace_one({"_id": 0}, generate_document(id) | {"_id": 0}, upsert=True)
-        # Later segments are spares, which an idle log need not use.
-        markers = wait_until(lambda: list(log_directory.glob("newest-*")), "the log has marked its newest segment")
-        active_number = max(int(marker.name.split("-")[1], 16) for marker in markers)
-        used_segments = [path for path in log_directory.glob("*.log") if int(path.name[:16], 16) < active_number]
-        wait_until(lambda: not any(map(Path.exists, used_segments)), "the log has released its segments")
+        spare_segments = wait_for_spare_segments(log_directory)
+        # An idle log need not use its spares, but a busy one must, before it has written as much again.
+        for id in range(160, 320):
+            documents.replace_one({"_id": 0}, generate_document(id) | {"_id": 0}, upsert=True)
+            # The store may be a follower that is still writing the latest entries.
+            prefixes = [generate_document(recent_id)["data"][:64] for recent_id in range(160, id + 1)]
+            if any(prefix in contents for contents in map(read_segment, spare_segments) for prefix in prefixes):
+                break
+        else:
+            pytest.fail(f"the log has written to none of {spare_segments}")
+        wait_for_spare_segments(log_directory)
         assert len(list(log_directory.glob("*.log"))) > 4
         with contextlib.suppress(OSError):
             (disk / "ballast").write_bytes(bytes(128 << 20))
