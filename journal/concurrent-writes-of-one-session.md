@@ -25,9 +25,15 @@
   as used on arrival, and a front adds its own knowledge of the previous one (`tests/test_registry_loss.py`). The same
   check lost an equal write whose record a third write had replaced. A superseded write now counts as a second attempt
   (`refuse_an_equal_write_whose_record_a_higher_number_has_replaced`), so it can get 6 although it is stored.
+- **Fifth fix.** Equal writes through fronts of two regions met in no registry, and both were acknowledged. A remote front
+  now copies the write's record and the session's numbers to the home's registry, in parallel with the write, and later
+  reports there how the attempt has ended. A first version omitted that report, and still acknowledged both writes after an
+  older gap. Test: `test_equal_write_through_another_region_is_acknowledged_only_as_a_retry`.
+- **Its cost.** Three messages to each of the home's voters for a remote write of these drivers, whose reply waits for the
+  first two. A real retry through another region gets 6 if neither registry knows the previous number.
 - **Not covered.** Equal writes after an older gap, if the first one's connection closes or its front fails: a real retry
-  in a session that once ran an empty transaction sends the same. Refusing both would end the retries of that session,
-  and of every session after a rolling restart. By reading, also equal writes through fronts of two regions.
+  in a session that once ran an empty transaction sends the same. Refusing both would end the retries of that session.
+  By reading, also equal writes through two regions whose fronts route to different homes during a move.
 - **Kept.** A model-run test of clients found that Rust, Ruby and Perl rebuild a command for its retry, which then gets 6.
   Rust generates a new `_id` and reports it as inserted, so replaying the reply would return an id that is not stored.
 - **Failed attempt.** Refusing the other command with 117 misreported an applied write whose argument object had changed

@@ -38,3 +38,7 @@
   (`test_transaction_through_a_cut_off_region_commits_nothing`, an expected failure). By reading, also a restart of all
   stores between the two statements if the later one reaches another region, if it is over 60 s late, or if the earlier
   one's reply takes over 750 ms to reach the client.
+- **Why a commit cannot reveal the other region.** A driver keeps only the last `recoveryToken`, and the highest
+  `$clusterTime` and `operationTime`. Let a new session's first statements reach regions A and B, and let A's reply arrive
+  last, with the higher times. A then receives the same bytes as if the statement to B had not been sent, in which case it
+  must commit within 25 ms, also while B is cut off.

@@ -205,6 +205,26 @@ def test_refuse_another_write_with_the_same_number(database: Database) -> None:
     assert database.entries.distinct("_id") == [1]
 
 
+@pytest.mark.parametrize("regions", [("us-east", "eu-west"), ("eu-west", "us-east"), ("eu-west", "ap-south")])
+@pytest.mark.parametrize(("numbers", "is_retry"), [([1, 2], True), ([1, 3], False), ([2, 3], False), ([2, 3], True)])
+def test_equal_write_through_another_region_is_acknowledged_only_as_a_retry(
+    cluster: Cluster, database: Database, regions: tuple[str, str], numbers: list[int], is_retry: bool
+) -> None:
+    first, second = (cluster.connect_client(region, driver=DriverInfo("async"))[database.name] for region in regions)
+    second.command("ping")
+    write = INCREMENT | generate_write_fields()
+    # Two concurrent writes each increment the number before either is sent, so one number stays unused.
+    for number in numbers:
+        write["txnNumber"] = Int64(number)
+        send_command(first, write)
+    if is_retry and numbers[0] > 1:
+        # After an older unused number, only the disconnect shows a retry. `close` would send `endSessions` first.
+        first.client._topology.close()
+    with nullcontext() if is_retry else expect_error(6, "another write"):
+        send_command(second, write)
+    assert database.entries.distinct("count") == [2]
+
+
 def test_retry_finds_its_outcome_after_its_user_is_recreated(cluster: Cluster, database: Database) -> None:
     user = create_user(database.client, "readWrite", database.name)
     target = connect_user(cluster, user)[database.name]

@@ -5,16 +5,21 @@
 //! - a retry if the session has used every lower number,
 //! - refused if it has skipped the previous number,
 //! - otherwise acknowledged only if the other attempts have ended with a disconnect, or their front has failed.
+//!
+//! Attempts through fronts of two regions meet in the registry of the database's home.
 
 use super::FrontWorker;
+use super::continuation::{Continuation, split_continuation};
 use super::forwarding::Operation;
 use crate::command::SessionNumber;
 use crate::failure::{Failure, RequestKind};
 use crate::sessions::derive_numbering_id;
-use hearthdb_base::Instant;
+use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::{ConnectionId, Context};
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// A write counts as answered if its connection stays open for this long.
@@ -29,11 +34,28 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct WriteAttempt {
     pub id: TransactionId,
     pub attempt: u64,
+    /// The database's shard, if it is in another region than the front.
+    pub remote_home: Option<ShardId>,
 }
 
 pub struct DuplicateCheck {
     write: WriteAttempt,
     has_other_attempt: bool,
+    /// The other attempts that the registry of the front's region lists.
+    local_attempts: Vec<u64>,
+    home_registration: Option<Rc<Cell<HomeRegistration>>>,
+}
+
+/// The records of a write and of its session's numbers at a remote home. `None` stands for a missing answer.
+type HomeRecords = Vec<Option<SessionRecord>>;
+
+/// Runs in parallel with its write, so that it adds no round trip between the regions.
+#[derive(Default)]
+enum HomeRegistration {
+    #[default]
+    Running,
+    Awaited(Continuation<HomeRecords>),
+    Finished(HomeRecords),
 }
 
 impl WriteAttempt {
@@ -46,6 +68,11 @@ impl WriteAttempt {
             .iter()
             .filter_map(get_attempt)
             .filter(move |&attempt| attempt != self.attempt && !has_fact(record, SessionFact::Rejected { attempt }))
+    }
+
+    fn has_other_attempt(self, record: &SessionRecord) -> bool {
+        // The record of a higher number has replaced the attempts of this one.
+        record.id != self.id || self.list_other_attempts(record).next().is_some()
     }
 
     fn has_other_answer(self, record: &SessionRecord) -> bool {
@@ -67,6 +94,7 @@ impl FrontWorker {
     /// `record` is the registry's answer to the `Sent` of `write`.
     pub(super) fn start_duplicate_check(
         &mut self,
+        context: &mut dyn Context,
         operation: &mut Operation,
         write: WriteAttempt,
         record: &SessionRecord,
@@ -77,9 +105,36 @@ impl FrontWorker {
         if connection.is_closed {
             return self.report_disconnect(request.connection);
         }
-        // The record of a higher number has replaced the attempts of this one.
-        let has_other_attempt = record.id != write.id || write.list_other_attempts(record).next().is_some();
-        operation.duplicate_check = Some(DuplicateCheck { write, has_other_attempt });
+        let home_registration =
+            write.remote_home.map(|shard| self.register_write_at_home(context, operation, shard, record.clone()));
+        let has_other_attempt = write.has_other_attempt(record);
+        let local_attempts = write.list_other_attempts(record).collect();
+        operation.duplicate_check =
+            Some(DuplicateCheck { write, has_other_attempt, local_attempts, home_registration });
+    }
+
+    /// Copies this region's `record` of the write `operation`, and that of its session's numbers, to the region of `home`.
+    fn register_write_at_home(
+        &mut self,
+        context: &mut dyn Context,
+        operation: &Operation,
+        home: ShardId,
+        record: SessionRecord,
+    ) -> Rc<Cell<HomeRegistration>> {
+        let registration = Rc::<Cell<HomeRegistration>>::default();
+        let (state, deadline) = (registration.clone(), self.get_deadline(operation));
+        let parts = split_continuation(2, move |worker, context, records: HomeRecords| match state.take() {
+            HomeRegistration::Awaited(resume) => resume(worker, context, records),
+            _ => state.set(HomeRegistration::Finished(records)),
+        });
+        let numbering = self.build_numbering_record(operation).expect("a write with a duplicate check has a txnNumber");
+        let mut parts = parts.into_iter();
+        let [write_part, numbering_part] = std::array::from_fn(|_| parts.next().expect("the continuation has 2 parts"));
+        self.register_in_region(context, home, record, deadline, write_part);
+        self.register_session(context, numbering.clone(), deadline, move |worker, context, record| {
+            worker.register_in_region(context, home, record.unwrap_or(numbering), deadline, numbering_part);
+        });
+        registration
     }
 
     /// Called when the connection's latest request is answered with an error.
@@ -94,8 +149,16 @@ impl FrontWorker {
     fn report_write_end(&mut self, connection: ConnectionId, build_fact: fn(u64) -> SessionFact) {
         if let Some(write) = self.connections.get_mut(&connection).and_then(|connection| connection.last_write.take()) {
             self.continuations.await_time(self.now, move |worker, context| {
-                worker.announce_fact(context, write.id, build_fact(write.attempt));
+                worker.announce_write_end(context, write, build_fact(write.attempt));
             });
+        }
+    }
+
+    fn announce_write_end(&mut self, context: &mut dyn Context, write: WriteAttempt, fact: SessionFact) {
+        self.announce_fact(context, write.id, fact);
+        if let Some(home) = write.remote_home {
+            let record = SessionRecord { id: write.id, facts: vec![fact] };
+            self.register_in_region(context, home, record, self.now + DISCONNECT_TIMEOUT, |_, _, _| {});
         }
     }
 
@@ -104,7 +167,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         operation: Box<Operation>,
-        DuplicateCheck { write, has_other_attempt }: DuplicateCheck,
+        DuplicateCheck { write, has_other_attempt, local_attempts, home_registration }: DuplicateCheck,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
         let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
@@ -113,14 +176,48 @@ impl FrontWorker {
             if worker.connections.get(&connection).is_none_or(|connection| connection.is_closed)
                 || !context.has_pending_disconnect(connection)
             {
-                worker.announce_fact(context, write.id, SessionFact::Answered { attempt: write.attempt });
+                worker.announce_write_end(context, write, SessionFact::Answered { attempt: write.attempt });
             }
         });
-        if !has_other_attempt {
-            return resume(self, context, operation);
+        let Some(registration) = home_registration else {
+            return match has_other_attempt {
+                true => self.judge_later_attempt(context, operation, write, None, resume),
+                false => resume(self, context, operation),
+            };
+        };
+        let judge_records = move |worker: &mut Self, context: &mut dyn Context, records: HomeRecords| {
+            let (mut write_records, mut numbering_records): (Vec<_>, Vec<_>) =
+                records.into_iter().flatten().partition(|record| record.id.session == write.id.session);
+            let home_record = write_records.pop();
+            if home_record.as_ref().is_some_and(|record| !write.has_other_attempt(record)) {
+                return resume(worker, context, operation);
+            }
+            // The end of an attempt of this region reaches its own registry without the delay between the regions.
+            let has_remote_attempt = home_record.is_none_or(|record| {
+                write.list_other_attempts(&record).any(|attempt| !local_attempts.contains(&attempt))
+            });
+            let write = WriteAttempt { remote_home: write.remote_home.filter(|_| has_remote_attempt), ..write };
+            worker.judge_later_attempt(context, operation, write, numbering_records.pop(), resume);
+        };
+        match registration.take() {
+            HomeRegistration::Finished(records) => judge_records(self, context, records),
+            _ => registration.set(HomeRegistration::Awaited(Box::new(judge_records))),
         }
-        let record = self.build_numbering_record(&operation).expect("a write with a duplicate check has a txnNumber");
+    }
+
+    /// Applies the rules of this module to `write`, which may not be the only attempt with its `txnNumber`.
+    fn judge_later_attempt(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        write: WriteAttempt,
+        home_numbering: Option<SessionRecord>,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
+    ) {
+        let mut record =
+            self.build_numbering_record(&operation).expect("a write with a duplicate check has a txnNumber");
         let id = record.id;
+        home_numbering.into_iter().for_each(|other| record.merge_record(other));
         self.register_session(context, record, self.now + DISCONNECT_TIMEOUT, move |worker, context, record| {
             let facts = record.filter(|record| record.id == id).map(|record| record.facts).unwrap_or_default();
             if facts.contains(&SessionFact::FollowsAllNumbers) {
@@ -167,7 +264,8 @@ impl FrontWorker {
         let (record, deadline) = (SessionRecord { id: write.id, facts: Vec::new() }, self.get_deadline(&operation));
         let is_late = self.now - start_time > MAX_FAILURE_DELAY;
         let end_time = start_time + DISCONNECT_TIMEOUT + REGISTRATION_TIMEOUT;
-        self.register_session(context, record, deadline, move |worker, context, record| {
+        let shard = write.remote_home.unwrap_or(ShardId::for_directory(self.shared.settings.region));
+        self.register_in_region(context, shard, record, deadline, move |worker, context, record| {
             // A session that waits for a retry takes no later number.
             let record = record.filter(|record| record.id == write.id && !write.has_other_answer(record));
             match record.filter(|record| !(is_late && write.have_others_failed(record))) {

@@ -480,7 +480,7 @@ impl FrontWorker {
             return resume(self, context, operation, false);
         };
         let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
-        let database = route.map(|route| route.database);
+        let (database, home) = route.map(|route| (route.database, route.home.shard)).unzip();
         let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
         let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
         let deadline = self.get_deadline(&operation);
@@ -488,7 +488,9 @@ impl FrontWorker {
             let Some(record) = record else {
                 return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
             };
-            worker.start_duplicate_check(&mut operation, WriteAttempt { id, attempt: own_attempt }, &record);
+            let remote_home = home.filter(|shard| shard.region != worker.shared.settings.region);
+            let write = WriteAttempt { id, attempt: own_attempt, remote_home };
+            worker.start_duplicate_check(context, &mut operation, write, &record);
             let was_sent_elsewhere = record.id == id
                 && record.facts.iter().any(|fact| {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
