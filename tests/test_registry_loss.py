@@ -83,6 +83,21 @@ def test_session_object_outlasts_a_restart(private_cluster: Cluster, store_count
     assert entries.count_documents({}) == 3 + (store_count == 1)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_commit_without_changes_is_not_reported_as_aborted(private_cluster: Cluster, is_restarted: bool) -> None:
+    database, fields = private_cluster.create_database("eu-west"), generate_transaction_fields()
+    first, second = private_cluster.connect_client(front_index=0), private_cluster.connect_client("eu-west")
+    fields["recoveryToken"] = send_command(first[database.name], {"find": "entries"} | fields | FIRST)["recoveryToken"]
+    commit_transaction(first, fields)
+    if is_restarted:
+        restart_nodes(private_cluster, list_store_names(private_cluster))
+    else:
+        private_cluster.kill_nodes(*list_store_names(private_cluster))
+    with pytest.raises(OperationFailure) as failure:
+        commit_transaction(second, fields)
+    assert (failure.value.code, failure.value.has_error_label("TransientTransactionError")) == (50940, True)
+
+
 def test_registry_outlasts_a_rolling_restart() -> None:
     with run_cluster() as cluster:
         # The home is in another region, so that the restarts end no transaction at its leader.

@@ -152,17 +152,38 @@ def test_other_front_knows_the_outcome_of_a_transaction_without_changes(
         commit_transaction(second.client, fields)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: no outcome record without a change")
-def test_other_region_knows_the_commit_of_a_transaction_without_changes(cluster: Cluster, database: Database) -> None:
+@pytest.mark.parametrize("driver_name", ["PyMongo", "mongo-rust-driver"])
+@pytest.mark.parametrize(
+    ("first_region", "second_region"),
+    [("us-east", "us-east"), ("us-east", "eu-west"), ("eu-west", "us-east"), ("eu-west", "ap-south")],
+)
+def test_other_region_knows_the_commit_of_a_transaction_without_changes(
+    cluster: Cluster, database: Database, driver_name: str, first_region: str, second_region: str
+) -> None:
+    first, second = (
+        cluster.connect_client(region, front_index=index, connect=False)
+        for index, region in enumerate((first_region, second_region))
+    )
+    for client in (first, second):
+        client.options.pool_options._PoolOptions__metadata["driver"]["name"] = driver_name  # type: ignore[attr-defined]
+    fields = generate_transaction_fields()
+    fields["recoveryToken"] = send_command(first[database.name], {"find": "entries"} | fields | FIRST)["recoveryToken"]
+    commit_transaction(first, fields)
+    commit_transaction(second, fields)
+
+
+@pytest.mark.parametrize("region_id", [None, 60, -1])
+def test_token_from_before_a_write_commits_nothing(cluster: Cluster, database: Database, region_id: int | None) -> None:
     target, fields = cluster.connect_client(front_index=0)[database.name], generate_transaction_fields()
-    fields["recoveryToken"] = send_command(target, {"find": "entries"} | fields | FIRST)["recoveryToken"]
-    commit_transaction(target.client, fields)
-    try:
+    token = send_command(target, {"find": "entries"} | fields | FIRST)["recoveryToken"]
+    send_command(target, INCREMENT | fields)
+    fields["recoveryToken"] = token if region_id is None else token | {"readOnlyRegion": region_id}
+    with pytest.raises(OperationFailure) as failure:
         commit_transaction(cluster.connect_client("eu-west"), fields)
-    except OperationFailure as error:
-        if error.code != 251:
-            raise
-        pytest.fail("the committed transaction is reported as aborted")
+    assert failure.value.has_error_label("TransientTransactionError")
+    with expect_error(251):
+        commit_transaction(target.client, fields)
+    assert database.entries.count_documents({}) == 0
 
 
 def test_every_statement_may_be_marked_as_the_first(cluster: Cluster, database: Database) -> None:

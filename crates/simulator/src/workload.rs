@@ -17,6 +17,8 @@ const APPENDS_PER_KEY: Value = 6;
 const MAX_RESEND_COUNT: u32 = 8;
 /// The failures that faults may cause. Any other code is a bug.
 const EXPECTED_CODES: &[i32] = &[6, 43, 91, 112, 133, 251, 462, 11601, 14031];
+/// The answer to the commit of a transaction without writes that no front remembers. The checker takes it for an abort.
+const UNRECORDED_COMMIT: i32 = 50940;
 
 /// The shape of one seed's load.
 #[derive(Clone, Copy)]
@@ -123,7 +125,11 @@ impl Client {
         match &result {
             Ok(reply) => self.recovery_token = reply.get("recoveryToken").cloned().or(self.recovery_token.take()),
             Err(failure) => {
-                assert!(failure.get_code().is_none_or(|code| self.is_error_expected(code)), "unexpected {failure:?}");
+                let is_expected = |code| match code {
+                    UNRECORDED_COMMIT => is_admin && failure.has_label("TransientTransactionError"),
+                    _ => self.is_error_expected(code),
+                };
+                assert!(failure.get_code().is_none_or(is_expected), "unexpected {failure:?}");
                 if self.driver.simulation.draw_bool(0.1) {
                     self.driver.close_connection();
                 }

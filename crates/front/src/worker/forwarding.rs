@@ -46,6 +46,8 @@ pub struct Operation {
     pub requires_database: bool,
     /// A `Recover` on behalf of `abortTransaction`.
     pub is_abort: bool,
+    /// A `Recover` of a transaction that may have committed without writes, which leaves no record in its database.
+    pub may_lack_outcome_record: bool,
     /// Set if a database that was created later under the same name must not receive the operation.
     pub required_database: Option<DatabaseId>,
     /// Some delivery may have reached a store. Messages can be duplicated, so no later answer clears this.
@@ -97,6 +99,7 @@ impl Operation {
             adds_data: false,
             requires_database: false,
             is_abort: false,
+            may_lack_outcome_record: false,
             required_database: None,
             was_sent: false,
             may_have_applied: false,

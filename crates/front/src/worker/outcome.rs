@@ -89,6 +89,7 @@ impl FrontWorker {
             DataResponse::Aborted { .. } if operation.is_abort => {
                 self.acknowledge_operation(context, &operation, &route)
             }
+            DataResponse::Aborted { .. } if operation.may_lack_outcome_record => Err(build_unrecorded_commit_failure()),
             DataResponse::Aborted { code, message } if kind.is_in_transaction() => {
                 self.record_commit_outcome(&operation, Phase::Aborted);
                 Err(Failure::for_aborted_transaction(ErrorCode::from_number(code), message))
@@ -170,7 +171,7 @@ impl FrontWorker {
         if let Some((user, number)) = operation.request.transaction {
             match operation.find_store_transaction(route, state) {
                 Some(store) => {
-                    handle = Some((store.handle, store.id.session));
+                    handle = Some((store.handle, store.id.session, store.has_writes));
                     self.sessions.finish_statement(user, number, Some(store))?;
                 }
                 None => self.sessions.abort_transaction(user, number),
@@ -184,11 +185,12 @@ impl FrontWorker {
             .take()
             .filter(|charge| charge.get_amount() == reply.len())
             .map(|charge| (reply.clone(), charge));
-        let token = handle.map(|(handle, session)| RecoveryToken {
+        let token = handle.map(|(handle, session, has_writes)| RecoveryToken {
             database_name: &operation.database_name,
             database: route.database,
             handle,
             session: Some(session),
+            read_only_region: (!has_writes).then_some(self.shared.settings.region),
         });
         log_if_slow(self, operation, || find_error_code(reply));
         self.send_charged_reply(context, &operation.request, reply, owner, |output| {
@@ -272,6 +274,13 @@ impl FrontWorker {
             self.internal_sessions.push(id);
         }
     }
+}
+
+/// A rerun is safe whether or not the transaction has committed.
+fn build_unrecorded_commit_failure() -> Failure {
+    let message = "the transaction has written nothing and never will, but whether another front has acknowledged its \
+                   commit is unknown";
+    Failure::for_aborted_transaction(ErrorCode::from_number(50940), message)
 }
 
 fn log_if_slow(worker: &FrontWorker, operation: &Operation, get_error_code: impl FnOnce() -> Option<ErrorCode>) {

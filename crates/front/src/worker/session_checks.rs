@@ -16,7 +16,7 @@ use crate::driver::ObjectMapper;
 use crate::failure::Failure;
 use crate::sessions::{Attempt, derive_transaction_id, derive_write_id, list_requirements};
 use bson::raw::RawDocumentBuf;
-use hearthdb_base::ShardId;
+use hearthdb_base::{RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
@@ -329,19 +329,28 @@ impl FrontWorker {
     }
 
     /// Routes `operation`, a `Recover` of the transaction `id`, unless the registry knows that it has committed.
+    /// `read_only_region` is from the `recoveryToken`, and so may not exist.
     pub(super) fn recover_transaction(
         &mut self,
         context: &mut dyn Context,
-        operation: Box<Operation>,
+        mut operation: Box<Operation>,
         id: TransactionId,
+        read_only_region: Option<RegionId>,
     ) {
-        if operation.is_abort || operation.request.driver.is_sequential {
+        if operation.is_abort || (operation.request.driver.is_sequential && read_only_region.is_none()) {
             return self.route_operation(context, operation);
         }
         let query = SessionRecord { id, facts: Vec::new() };
         let deadline = self.get_deadline(&operation).min(self.now + ABORT_REGISTRATION_TIMEOUT);
-        self.register_session(context, query, deadline, move |worker, context, record| {
-            if !record.is_some_and(|record| record.id == id && record.facts.contains(&SessionFact::Committed)) {
+        let region = read_only_region.filter(|region| self.router.get_topology().get_region(*region).is_some());
+        let shard = ShardId::for_directory(region.unwrap_or(self.shared.settings.region));
+        self.register_in_region(context, shard, query, deadline, move |worker, context, record| {
+            let facts = record.filter(|record| record.id == id).map(|record| record.facts).unwrap_or_default();
+            if !facts.contains(&SessionFact::Committed) {
+                // The stores that stand in for a silent directory may know the start without the commit.
+                let is_known = !worker.registry.is_region_silent(shard.region)
+                    && facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. } | SessionFact::Aborted));
+                operation.may_lack_outcome_record = read_only_region.is_some() && !is_known;
                 return worker.route_operation(context, operation);
             }
             match worker.recheck_credential(&operation.request) {

@@ -261,7 +261,7 @@ impl FrontWorker {
             }
             EndAction::ReplyOk => {
                 self.metrics.commits.increment(is_commit.into());
-                if is_commit && !request.driver.is_sequential {
+                if is_commit {
                     let id = derive_transaction_id(&user.name, number);
                     self.announce_fact(context, id, SessionFact::Committed);
                 }
@@ -295,7 +295,7 @@ impl FrontWorker {
                 let mut operation = Operation::new(request, user, token.database_name.into(), action, &command.generic);
                 operation.required_database = Some(token.database);
                 (operation.is_abort, operation.may_have_applied) = (!is_commit, is_commit);
-                self.recover_transaction(context, operation, id);
+                self.recover_transaction(context, operation, id, token.read_only_region);
             }
         }
         Ok(())
