@@ -1,7 +1,4 @@
-"""Checks application frameworks.
-
-The `mikro_orm_*` cases need `@mikro-orm/mongodb` 6.6 on NODE_PATH, and the `django_*` cases django-mongodb-backend 5.2.
-"""
+"""Checks application frameworks, which `package.json` and `tests/requirements.txt` install."""
 
 import json
 import subprocess
