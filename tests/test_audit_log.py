@@ -63,3 +63,18 @@ def test_repeated_field_is_refused(cluster: Cluster) -> None:
     user = RawBSONDocument((len(elements) + 4).to_bytes(4, "little") + elements)
     with expect_error(2, "occurs twice"):
         cluster.connect_client().admin.command("createUsers", [user])
+
+
+@pytest.mark.parametrize("command_name", ["createUser", "createUsers", "updateUser", "dropUser"])
+def test_password_in_a_malformed_command_is_not_logged(cluster: Cluster, command_name: str) -> None:
+    user, secret = create_user(cluster.connect_client(), "root", "admin"), generate_name("secret")
+    admin, pair = cluster.connect_client(username=user, password=PASSWORD).admin, ["ada", secret]
+    values = [pair, [pair], [{"user": pair}], [{"user": "ada", "roles": secret}], {"user": pair}]
+    commands: list[Document] = [{command_name: value} for value in values]
+    commands += [{command_name: "ada", "roles": roles} for roles in (secret, [pair])]
+    for command in commands:
+        with pytest.raises(OperationFailure):
+            admin.command(command)
+    records = list_audit_records(cluster, user=user)
+    assert len(records) == len(commands)
+    assert secret not in str(records)

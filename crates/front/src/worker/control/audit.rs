@@ -1,7 +1,8 @@
 //! Logs each control command with its user, its arguments and its outcome.
 //!
 //! Only the values of `LOGGED_FIELDS` are logged, so that neither a password nor one under a misspelled field name
-//! reaches the log. Error messages can quote other fields, so the outcome is only an error's code.
+//! reaches the log. A value of the wrong shape, such as a pair of a name and a password, is logged as its type. Error
+//! messages can quote other fields, so the outcome is only an error's code.
 //!
 //! The arguments of a command that may have taken effect are never truncated. A large bulk command takes several records.
 
@@ -163,6 +164,26 @@ impl FrontWorker {
     }
 }
 
+/// What a position in a command takes. A document is logged anywhere, because its fields are filtered by name.
+#[derive(Clone, Copy)]
+struct Shape {
+    allows_scalar: bool,
+    allows_array: bool,
+    allows_scalar_items: bool,
+}
+
+impl Shape {
+    fn for_field(name: &str) -> Self {
+        let (allows_scalar, allows_array, allows_scalar_items) = match name {
+            "createUsers" | "stores" => (false, true, false),
+            "createDatabases" | "moveDatabases" | "roles" => (false, true, true),
+            "usersInfo" => (true, true, true),
+            _ => (true, false, false),
+        };
+        Self { allows_scalar, allows_array, allows_scalar_items }
+    }
+}
+
 #[derive(Default)]
 struct ArgumentWriter<'a> {
     command_name: &'a str,
@@ -180,25 +201,29 @@ impl ArgumentWriter<'_> {
         for (index, (name, value)) in document.iter().flatten().filter(|(name, _)| is_logged(name.as_str())).enumerate()
         {
             write!(self.output, "{}{}: ", if index == 0 { "" } else { ", " }, name.as_str())?;
-            self.write_value(value, is_command && index == 0)?;
+            self.write_value(value, Shape::for_field(name.as_str()), is_command && index == 0)?;
         }
         self.output.write_char('}')
     }
 
-    fn write_value(&mut self, value: RawBsonRef<'_>, is_command_value: bool) -> fmt::Result {
+    fn write_value(&mut self, value: RawBsonRef<'_>, shape: Shape, is_command_value: bool) -> fmt::Result {
         match value {
             _ if self.output.len() >= self.max_bytes => Err(fmt::Error),
+            RawBsonRef::Document(document) => self.write_document(document),
+            _ if !shape.allows_scalar && value.as_array().is_none() => {
+                write!(self.output, "{:?}", value.element_type())
+            }
             RawBsonRef::String(text) => write!(self.output, "{:?}", format!("{text:.MAX_STRING_CHARACTERS$}")),
             RawBsonRef::Boolean(flag) => write!(self.output, "{flag}"),
             RawBsonRef::Int32(number) => write!(self.output, "{number}"),
             RawBsonRef::Int64(number) => write!(self.output, "{number}"),
             RawBsonRef::Double(number) => write!(self.output, "{number}"),
-            RawBsonRef::Document(document) => self.write_document(document),
-            RawBsonRef::Array(items) => {
+            RawBsonRef::Array(items) if shape.allows_array => {
+                let item_shape = Shape { allows_scalar: shape.allows_scalar_items, allows_array: false, ..shape };
                 self.output.push('[');
                 for (index, item) in items.into_iter().flatten().enumerate() {
                     self.output.push_str(if index == 0 { "" } else { ", " });
-                    self.write_value(item, false)?;
+                    self.write_value(item, item_shape, false)?;
                     self.item_ends.extend(is_command_value.then_some(self.output.len()));
                 }
                 self.output.write_char(']')
