@@ -152,6 +152,15 @@ impl Failure {
         })
     }
 
+    /// A driver retries a control command only with the labels of an overload, also if it is a read.
+    pub fn for_control_shutdown(kind: RequestKind) -> Self {
+        let failure = Self::for_shutdown(kind);
+        match kind {
+            RequestKind::Read | RequestKind::Write => failure.with_labels(Self::for_overload(kind, "").labels),
+            _ => failure,
+        }
+    }
+
     /// As in MongoDB, a write or commit that fails this way may still take effect.
     pub fn for_expired_time_limit(max_time_ms: u64) -> Self {
         Self::new(ErrorCode::MaxTimeMSExpired, format!("operation exceeded time limit: maxTimeMS is {max_time_ms}"))

@@ -4,6 +4,7 @@
 //! pinned to it. So new work is held until those have ended, and only then refused, which sends it to another front.
 
 use super::FrontWorker;
+use super::control::find_control_handler;
 use super::reply::ClientRequest;
 use crate::command::Command;
 use crate::failure::{Failure, RequestKind};
@@ -19,7 +20,7 @@ const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
 
 pub struct Shutdown {
     deadline: Instant,
-    deferred_requests: Vec<ClientRequest>,
+    deferred_requests: Vec<(ClientRequest, Failure)>,
     pub is_complete: bool,
 }
 
@@ -40,7 +41,11 @@ impl FrontWorker {
         let Some(shutdown) = &mut self.shutdown else { return false };
         let is_new_work = !matches!(request.kind, RequestKind::LaterStatement | RequestKind::TransactionEnd)
             && !matches!(command.name, "getMore" | "killCursors");
-        shutdown.deferred_requests.extend(is_new_work.then_some(*request));
+        let build_failure = || match find_control_handler(command.name) {
+            Some(_) => Failure::for_control_shutdown(request.kind),
+            None => Failure::for_shutdown(request.kind),
+        };
+        shutdown.deferred_requests.extend(is_new_work.then(|| (*request, build_failure())));
         is_new_work
     }
 
@@ -53,8 +58,8 @@ impl FrontWorker {
             || (self.now >= shutdown.deadline && !self.sessions.has_recent_writer(self.now, DRAIN_TIMEOUT));
         shutdown.is_complete |= is_drained || has_timed_out;
         if shutdown.is_complete || self.now >= shutdown.deadline {
-            for request in std::mem::take(&mut shutdown.deferred_requests) {
-                self.send_failure(context, &request, Failure::for_shutdown(request.kind));
+            for (request, failure) in std::mem::take(&mut shutdown.deferred_requests) {
+                self.send_failure(context, &request, failure);
             }
         }
     }
