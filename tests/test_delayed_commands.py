@@ -19,6 +19,8 @@ from test_fault_cases import BrokenPromiseError
 
 REGION = "us-east"
 USER_EXISTS = 51003
+USER_NOT_FOUND = 11
+NAMESPACE_NOT_FOUND = 26
 
 
 @pytest.fixture(scope="module")
@@ -178,6 +180,28 @@ def test_other_driver_with_backpressure_repeats_a_refused_drop(cluster: Cluster)
     idle_client[name].command("dropDatabase")
     assert name not in idle_client.list_database_names()
     assert list_audit_records(cluster, database=name, outcome="FailedToSatisfyReadPreference")
+
+
+@pytest.mark.usefixtures("use_unknown_driver")
+def test_other_driver_is_not_refused_for_a_command_that_changes_nothing(cluster: Cluster) -> None:
+    name = generate_name()
+    commands: list[tuple[str, dict[str, Any], int | None]] = [
+        ("admin", {"createDatabase": name, "region": REGION}, None),
+        ("admin", {"moveDatabase": name, "toRegion": REGION}, None),
+        ("admin", {"cancelMove": name}, None),
+        (name, {"dropDatabase": 1}, NAMESPACE_NOT_FOUND),
+        ("admin", {"applySchema": name, "collections": {}}, None),
+        ("admin", {"createUser": name, "pwd": PASSWORD, "roles": []}, USER_EXISTS),
+        ("admin", {"dropUser": name}, USER_NOT_FOUND),
+    ]
+    idle_clients = [cluster.connect_client(front_index=0, maxAdaptiveRetries=0) for _ in commands]
+    for idle_client in idle_clients:
+        idle_client.admin.command("ping")
+    # A create, move or schema that follows a reply within 1 s is never refused.
+    time.sleep(1.2)
+    for idle_client, (database_name, command, expected_code) in zip(idle_clients, commands, strict=True):
+        cluster.connect_client()[database_name].command(command)
+        assert idle_client[database_name].command(command, check=False).get("code") == expected_code, command
 
 
 def test_delayed_drop_spares_a_user_that_was_updated_since(cluster: Cluster) -> None:

@@ -6,6 +6,7 @@
 use super::Catalog;
 use super::ordering::Admission;
 use super::state::Blocked;
+use super::tasks::Task;
 use super::waiters::{Condition, Outcome};
 use crate::quorum::find_majority_value;
 use crate::rows::Table;
@@ -78,6 +79,10 @@ impl Catalog {
         if let Some(outcome) = self.state.read_row(context, table, key)? {
             return Ok(outcome);
         }
+        // Every duplicate gets the same answer, so it needs no row.
+        if self.ordering.needs_confirmation(order) && command.get_ordered_name().is_some() {
+            return Ok(Outcome::new(Reply::Resubmit(order), []));
+        }
         let is_user_change = may_revoke_credential(command);
         if !is_user_change {
             self.check_capacity(context)?;
@@ -124,20 +129,61 @@ impl Catalog {
             self.authorize_user_change(context, actor, name, change)?;
         }
         let Some(name) = command.get_ordered_name() else { return self.execute_command(context, command) };
-        match self.ordering.admit_command(&name, order) {
-            Admission::Wait => defer_command("an earlier command on the same name is in progress".to_owned()),
+        let mut read_row = |table, key: &[u8]| self.state.read_row(context, table, key);
+        let must_wait = match self.ordering.admit_command(&mut read_row, &name, order)? {
+            Admission::Execute => false,
+            Admission::Wait => true,
+            // A reserved position would be recorded in place of the later one with which it conflicts.
+            Admission::Conflict
+                if order.skips_reservation && !order.is_reserved && self.has_no_effect(context, &name, command)? =>
+            {
+                self.ordering.has_reservation(&name, u64::MAX)
+            }
             Admission::Conflict => {
                 let order = self.ordering.reserve_position(name, order, context.get_time());
-                Ok(Outcome::new(Reply::Resubmit(order), []))
+                return Ok(Outcome::new(Reply::Resubmit(order), []));
             }
-            Admission::Execute => {
-                let result = self.execute_command(context, command);
-                if matches!(result, Ok(_) | Err(Failure::Refused(_))) {
-                    self.ordering.record_command(name, order);
-                }
-                result
-            }
+        };
+        if must_wait {
+            return defer_command("an earlier command on the same name is in progress".to_owned());
         }
+        let result = self.execute_command(context, command);
+        if matches!(result, Ok(_) | Err(Failure::Refused(_))) {
+            self.ordering.record_command(&mut self.state, name, order);
+        }
+        result
+    }
+
+    /// Returns whether `command` would leave the entry `key` and its moves as they are, and so may run however late it is.
+    fn has_no_effect(
+        &self,
+        context: &mut dyn LeaderContext,
+        key: &EntryKey,
+        command: &Command,
+    ) -> Result<bool, Blocked> {
+        let Some(entry) = self.state.read_entry(context, key)? else {
+            use Command::{CancelMove, DropDatabase, MoveDatabase};
+            let needs_database = matches!(command, DropDatabase { .. } | MoveDatabase { .. } | CancelMove { .. });
+            return Ok(needs_database || may_revoke_credential(command));
+        };
+        Ok(match (command, entry) {
+            (Command::CreateDatabase { .. }, _) => true,
+            (Command::ChangeUser { .. }, _) => !may_revoke_credential(command),
+            (Command::DropDatabase { .. }, Entry::Route(route)) => {
+                self.tasks.find_task(route.database).is_some_and(Task::is_dropping)
+            }
+            (Command::CancelMove { name }, _) => {
+                self.read_database(context, name)?.is_some_and(|database| database.get_first_move().is_none())
+            }
+            (Command::MoveDatabase { name, to_region, should_wait }, _) => {
+                let target = self.read_database(context, name)?.zip(self.find_region(to_region).ok());
+                target.is_none_or(|(database, region)| self.is_repeated_move(&database, region, *should_wait))
+            }
+            (Command::ApplySchema { collections, .. }, Entry::Schema(schema)) => {
+                StoredSchema::decode_bytes(&schema.collections).collections == &collections[..]
+            }
+            _ => false,
+        })
     }
 
     fn execute_command(&mut self, context: &mut dyn LeaderContext, command: &Command) -> CommandResult {

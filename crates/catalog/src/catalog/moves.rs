@@ -134,15 +134,7 @@ impl Catalog {
         if to_region == home_region {
             self.confirm_home(context, &database)?;
         }
-        let step = self.tasks.find_task(database.route.database).map(|task| &task.step);
-        let is_repetition = match database.moves.last() {
-            Some(last_move) if matches!(step, Some(Step::CancelMove { move_id, .. }) if *move_id == last_move.id) => {
-                false
-            }
-            Some(last_move) => (last_move.to_region, last_move.should_wait) == (to_region, should_wait),
-            None => home_region == to_region,
-        };
-        if is_repetition {
+        if self.is_repeated_move(&database, to_region, should_wait) {
             return Ok(self.reply_with_last_move(&database));
         }
         if database.moves.len() >= MAX_MOVES_PER_DATABASE {
@@ -161,6 +153,17 @@ impl Catalog {
             self.schedule_next_move(context, &mut database);
         }
         Ok(self.reply_with_last_move(&database))
+    }
+
+    pub(super) fn is_repeated_move(&self, database: &Database, to_region: RegionId, should_wait: bool) -> bool {
+        let step = self.tasks.find_task(database.route.database).map(|task| &task.step);
+        match database.moves.last() {
+            Some(last_move) if matches!(step, Some(Step::CancelMove { move_id, .. }) if *move_id == last_move.id) => {
+                false
+            }
+            Some(last_move) => (last_move.to_region, last_move.should_wait) == (to_region, should_wait),
+            None => database.route.home.shard.region == to_region,
+        }
     }
 
     pub(super) fn cancel_database_moves(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {

@@ -1,11 +1,12 @@
 //! Commands that reach the catalog after their clients have stopped waiting.
 
 use crate::cluster::Cluster;
+use crate::recovery_tests::stop_catalog;
 use crate::requests::{
     build_create, build_create_user, build_drop, build_drop_user, build_move, build_password_change, build_schema,
 };
 use hearthdb_base::ShardId;
-use hearthdb_protocol::catalog::{CatalogRequest, Command, PageRequest, Query, Reply};
+use hearthdb_protocol::catalog::{CatalogRequest, Command, CommandOrder, PageRequest, Query, Reply};
 use hearthdb_protocol::message::{CallId, Request};
 
 fn describe_entries(cluster: &mut Cluster) -> String {
@@ -59,6 +60,27 @@ fn an_abandoned_command_never_follows_a_later_one_on_its_name() {
             let is_unchanged = describe_entries(&mut cluster) == expected_entries;
             assert_eq!(is_unchanged, !later_commands.is_empty(), "{late_command:?} after {later_commands:?}");
         }
+    }
+}
+
+#[test]
+fn an_election_neither_causes_nor_hides_a_conflict() {
+    for (name, loses_commits, expects_conflict) in [("a", false, true), ("b", false, false), ("b", true, true)] {
+        let mut cluster = Cluster::new(3, 1);
+        let order = CommandOrder::from_position(cluster.get_front(3).client.get_catalog_position());
+        cluster.run_command(1, build_create("a", 1)).unwrap();
+        cluster.run_command(1, build_drop("a")).unwrap();
+        if loses_commits {
+            stop_catalog(&mut cluster);
+            cluster.roll_back(ShardId::CATALOG, 0);
+        } else {
+            cluster.elect_leader(ShardId::CATALOG);
+        }
+        cluster.run_for_ms(5000);
+        let now = cluster.now;
+        let ticket = cluster.get_front(3).client.resubmit_command(now, order, build_create(name, 1));
+        let reply = cluster.wait_for_reply(3, ticket).unwrap();
+        assert_eq!(matches!(reply, Reply::Resubmit(_)), expects_conflict, "{name} {loses_commits}: {reply:?}");
     }
 }
 
