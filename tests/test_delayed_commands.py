@@ -9,6 +9,7 @@ from typing import Any
 
 import pymongo
 import pytest
+from bson import Timestamp
 from pymongo.errors import NetworkTimeout
 
 from audit_log import list_audit_records
@@ -202,6 +203,20 @@ def test_other_driver_is_not_refused_for_a_command_that_changes_nothing(cluster:
     for idle_client, (database_name, command, expected_code) in zip(idle_clients, commands, strict=True):
         cluster.connect_client()[database_name].command(command)
         assert idle_client[database_name].command(command, check=False).get("code") == expected_code, command
+
+
+@pytest.mark.usefixtures("use_unknown_driver")
+def test_other_driver_is_not_refused_after_a_reply_of_a_front_whose_clock_is_ahead(cluster: Cluster) -> None:
+    creator, dropper = (cluster.connect_client(front_index=0, maxAdaptiveRetries=0) for _ in range(2))
+    name, cluster_time = generate_name(), dropper.admin.command("ping")["$clusterTime"]
+    cluster_time = {**cluster_time, "clusterTime": Timestamp(cluster_time["clusterTime"].time + 60, 1)}
+    with creator.start_session() as first_session, dropper.start_session() as second_session:
+        first_session.advance_cluster_time(cluster_time)
+        creator.admin.command("createDatabase", name, region=REGION, session=first_session)
+        assert first_session.cluster_time is not None
+        second_session.advance_cluster_time(first_session.cluster_time)
+        dropper[name].command("dropDatabase", session=second_session)
+    assert name not in creator.list_database_names()
 
 
 def test_delayed_drop_spares_a_user_that_was_updated_since(cluster: Cluster) -> None:

@@ -47,6 +47,8 @@ pub struct ReplyEncoder {
     /// `$clusterTime`, which drivers expect. They send the highest one back on all connections.
     time_fields: RawDocumentBuf,
     unix_time_s: u32,
+    /// From a front whose clock may be ahead.
+    client_time_s: u32,
     catalog_position: u64,
     /// Tells `catalog_position` from a position of another cluster.
     history_nonce: u64,
@@ -58,6 +60,7 @@ impl ReplyEncoder {
             buffer: Vec::new(),
             time_fields: RawDocumentBuf::new(),
             unix_time_s: 0,
+            client_time_s: 0,
             catalog_position: 0,
             history_nonce: 0,
         };
@@ -70,9 +73,9 @@ impl ReplyEncoder {
         self.encode_time_fields();
     }
 
-    fn update_catalog_position(&mut self, directory: &DirectoryClient) {
-        if self.catalog_position != directory.get_catalog_position() {
-            self.catalog_position = directory.get_catalog_position();
+    fn update_catalog_position(&mut self, directory: &DirectoryClient, client_time_s: u32) {
+        if (self.catalog_position, self.client_time_s) != (directory.get_catalog_position(), client_time_s) {
+            (self.catalog_position, self.client_time_s) = (directory.get_catalog_position(), client_time_s);
             self.history_nonce = directory.iterate_history_nonces().last().unwrap_or(0);
             self.encode_time_fields();
         }
@@ -81,7 +84,7 @@ impl ReplyEncoder {
     fn encode_time_fields(&mut self) {
         // Within one second, a later position makes a higher time.
         let increment = TRANSACTION_TIME_INCREMENT + (self.catalog_position % (1 << 30)) as u32;
-        let time = Timestamp { time: self.unix_time_s, increment };
+        let time = Timestamp { time: self.unix_time_s.max(self.client_time_s), increment };
         let mut hash = [0; 20];
         hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());
         let signature = rawdoc! { "hash": build_binary(hash), "keyId": 0_i64 };
@@ -194,7 +197,7 @@ impl FrontWorker {
             && !connection.is_closed
         {
             connection.recent_reply_bytes += document.len();
-            self.reply_encoder.update_catalog_position(&self.directory);
+            self.reply_encoder.update_catalog_position(&self.directory, connection.origin.client_time_s);
             if let Some(mut time) = connection.answered_request_time.as_ref().and_then(|time| time.lock().ok()) {
                 *time = request.arrival_time;
             }

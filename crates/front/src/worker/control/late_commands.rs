@@ -40,6 +40,8 @@ const MAX_LOGIN_DURATION: Duration = Duration::from_secs(10);
 pub struct RequestOrigin {
     /// The catalog had reached this before the previous reply.
     position: u64,
+    /// The seconds of the current control command's `$clusterTime`, or 0. A driver ignores a reply's lower time.
+    pub client_time_s: u32,
     /// The last request that is subject to the check.
     checked_request: Option<Box<CheckedRequest>>,
 }
@@ -71,11 +73,11 @@ struct Refusal {
 
 impl RequestOrigin {
     pub fn new(position: u64) -> Self {
-        Self { position, checked_request: None }
+        Self { position, client_time_s: 0, checked_request: None }
     }
 
     pub fn record_reply(&mut self, position: u64) {
-        self.position = position;
+        (self.position, self.client_time_s) = (position, 0);
     }
 }
 
@@ -118,11 +120,13 @@ impl FrontWorker {
         let command_hash = FxBuildHasher.hash_one((command.database, command.body.as_bytes()));
         let client_position =
             command.generic.cluster_time.and_then(|time| parse_catalog_position(time, &self.directory));
+        let client_time = command.generic.cluster_time.and_then(|time| time.get_timestamp("clusterTime").ok());
         let Some(connection) = self.find_connection(request) else { return Ok(()) };
         if connection.request.as_ref().is_some_and(|active| active.header.format == ReplyFormat::Suppressed) {
             return Ok(());
         }
         let (origin, reply_time) = (&mut connection.origin, connection.last_reply_time);
+        origin.client_time_s = client_time.filter(|_| client_position.is_some()).map_or(0, |time| time.time);
         let previous_request = origin.checked_request.take().filter(|previous| {
             previous.will_be_repeated
                 && previous.command_hash == command_hash
