@@ -1,12 +1,16 @@
-"""Checks nodes that are replaced under their names at new addresses."""
+"""Checks paused nodes that are replaced at new addresses, and writes that a front answers for a missing database."""
 
+import os
 import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from pymongo import MongoClient
+
 from administration import assign_new_addresses, create_databases, create_deployment
-from harness import Cluster, Verdict, capture_status, define_case, require_condition, run_cases
+from harness import PASSWORD, Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
+from history import start_second_front
 from operations_deployment import Deployment
 
 GROUP = "replacements"
@@ -74,6 +78,48 @@ def check_paused_catalog_nodes_replaced_at_new_addresses(cluster: Cluster) -> Ve
 def check_paused_catalog_nodes_replaced_at_new_addresses_control(cluster: Cluster) -> Verdict:
     """The same holds if the first processes were killed."""
     return run_catalog_replacements(cluster, signal.SIGKILL)
+
+
+def run_late_delete(cluster: Cluster, has_database: bool) -> Verdict:
+    """A paused front holds a delete's first attempt until its retry and a later insert are acknowledged."""
+    ports, front_pid = start_second_front(cluster), cluster.get_node("us-east-front-0")["pid"]
+    roles = [{"role": "dbOwner", "db": "user_*"}]
+    cluster.client.admin.command("createUser", "importer", pwd=PASSWORD, roles=roles, autoCreateRegion="us-east")
+    if has_database:
+        cluster.create_database()
+    preferred_ports = ports[:1]
+    client = MongoClient(
+        [f"127.0.0.1:{port}" for port in ports],
+        username="importer",
+        password=PASSWORD,
+        socketTimeoutMS=1000,
+        server_selector=lambda servers: [one for one in servers if one.address[1] in preferred_ports] or servers,
+    )
+    with client:
+        require_condition(wait_until(lambda: len(client.nodes) == 2, 10), "the driver knows both fronts")
+        profiles = client.user_a.profiles
+        profiles.find_one()
+        os.kill(front_pid, signal.SIGSTOP)
+        deleted_count = profiles.delete_one({"_id": "ada"}).deleted_count
+        preferred_ports[:] = ports[1:]
+        profiles.insert_one({"_id": "ada"})
+        require_condition(deleted_count == 0 and profiles.find_one(), "the insert follows the delete")
+        os.kill(front_pid, signal.SIGCONT)
+        time.sleep(3)
+        document = profiles.find_one()
+    return document is not None, f"{document=} after the front resumed"
+
+
+@define_case(GROUP)
+def check_late_delete_on_missing_database(cluster: Cluster) -> Verdict:
+    """A delete that was acknowledged for a missing database does not delete a later insert."""
+    return run_late_delete(cluster, has_database=False)
+
+
+@define_case(GROUP)
+def check_late_delete_on_missing_database_control(cluster: Cluster) -> Verdict:
+    """The same holds for an empty database."""
+    return run_late_delete(cluster, has_database=True)
 
 
 if __name__ == "__main__":
