@@ -69,20 +69,30 @@ pub struct Connector {
 }
 
 impl Connector {
-    /// Starts one attempt, after a delay that grows with `failure_count`. The worker receives either `AddPeer` or
-    /// `ReportConnectFailure`.
-    pub fn start_connection(self: &Arc<Self>, source_worker: u8, link: LinkKey, address: String, failure_count: u32) {
+    /// Starts one attempt, which tries the non-empty `addresses` in order, after a delay that grows with `failure_count`.
+    /// The worker receives either `AddPeer` or `ReportConnectFailure`.
+    pub fn start_connection(
+        self: &Arc<Self>,
+        source_worker: u8,
+        link: LinkKey,
+        addresses: Vec<String>,
+        failure_count: u32,
+    ) {
         let connector = self.clone();
         self.control_runtime.spawn(async move {
             if failure_count > 0 {
                 sleep((RETRY_DELAY_STEP * failure_count).min(MAX_RETRY_DELAY)).await;
             }
-            let mut result = connector.try_address(Some(source_worker), link, &address).await;
+            let address = &addresses[0];
+            let mut result = connector.try_address(Some(source_worker), link, address).await;
             let node = link.address.node;
             let fallback =
                 connector.get_announced_address(node).or_else(|| connector.fallback_addresses.get(&node).cloned());
-            if let Some(fallback) = fallback.filter(|fallback| result.is_err() && *fallback != address) {
-                result = connector.try_address(Some(source_worker), link, &fallback).await.or(result);
+            for other_address in addresses[1..].iter().chain(&fallback.filter(|fallback| !addresses.contains(fallback)))
+            {
+                if result.is_err() {
+                    result = connector.try_address(Some(source_worker), link, other_address).await.or(result);
+                }
             }
             let command = match result {
                 Ok((remote, stream)) => {
@@ -103,6 +113,20 @@ impl Connector {
                     Command::ReportConnectFailure(link)
                 }
             };
+            connector.inboxes[usize::from(source_worker)].send_command(command);
+        });
+    }
+
+    /// Asks which process of the link's node listens at `address`. The worker receives `ReportAddressProbe`.
+    pub fn start_address_probe(self: &Arc<Self>, source_worker: u8, link: LinkKey, address: String) {
+        let connector = self.clone();
+        self.control_runtime.spawn(async move {
+            let start_id =
+                connector.try_address(None, link, &address).await.ok().map(|(remote, _)| remote.node.start_id);
+            if start_id.is_none() {
+                sleep(PROBE_RETRY_DELAY).await;
+            }
+            let command = Command::ReportAddressProbe { node: link.address.node, address, start_id };
             connector.inboxes[usize::from(source_worker)].send_command(command);
         });
     }

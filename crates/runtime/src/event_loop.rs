@@ -182,6 +182,9 @@ impl EventLoop {
                 self.handle_readiness(Token::Peer(index), EventFlags::IN);
             }
             Command::ReportConnectFailure(link) => self.context.peers.handle_connect_failure(link),
+            Command::ReportAddressProbe { node, address, start_id } => {
+                self.context.peers.handle_address_probe(node, &address, start_id);
+            }
             Command::GetStatus(reply) => {
                 // The HTTP request may have timed out.
                 let _ = reply.send(self.worker.get_status());

@@ -8,7 +8,7 @@ use crate::handshake::Hello;
 use crate::input_progress::InputProgress;
 use crate::peers::LinkKey;
 use crate::stream::Stream;
-use hearthdb_base::{Address, JobId, JobOutput};
+use hearthdb_base::{Address, JobId, JobOutput, NodeId};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::worker::WorkerStatus;
 use rustix::event::{EventfdFlags, eventfd};
@@ -37,6 +37,12 @@ pub enum Command {
         is_outbound: bool,
     },
     ReportConnectFailure(LinkKey),
+    /// `start_id` is that of the process of `node` that has answered at `address`, if one has.
+    ReportAddressProbe {
+        node: NodeId,
+        address: String,
+        start_id: Option<u64>,
+    },
     GetStatus(oneshot::Sender<WorkerStatus>),
     /// Wakes the loop after a request to its `InputProgress`.
     PollSockets,

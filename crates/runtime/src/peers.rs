@@ -6,6 +6,9 @@
 //!
 //! Messages are dropped if the link's connection breaks or stalls, or a connection attempt fails. All of these produce
 //! `PeerDisconnected`. Large messages wait in a `SendQueue`, so only a flood of small ones reaches `MAX_QUEUED_BYTES`.
+//!
+//! A connection to a paused process never fails by itself. It is closed once another process of that node has connected,
+//! or has answered at the node's registered address. A changed address alone closes nothing, because it may be outdated.
 
 use crate::clock;
 use crate::connector::{Connector, PEER_STALL_TIMEOUT};
@@ -19,7 +22,7 @@ use hearthdb_protocol::message::{Channel, Message};
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Event;
 use metrics::{Counter, counter};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
 use std::mem;
@@ -63,9 +66,17 @@ impl Link {
     }
 }
 
+struct RegisteredAddress {
+    region: String,
+    /// The `host:port`.
+    address: String,
+}
+
 struct Connection {
     link: LinkKey,
     remote: NodeIdentity,
+    /// An address at which the remote process listens.
+    confirmed_address: String,
     is_front: bool,
     stream: Stream,
     /// The received part of an incomplete frame.
@@ -106,8 +117,11 @@ pub struct Peers {
     pub deliveries: DeliveryQueue,
     local_address: Address,
     connector: Arc<Connector>,
-    /// The `host:port` of each registered node.
-    socket_addresses: FxHashMap<NodeId, String>,
+    /// The latest address of each registered node in each region, the last registered first. A name has several if it
+    /// has been reused in another region, and the order of the registrations does not show which store still runs.
+    socket_addresses: FxHashMap<NodeId, Vec<RegisteredAddress>>,
+    /// The nodes with an address probe in flight.
+    probed_nodes: FxHashSet<NodeId>,
     links: FxHashMap<LinkKey, Link>,
     connections: Slab<Connection>,
     /// Connections to write to at the end of this iteration.
@@ -123,6 +137,7 @@ impl Peers {
             local_address,
             connector,
             socket_addresses: FxHashMap::default(),
+            probed_nodes: FxHashSet::default(),
             links: FxHashMap::default(),
             connections: Slab::new(),
             pending_indexes: Vec::new(),
@@ -142,7 +157,9 @@ impl Peers {
     pub fn register_peer(&mut self, node: &NodeDescriptor) {
         let address = self.connector.address_overrides.get(&node.name).unwrap_or(&node.peer_address);
         if !address.is_empty() {
-            self.socket_addresses.entry(node.get_id()).or_default().clone_from(address);
+            let entries = self.socket_addresses.entry(node.get_id()).or_default();
+            entries.retain(|entry| entry.region != node.region && entry.address != *address);
+            entries.insert(0, RegisteredAddress { region: node.region.clone(), address: address.clone() });
         }
     }
 
@@ -167,10 +184,11 @@ impl Peers {
             return (stream.get_unsent_length() <= MAX_QUEUED_BYTES)
                 .then(|| (stream.get_output_buffer(), large_messages));
         }
-        let socket_address = self.socket_addresses.get(&key.address.node)?;
+        let entries = self.socket_addresses.get(&key.address.node)?;
         let link = self.links.entry(key).or_default();
         if !mem::replace(&mut link.is_connecting, true) {
-            self.connector.start_connection(self.local_address.worker, key, socket_address.clone(), link.failure_count);
+            let addresses = entries.iter().map(|entry| entry.address.clone()).collect();
+            self.connector.start_connection(self.local_address.worker, key, addresses, link.failure_count);
         }
         (link.queued_frames.len() <= MAX_QUEUED_BYTES)
             .then_some((&mut link.queued_frames, &mut link.queued_large_messages))
@@ -186,12 +204,7 @@ impl Peers {
     pub fn add_connection(&mut self, mut stream: Stream, remote: Hello, is_outbound: bool) -> usize {
         let key = LinkKey { address: remote.get_source(), channel: remote.channel };
         let slot = usize::from(is_outbound != (self.local_address < key.address));
-        // The earlier process may be paused, and then none of its connections would fail by itself.
-        let is_outdated =
-            |old: &Connection| old.link.address.node == key.address.node && old.remote.start_id != remote.node.start_id;
-        while let Some((old_index, _)) = self.connections.iter().find(|(_, old)| is_outdated(old)) {
-            self.remove_connection(old_index, "the peer has restarted, or two nodes have its name");
-        }
+        self.close_outdated_connections(key.address.node, remote.node.start_id);
         if let Some(old_index) = self.links.get(&key).and_then(|link| link.connection_indexes[slot]) {
             self.remove_connection(old_index, "a new connection replaces it");
         }
@@ -201,9 +214,11 @@ impl Peers {
         *stream.get_output_buffer() = mem::take(&mut link.queued_frames);
         let is_latency_critical =
             key.channel == Channel::Interactive && remote.node.region == self.connector.authenticator.identity.region;
+        let address = self.connector.address_overrides.get(&remote.node.name).unwrap_or(&remote.peer_address);
         let index = self.connections.insert(Connection {
             link: key,
             remote: remote.node,
+            confirmed_address: address.clone(),
             is_front: remote.peer_address.is_empty(),
             stream,
             partial_frame: Vec::new(),
@@ -217,6 +232,34 @@ impl Peers {
         self.metrics.connections.increment(1);
         self.mark_pending(index);
         index
+    }
+
+    /// Closes the connections to every process of `node` except the one with `start_id`.
+    fn close_outdated_connections(&mut self, node: NodeId, start_id: u64) {
+        let is_outdated = |old: &Connection| old.link.address.node == node && old.remote.start_id != start_id;
+        while let Some((old_index, _)) = self.connections.iter().find(|(_, old)| is_outdated(old)) {
+            self.remove_connection(old_index, "the peer has restarted, or two nodes have its name");
+        }
+    }
+
+    /// Probes the registered address of each node that is connected at another one.
+    fn start_address_probes(&mut self) {
+        for (_, Connection { link, remote, confirmed_address, .. }) in &self.connections {
+            let Some(entries) = self.socket_addresses.get(&link.address.node) else { continue };
+            let entry = entries.iter().find(|entry| entry.region == remote.region).unwrap_or(&entries[0]);
+            if entry.address != *confirmed_address && self.probed_nodes.insert(link.address.node) {
+                self.connector.start_address_probe(self.local_address.worker, *link, entry.address.clone());
+            }
+        }
+    }
+
+    pub fn handle_address_probe(&mut self, node: NodeId, address: &str, start_id: Option<u64>) {
+        self.probed_nodes.remove(&node);
+        let Some(start_id) = start_id else { return };
+        self.close_outdated_connections(node, start_id);
+        for (_, connection) in self.connections.iter_mut().filter(|(_, other)| other.link.address.node == node) {
+            address.clone_into(&mut connection.confirmed_address);
+        }
     }
 
     pub fn handle_connect_failure(&mut self, key: LinkKey) {
@@ -295,6 +338,7 @@ impl Peers {
             return;
         }
         self.next_stall_check_time = now + STALL_CHECK_INTERVAL;
+        self.start_address_probes();
         let is_stalled =
             |connection: &Connection| connection.large_messages.get_stall_duration(now) > PEER_STALL_TIMEOUT;
         while let Some((index, _)) = self.connections.iter().find(|(_, connection)| is_stalled(connection)) {

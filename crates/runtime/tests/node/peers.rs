@@ -113,6 +113,42 @@ fn close_every_connection_to_the_earlier_process_of_a_restarted_peer() {
 }
 
 #[test]
+fn close_the_connection_to_a_process_that_is_replaced_at_a_new_address() {
+    let sender = TestNode::start(build_options("front", NodeRole::Front));
+    let [earlier_process, later_process] = ["b", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
+    transfer_message(&sender, &earlier_process, "before");
+    let descriptor = later_process.descriptor.clone();
+    sender.run_action(move |context| context.register_peer(&descriptor));
+    expect_disconnection(&sender, &earlier_process.descriptor);
+    transfer_message(&sender, &later_process, "after");
+}
+
+#[test]
+fn keep_a_connection_if_no_other_process_answers_at_the_registered_address() {
+    let [sender, receiver, other_node] =
+        ["a", "b", "c"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
+    transfer_message(&sender, &receiver, "before");
+    let alias = format!("localhost:{}", receiver.listen_address.port());
+    for peer_address in [alias, other_node.descriptor.peer_address.clone()] {
+        sender.send_message(&NodeDescriptor { peer_address, ..receiver.descriptor.clone() }, 0, build_message("after"));
+        expect_message(&receiver, &sender, "after");
+        assert!(sender.events.recv_timeout(Duration::from_millis(1500)).is_err());
+    }
+}
+
+#[test]
+fn reach_a_store_whose_name_was_last_registered_in_another_region() {
+    let [sender, receiver, other_node] =
+        ["a", "b", "c"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
+    let descriptor = receiver.descriptor.clone();
+    let (region, peer_address) = ("eu-west".to_owned(), other_node.descriptor.peer_address.clone());
+    let outdated_descriptor = NodeDescriptor { region, peer_address, ..descriptor.clone() };
+    sender.run_action(move |context| context.register_peer(&descriptor));
+    sender.send_message(&outdated_descriptor, 0, build_message("payload"));
+    expect_message(&receiver, &sender, "payload");
+}
+
+#[test]
 fn refuse_a_peer_without_the_secret_or_a_trusted_certificate() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [trusted, untrusted] = directories.each_ref().map(issue_loopback_certificate);
