@@ -10,4 +10,4 @@
 - **Cost.** A decommissioned store's name is free in other regions only once the catalog has recorded its removal.
 - **Failed attempt.** The front was to exit at its first topology. It never received one, because its connections and the
   store's kept replacing each other.
-- **Not covered,** by reading. Two stores that join before the catalog has recorded either.
+- **Later.** [Two stores that join before the catalog has recorded either](one-store-name-in-two-regions.md).

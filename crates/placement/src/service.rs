@@ -16,9 +16,9 @@ use crate::status::describe_region;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, NodeId, RegionId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, Reservation, WorkerReport};
-use hearthdb_protocol::region_map::{MAP_VERSION_TERM_SHIFT, RegionMap, StoreRecord, Versioned};
+use hearthdb_protocol::region_map::{MAP_VERSION_TERM_SHIFT, RegionMap, ShardRecord, StoreRecord, Versioned};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
-use hearthdb_protocol::topology::NodeDescriptor;
+use hearthdb_protocol::topology::{NodeDescriptor, RegionDescriptor};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -86,6 +86,10 @@ impl PlacementService {
         }
     }
 
+    fn is_idle(&self) -> bool {
+        self.round_index > self.last_decision_round_index + ACTIVE_ROUND_COUNT
+    }
+
     fn propose_record(&mut self, context: &mut dyn LeaderContext, record: Record) -> ProposalId {
         tracing::debug!(?record, "placement decision");
         self.last_decision_round_index = self.round_index;
@@ -129,8 +133,8 @@ impl PlacementService {
             }
         }
         self.round_index += 1;
-        let is_idle = self.round_index > self.last_decision_round_index + ACTIVE_ROUND_COUNT;
-        let delay = if is_idle { IDLE_ROUND_DELAY_PER_SHARD * self.state.shards.len() as u32 } else { Duration::ZERO };
+        let delay =
+            if self.is_idle() { IDLE_ROUND_DELAY_PER_SHARD * self.state.shards.len() as u32 } else { Duration::ZERO };
         context.set_timer(context.get_time() + ROUND_INTERVAL + delay);
     }
 
@@ -219,6 +223,7 @@ impl PlacementService {
                 report.node.name, report.worker_count, report.node.region, config.worker_count
             ));
         }
+        self.resolve_name_conflict(context, &report.node)?;
         self.reported_founding_id = self.reported_founding_id.or(report.founding_id);
         let known = self.state.stores.get(&report.node.get_id());
         if known.is_none_or(|store| store.node != report.node) {
@@ -228,6 +233,38 @@ impl PlacementService {
         let delta = self.published_map.compute_delta(report.map_version);
         self.liveness.record_report(caller.address, report);
         Ok(PlacementResponse::Map(Box::new(delta)))
+    }
+
+    /// Two running stores with one name receive each other's messages, because a node's id is the hash of its name. If two
+    /// regions have registered a name, the later region decommissions its store. A decommissioned store whose name another
+    /// region uses is refused, which makes it exit, but only once no shard needs it.
+    fn resolve_name_conflict(&mut self, context: &mut dyn LeaderContext, store: &NodeDescriptor) -> Result<(), String> {
+        let (node, name) = (store.get_id(), &store.name);
+        let (Some(record), Some(config)) = (self.state.stores.get(&node), self.state.config) else { return Ok(()) };
+        let regions = &context.get_topology().regions;
+        let find_store = |region: &RegionDescriptor| region.stores.iter().find(|other| other.name == *name).cloned();
+        let mut other_regions = regions.iter().filter(|region| region.id != self.region);
+        let Some((owner_region, owner)) = other_regions.find_map(|region| Some((region.id, find_store(region)?)))
+        else {
+            return Ok(());
+        };
+        let conflict =
+            format!("name={name:?} belongs to the store at {} in region {:?}", owner.peer_address, owner.region);
+        if record.is_decommissioned {
+            let has_replica = |record: &ShardRecord| record.list_nodes().contains(&node);
+            // Shortly after a decision, a leader may still add the store as a voter, following an earlier target.
+            if self.is_idle() && !self.state.iterate_shards().any(|(_, entry)| has_replica(&entry.record)) {
+                return Err(format!("{conflict}, and this store is decommissioned; a new store needs another --name"));
+            }
+        } else if owner_region < self.region
+            // A topology that lacks this store may be older than the other store's decommissioning.
+            && context.get_topology().get_region(self.region).and_then(find_store).is_some()
+            && let Ok(record) = self.plan_decommission(config, name, true)
+        {
+            tracing::error!("{conflict}; decommissioning this region's store of that name");
+            self.propose_record(context, record);
+        }
+        Ok(())
     }
 
     fn list_open_shards(&self) -> PlacementResponse {
