@@ -50,6 +50,7 @@ pub(crate) enum JobOwner {
     ViewCache,
     LossDeclaration,
     StoreRegistry,
+    HomeRegionScan,
     FoundingGuard,
 }
 
