@@ -5,7 +5,7 @@ from bson import Int64
 from pymongo.errors import OperationFailure
 
 from control import PASSWORD, expect_error, send_command
-from harness import Cluster, Database, wait_until
+from harness import Cluster, Database, generate_name, wait_until
 from test_session_identity import INCREMENT, create_automatic_user, generate_write_fields
 
 # Its registry has seen none of the first attempts.
@@ -87,4 +87,31 @@ def test_retry_does_not_create_its_dropped_database(cluster: Cluster, database: 
     database.client.drop_database(database.name)
     with expect_error(6, "dropped or replaced"):
         send_command(second[database.name], write)
+    assert database.name not in database.client.list_database_names()
+
+
+@pytest.mark.parametrize("late_region", ["us-east", RETRY_REGION])
+def test_late_attempt_of_a_deletion_on_a_missing_database_does_not_run(cluster: Cluster, late_region: str) -> None:
+    user, name = create_automatic_user(cluster), generate_name()
+    database, late_database = (
+        cluster.connect_client(region, username=user, password=PASSWORD)[name] for region in ("us-east", late_region)
+    )
+    deletion = {"delete": "entries", "deletes": [{"q": {"_id": 1}, "limit": 1}]} | generate_write_fields()
+    assert send_command(database, deletion)["n"] == 0
+    database.entries.insert_one({"_id": 1})
+    assert send_command(late_database, deletion)["n"] == 0
+    assert database.entries.find_one() == {"_id": 1}
+
+
+def test_retry_of_a_deletion_does_not_read_its_dropped_database_as_empty(cluster: Cluster, database: Database) -> None:
+    user = create_automatic_user(cluster)
+    first, second = (
+        cluster.connect_client(region, username=user, password=PASSWORD) for region in ("us-east", RETRY_REGION)
+    )
+    database.entries.insert_one({"_id": 1})
+    deletion = {"delete": "entries", "deletes": [{"q": {"_id": 1}, "limit": 1}]} | generate_write_fields()
+    assert send_command(first[database.name], deletion)["n"] == 1
+    database.client.drop_database(database.name)
+    with expect_error(6, "dropped or replaced"):
+        send_command(second[database.name], deletion)
     assert database.name not in database.client.list_database_names()

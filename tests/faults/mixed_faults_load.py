@@ -103,7 +103,8 @@ class Client:
             reply = await self.send_command(database, command, timeout_s=10 if attempt_index % 4 == 3 else 0)
             if get_code(reply) not in FAULT_CODES | {14031, *retried_codes}:
                 break
-            if get_code(reply) in (6, 14031) and "txnNumber" in command and "errorLabels" not in reply:
+            is_retryable = "RetryableWriteError" in reply.get("errorLabels", ())
+            if get_code(reply) in (6, 14031) and "txnNumber" in command and not is_retryable:
                 command = command | self.take_write_fields()
             was_unknown |= get_code(reply) in UNKNOWN_CODES
             await asyncio.sleep(0.1)

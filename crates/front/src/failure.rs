@@ -75,9 +75,13 @@ impl Failure {
         self.with_labels(&[])
     }
 
-    /// Makes a driver whose retry gets this refusal report the first attempt's error, whose outcome is unknown.
+    /// Makes a driver whose retry gets this refusal report the first attempt's error, whose outcome is unknown. A refusal
+    /// leaves no outcome record, so a delayed first attempt can still run. Does not change an error that is no refusal.
     pub fn mark_as_unwritten(self) -> Self {
-        if self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
+        use ErrorCode::{HostUnreachable, Interrupted, MaxTimeMSExpired, TransactionTooOld};
+        let is_refusal =
+            !matches!(self.error.code, HostUnreachable | Interrupted | MaxTimeMSExpired | TransactionTooOld);
+        if is_refusal && self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
     }
 
     /// The request cannot be served now, and has had no durable effect.

@@ -197,7 +197,8 @@ impl SessionTable {
                     && is_over_share(entries, (user.id, database_name.as_deref()), is_overdrawn)
                 {
                     let message = format!("the front has reached max_sessions of {}", self.max_sessions);
-                    return Err(Failure::new(ErrorCode::TooManyLogicalSessions, message));
+                    let failure = Failure::new(ErrorCode::TooManyLogicalSessions, message);
+                    return Err(if database_name.is_none() { failure.mark_as_unwritten() } else { failure });
                 }
             }
             let session = entries.entry(key).or_insert_with(|| Session {

@@ -7,6 +7,7 @@
 //! - An operation that continues a transaction or cursor reaches only the database on which that began, and a write only
 //!   the database in which an earlier delivery may have taken effect.
 //! - The credential is checked before every delivery.
+//! - Only a store that has its outcome record acknowledges a retryable write.
 
 use super::continuation::Continuation;
 use super::duplicate_writes::{DuplicateCheck, build_reused_number_failure};
@@ -256,19 +257,14 @@ impl FrontWorker {
         let name = operation.database_name.to_string();
         let Some(region) = operation.user.auto_create_region.clone().filter(|_| !operation.requires_database) else {
             let message = format!("the database '{name}' does not exist; create it with createDatabase");
-            let failure = Failure::new(ErrorCode::NamespaceNotFound, message);
-            // The registry may not know that an earlier attempt has run in a dropped database.
-            let is_retryable = operation.request.kind == RequestKind::RetryableWrite;
-            return self.fail_operation(
-                context,
-                &operation,
-                if is_retryable { failure.mark_as_unwritten() } else { failure },
-            );
+            return self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
         };
         // A transaction that may write later needs a snapshot of the stored database for its first read.
         let may_write =
             operation.request.transaction.is_some() && operation.user.get_role(&name) >= Some(Role::ReadWrite);
-        if !operation.adds_data && !may_write {
+        // Only an outcome record keeps a delayed attempt of an acknowledged write from running later.
+        let needs_outcome_record = operation.request.kind == RequestKind::RetryableWrite;
+        if !operation.adds_data && !may_write && !needs_outcome_record {
             return self.answer_as_empty_database(context, operation);
         }
         if let Err(failure) = self.recheck_credential(&operation.request) {

@@ -5,7 +5,7 @@ use super::forwarding::Operation;
 use crate::command::SessionNumber;
 use crate::cursors::Cursor;
 use crate::empty_database::execute_on_empty_database;
-use crate::failure::Failure;
+use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Account;
 use crate::recovery_token::RecoveryToken;
 use crate::sessions::{Phase, StoreTransaction, build_committed_failure};
@@ -120,7 +120,12 @@ impl FrontWorker {
         }
         self.return_internal_session(operation);
         log_if_slow(self, operation, || Some(failure.error.code));
-        self.send_failure(context, &operation.request, failure);
+        let is_unwritten = operation.request.kind == RequestKind::RetryableWrite && !operation.may_have_applied;
+        self.send_failure(
+            context,
+            &operation.request,
+            if is_unwritten { failure.mark_as_unwritten() } else { failure },
+        );
     }
 
     pub(super) fn answer_as_empty_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {

@@ -107,7 +107,9 @@ fn never_report_a_forwarded_write_as_shed() {
 
 #[test]
 fn report_refusal_as_final_only_for_a_write_that_was_sent_once() {
-    for (delay_ms, expected_code, expected_labels) in [(0, 14031, &[][..]), (1500, 6, &["RetryableWriteError"])] {
+    for (delay_ms, expected_code, expected_labels) in
+        [(0, 14031, &["NoWritesPerformed"]), (1500, 6, &["RetryableWriteError"])]
+    {
         let (mut front, connection) = start_front();
         front.send_command(connection, add_transaction_number(build_insert(), 1));
         front.advance_time(delay_ms);
@@ -223,4 +225,22 @@ fn free_the_stores_cursor_after_its_last_batch() {
     assert!(
         matches!(front.store_calls[0].operation, DataOperation::KillCursor { cursor_id } if cursor_id == expected_id)
     );
+}
+
+#[test]
+fn mark_a_retryable_write_as_unwritten_at_max_sessions() {
+    let mut front = Fixture::new(hearthdb_front::FrontOptions { max_sessions: 1, ..Default::default() });
+    let connection = front.connect_user("alice");
+    let mut run_in_session = |command, index: u128, response: DataResponse| {
+        let lsid = doc! { "lsid": { "id": bson::Uuid::from_bytes(index.to_le_bytes()) } };
+        front.send_command(connection, add_fields(command, lsid));
+        if !front.store_calls.is_empty() {
+            front.answer_call(response);
+        }
+        front.poll_reply(connection).unwrap()
+    };
+    (0..20).for_each(|index| drop(run_in_session(begin_transaction(build_find(), 1), index, build_open(false))));
+    let mut replies =
+        (20..1000).map(|index| run_in_session(add_transaction_number(build_insert(), 1), index, build_closed()));
+    assert_failure(&replies.find(|reply| reply.contains_key("code")).unwrap(), 261, &["NoWritesPerformed"]);
 }
