@@ -10,22 +10,23 @@ async function openModel(context) {
   const dbName = await createDatabase(connectClient(context, "us-east"), "us-east");
   const connection = await mongoose.createConnection(regions["us-east"].uri, { dbName }).asPromise();
   context.after(() => connection.close());
-  const Entry = connection.model("Entry", new mongoose.Schema({ count: Number, status: String }));
+  const schema = new mongoose.Schema({ count: Number, status: String, tags: [String], notes: [{ text: String }] });
+  const Entry = connection.model("Entry", schema);
   await Entry.init();
   const { _id } = await Entry.create({ count: 0 });
 
   /**
-   * Runs `write` in a transaction whose first commit conflicts.
-   * @param {(session: import("mongoose").ClientSession) => Promise<unknown>} write
+   * Runs `write` in a transaction whose first `conflictCount` attempts conflict.
+   * @param {(session: import("mongoose").ClientSession, attemptIndex: number) => Promise<unknown>} write
    */
-  async function runWithConflict(write) {
-    const session = await connection.startSession();
+  async function runWithConflict(write, { conflictCount = 1, causalConsistency = true } = {}) {
+    const session = await connection.startSession({ causalConsistency });
     let attemptCount = 0;
     await session.withTransaction(async () => {
       const counter = await Entry.findById(_id).session(session).orFail();
       await counter.set({ count: (counter.count ?? 0) + 1 }).save();
-      await write(session);
-      if (++attemptCount === 1) await Entry.updateOne({ _id }, { count: 10 });
+      await write(session, attemptCount);
+      if (++attemptCount <= conflictCount) await Entry.updateOne({ _id }, { count: 10 * attemptCount });
     });
   }
   return { Entry, runWithConflict };
@@ -53,6 +54,75 @@ test("a rerun that loads and creates its documents commits", async (context) => 
     await entry.set({ status: "published" }).save({ session });
   });
   assert.deepEqual([await Entry.distinct("count"), await Entry.distinct("status")], [[11], ["published"]]);
+});
+
+test("a rerun that omits array changes from before the callback does not commit", async (context) => {
+  for (const methods of ["push push", "addToSet addToSet", "pull push", "set push"]) {
+    for (const options of [{}, { conflictCount: 2 }, { causalConsistency: false }]) {
+      const { Entry, runWithConflict } = await openModel(context);
+      const entry = await Entry.create({ tags: ["a", "b", "c"] });
+      const tags = /** @type {mongoose.Types.Array<string>} */ (entry.tags);
+      let tagCount = 0;
+      /** @type {Record<string, () => unknown>} */
+      const changes = {
+        push: () => tags.push("d"),
+        addToSet: () => tags.addToSet(`tag ${++tagCount}`),
+        pull: () => tags.pull("a"),
+        set: () => tags.unshift("d"),
+      };
+      const [earlierChange, change] = methods.split(" ").map((method) => changes[method]);
+      earlierChange();
+      const transaction = runWithConflict(async (session) => {
+        change();
+        await entry.save({ session });
+      }, options);
+      await assert.rejects(transaction, { code: 112, message: /omits a write/ }, methods);
+      assert.deepEqual(await Entry.distinct("tags"), ["a", "b", "c"]);
+    }
+  }
+});
+
+test("a rerun that removes fewer subdocuments of a document from outside does not commit", async (context) => {
+  const { Entry, runWithConflict } = await openModel(context);
+  const entry = await Entry.create({ notes: [{ text: "a" }, { text: "b" }, { text: "c" }] });
+  entry.notes.pull(entry.notes[0]._id);
+  const transaction = runWithConflict(async (session) => {
+    entry.notes.pull(entry.notes[0]._id);
+    await entry.save({ session });
+  });
+  await assert.rejects(transaction, { code: 112, message: /omits a write/ });
+});
+
+test("a rerun may send fewer elements or another increment if it has no document from outside", async (context) => {
+  for (const method of ["find", "cursor", "findOneAndUpdate", "updateOne"]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const { _id } = await Entry.create({ count: 100 });
+    await runWithConflict(async (session, attemptIndex) => {
+      const tags = attemptIndex === 0 ? ["a", "b"] : ["c"];
+      if (method === "updateOne") {
+        const update = { $push: { tags: { $each: tags } }, $inc: { count: tags.length } };
+        return Entry.updateOne({ _id }, update, { session });
+      }
+      let entry;
+      if (method === "find") entry = await Entry.findById(_id).session(session);
+      if (method === "findOneAndUpdate") entry = await Entry.findOneAndUpdate({ _id }, { status: "open" }, { session });
+      if (method === "cursor") for await (entry of Entry.find().sort("_id").session(session).cursor({ batchSize: 1 }));
+      assert.ok(entry);
+      entry.tags.push(...tags);
+      return entry.$inc("count", tags.length).save({ session });
+    });
+    assert.deepEqual([await Entry.distinct("count"), await Entry.distinct("tags")], [[11, 101], ["c"]], method);
+  }
+});
+
+test("a rerun that repeats the array changes of a document from outside commits", async (context) => {
+  const { Entry, runWithConflict } = await openModel(context);
+  const entry = await Entry.create({});
+  await runWithConflict(async (session, attemptIndex) => {
+    entry.notes.push({ text: `attempt ${attemptIndex}` });
+    await entry.save({ session });
+  });
+  assert.deepEqual(await Entry.distinct("notes.text"), ["attempt 1"]);
 });
 
 test("every acknowledged one of a session's concurrent writes is applied", async (context) => {

@@ -3,6 +3,9 @@
 //! A mapper marks a document as saved or deleted when its statement succeeds. If the document outlives the callback, the
 //! rerun omits that write. Such writes are inserts, and updates and deletions by `_id`. Their values may differ in the
 //! rerun, and so may the `_id` of a new document.
+//!
+//! Mongoose saves only the array elements that were added or removed since the previous save. Unless the rerun has loaded
+//! the document, it must therefore repeat such an array operator with at least as many elements.
 
 use crate::command::MAX_WRITE_BATCH_SIZE;
 use crate::driver::ObjectMapper;
@@ -15,6 +18,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const MAX_TRACKED_COUNT: usize = 256;
 /// A rerun that its session does not identify is recognized by this many of its statements at most.
 const MAX_STATEMENT_COUNT: usize = 16;
+/// Further documents in a rerun's replies do not count as loaded.
+const MAX_LOADED_COUNT: usize = 4096;
+/// Set only in the hash of an array operator on a path, whose count is a number of elements.
+const ARRAY_OPERATOR_BIT: u64 = 1;
 
 /// The maps count writes by their hash.
 #[derive(Default)]
@@ -28,7 +35,13 @@ pub struct DocumentWrites {
     /// The hashes of the first statements that any rerun sends again.
     statements: BTreeSet<u64>,
     counts: BTreeMap<u64, u32>,
+    /// Their hashes have `ARRAY_OPERATOR_BIT`.
+    element_counts: BTreeMap<u64, u32>,
+    /// The hashes of the array operators whose `element_counts` must reach `required_counts`.
+    checked_operators: BTreeSet<u64>,
     inserted_documents: BTreeSet<u64>,
+    /// Empty unless there are `required_counts`.
+    loaded_documents: BTreeSet<u64>,
     has_untracked_writes: bool,
     /// Some statement will be sent again in any rerun. Without one, the driver would not send the rerun's commit.
     has_repeated_statement: bool,
@@ -47,6 +60,16 @@ fn find_id(document: Document<'_>) -> Option<&[u8]> {
 /// Mongoose sends such a `find` for the `save` of an unchanged document.
 fn is_existence_check(command: Document<'_>) -> bool {
     command.get("projection").as_document().is_some_and(|fields| fields.iter().map(|(name, _)| name).eq([b"_id"]))
+}
+
+fn is_array_operator_hash(hash: u64) -> bool {
+    hash & ARRAY_OPERATOR_BIT != 0
+}
+
+/// Counts the elements in an operand such as `[..]`, `{$each: [..]}` or `{_id: {$in: [..]}}`.
+fn count_elements(operand: Value<'_>) -> u32 {
+    let first_values = std::iter::successors(Some(operand), |value| value.as_document()?.iter_values().next());
+    first_values.take(3).find_map(Value::as_array).map_or(1, |array| array.iter_elements().count() as u32)
 }
 
 fn merge_counts(counts: &mut BTreeMap<u64, u32>, other_counts: impl IntoIterator<Item = (u64, u32)>) {
@@ -104,6 +127,22 @@ impl DocumentWrites {
         Some(self.list_facts()).filter(|facts| *facts != previous_facts)
     }
 
+    /// Records the documents in the `reply` to a statement. A mapper has no unsaved changes of a document that it loads.
+    pub fn record_reply(&mut self, command: &[u8], reply: &[u8]) {
+        let (command, reply) = (Document::new(command), Document::new(reply));
+        if self.required_counts.is_empty() || is_existence_check(command) {
+            return;
+        }
+        let collection = command.get(command.get_first_name()).as_str().or_else(|| command.get("collection").as_str());
+        let collection = collection.unwrap_or_default().as_bytes();
+        let batch = reply.get("cursor").as_document().and_then(|cursor| cursor.iter_values().find_map(Value::as_array));
+        let documents = batch.into_iter().flat_map(Document::iter_values).chain([reply.get("value")]);
+        let ids = documents
+            .take(MAX_LOADED_COUNT - self.loaded_documents.len())
+            .filter_map(|document| find_id(document.as_document()?));
+        self.loaded_documents.extend(ids.map(|id| compute_hash(&[collection, id])));
+    }
+
     /// Returns whether a mapper's document may have caused `entry`.
     fn record_entry(&mut self, command_name: &[u8], collection: &[u8], entry: Document<'_>) -> bool {
         if command_name == b"insert" {
@@ -127,21 +166,47 @@ impl DocumentWrites {
             .replace_missing(entry.get("update"))
             .as_document()
             .filter(|update| update.starts_with_operator());
-        let operands = update.into_iter().flat_map(Document::iter_values).filter_map(Value::as_document);
-        let document_hash = compute_hash(&[collection, id]).to_le_bytes();
-        for (path, _) in operands.flat_map(Document::iter).take(MAX_TRACKED_COUNT + 1) {
-            self.add_write(&[&document_hash, path]);
+        let Some(update) = update else { return true };
+        // Only this tells Mongoose's `save` of an array from an `updateOne`, whose elements may rightly differ.
+        let increments_version = update.get("$inc").as_document().is_some_and(|paths| paths.get("__v").is_number());
+        let changes = update.iter().flat_map(|(operator, paths)| {
+            paths.as_document().into_iter().flat_map(Document::iter).map(move |change| (operator, change))
+        });
+        let document_hash = compute_hash(&[collection, id]);
+        for (operator, (path, operand)) in changes.take(MAX_TRACKED_COUNT + 1) {
+            let write_hash = self.add_write(&[&document_hash.to_le_bytes(), path]);
+            if increments_version && matches!(operator, b"$push" | b"$addToSet" | b"$pull" | b"$pullAll") {
+                self.add_array_operator(document_hash, write_hash, operator, count_elements(operand));
+            }
         }
         true
     }
 
-    fn add_write(&mut self, parts: &[&[u8]]) {
-        let hash = compute_hash(parts);
+    /// Returns the write's hash.
+    fn add_write(&mut self, parts: &[&[u8]]) -> u64 {
+        let hash = compute_hash(parts) & !ARRAY_OPERATOR_BIT;
         if self.counts.len() < MAX_TRACKED_COUNT || self.counts.contains_key(&hash) {
             *self.counts.entry(hash).or_default() += 1;
         } else {
             self.has_untracked_writes = true;
         }
+        hash
+    }
+
+    fn add_array_operator(&mut self, document_hash: u64, write_hash: u64, operator: &[u8], element_count: u32) {
+        let hash = compute_hash(&[&write_hash.to_le_bytes(), operator]) | ARRAY_OPERATOR_BIT;
+        // The earlier attempts may have ended before this write.
+        let is_repeated =
+            self.required_counts.get(&write_hash).is_some_and(|count| Some(count) >= self.counts.get(&write_hash));
+        if is_repeated && !self.loaded_documents.contains(&document_hash) {
+            self.checked_operators.insert(hash);
+            // Mongoose had combined the operator with earlier changes in a `$set`. A further rerun omits them too.
+            if self.is_rerun && !self.required_counts.contains_key(&hash) {
+                return;
+            }
+        }
+        let count = self.element_counts.entry(hash).or_default();
+        *count = count.saturating_add(element_count);
     }
 
     /// Returns whether the transaction differs from the aborted one only by omitted writes. Nothing else tells a rerun
@@ -152,12 +217,17 @@ impl DocumentWrites {
     }
 
     pub fn has_required_writes(&self) -> bool {
+        let has_write =
+            |(hash, count): (&u64, &u32)| is_array_operator_hash(*hash) || self.counts.get(hash) >= Some(count);
+        let has_elements =
+            |hash| self.required_counts.get(hash).is_some_and(|count| self.element_counts.get(hash) >= Some(count));
         !(self.is_rerun || self.repeats_previous_attempt())
-            || self.required_counts.iter().all(|(hash, count)| self.counts.get(hash) >= Some(count))
+            || (self.required_counts.iter().all(has_write) && self.checked_operators.iter().all(has_elements))
     }
 
     fn list_facts(&self) -> Vec<SessionFact> {
-        let facts = self.counts.iter().map(|(&hash, &count)| SessionFact::Wrote { hash, count });
+        let facts =
+            self.counts.iter().chain(&self.element_counts).map(|(&hash, &count)| SessionFact::Wrote { hash, count });
         facts
             .chain(self.statements.iter().map(|&hash| SessionFact::Ran { hash }))
             .chain(self.has_repeated_statement.then_some(SessionFact::HasRepeatedStatement))
@@ -185,7 +255,7 @@ pub fn list_requirements(facts: &[SessionFact]) -> Option<Vec<SessionFact>> {
     merge_counts(&mut counts, facts.iter().filter_map(get_write));
     let is_checkable = facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }))
         && !facts.contains(&SessionFact::HasUntrackedWrites)
-        && counts.len() <= MAX_TRACKED_COUNT
+        && counts.keys().filter(|hash| !is_array_operator_hash(**hash)).count() <= MAX_TRACKED_COUNT
         && (facts.contains(&SessionFact::HasRepeatedStatement) || facts.iter().find_map(get_write).is_none());
     let statements = facts.iter().filter_map(|fact| match *fact {
         SessionFact::Ran { hash } => Some(SessionFact::PreviousRan { hash }),
