@@ -1,7 +1,9 @@
-"""Checks the retryable writes of asynchronous PyMongo in new sessions, and through fronts with stale routes."""
+"""Checks the retryable writes of asynchronous PyMongo in new sessions and on stale routes, and a delayed drop."""
 
 import asyncio
 import itertools
+import shutil
+import signal
 import sys
 import time
 
@@ -9,11 +11,13 @@ from pymongo import AsyncMongoClient
 from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.asynchronous.collection import AsyncCollection
 
-from harness import Cluster, Verdict, define_case, require_condition, run_cases
-from history import build_uri, find_leader, list_front_ports
+from durability_support import Node, wait_until_ready
+from harness import Cluster, Verdict, capture_outcome, capture_status, define_case, require_condition, run_cases
+from history import Proxy, build_uri, connect_to_port, find_leader, list_front_ports, signal_nodes
 
 DATABASE_COUNT = 10
 SESSION_COUNT = 10
+REQUEST_DELAY_S = 12
 
 
 async def send_equal_writes(entries: AsyncCollection, session: AsyncClientSession, entry_id: int) -> tuple[int, int]:
@@ -124,6 +128,51 @@ def check_write_during_outage_of_former_home(cluster: Cluster) -> Verdict:
 def check_write_during_outage_of_former_home_control(cluster: Cluster) -> Verdict:
     """The same after a read has refreshed the route."""
     return asyncio.run(run_write_after_move(cluster, has_stale_route=False))
+
+
+def run_delayed_drop(cluster: Cluster, has_old_disks: bool) -> Verdict:
+    """The network delays a drop. Its client gives up and confirms the database, and then the catalog nodes restart."""
+    cluster.create_database()
+    catalog_nodes = [Node(cluster, node["name"]) for node in cluster.list_nodes() if node["role"] == "catalog"]
+    names, proxy = [node.name for node in catalog_nodes], Proxy(cluster, list_front_ports(cluster)[:1])
+    delayed_client = connect_to_port(cluster, proxy.port, socketTimeoutMS=1000)
+    delayed_client.user_a.entries.insert_one({"_id": "old"})
+    time.sleep(1)
+    signal_nodes(cluster, names, signal.SIGSTOP)
+    for node in catalog_nodes:
+        shutil.copytree(node.data_directory, cluster.temporary_directory / node.name)
+    signal_nodes(cluster, names, signal.SIGCONT)
+    delayed_client.user_a.entries.find_one()
+    proxy.request_delay_s, delivery_time = REQUEST_DELAY_S, time.monotonic() + REQUEST_DELAY_S
+    require_condition(capture_status(delayed_client.drop_database, "user_a") != "ok", "the drop times out")
+    time.sleep(0.1)
+    proxy.request_delay_s = 0
+    cluster.create_database().entries.insert_one({"_id": "new"})
+    for node in catalog_nodes:
+        node.kill()
+    for node in catalog_nodes:
+        if has_old_disks:
+            shutil.rmtree(node.data_directory)
+            shutil.move(cluster.temporary_directory / node.name, node.data_directory)
+        node.start()
+    require_condition(
+        wait_until_ready(catalog_nodes) and time.monotonic() < delivery_time, "the catalog serves in time"
+    )
+    time.sleep(delivery_time + 4 - time.monotonic())
+    stored_ids = capture_outcome(cluster.client.user_a.entries.distinct, "_id")
+    return stored_ids == ["new", "old"], f"{stored_ids=}"
+
+
+@define_case("async_writes", region_count=3)
+def check_delayed_drop_after_catalog_loss(cluster: Cluster) -> Verdict:
+    """A delayed drop does not follow a later createDatabase, also if the catalog nodes restart on older disks."""
+    return run_delayed_drop(cluster, has_old_disks=True)
+
+
+@define_case("async_writes", region_count=3)
+def check_delayed_drop_after_catalog_loss_control(cluster: Cluster) -> Verdict:
+    """The same if they restart on their current disks."""
+    return run_delayed_drop(cluster, has_old_disks=False)
 
 
 if __name__ == "__main__":
