@@ -77,10 +77,16 @@ fn an_election_neither_causes_nor_hides_a_conflict() {
             cluster.elect_leader(ShardId::CATALOG);
         }
         cluster.run_for_ms(5000);
-        let now = cluster.now;
-        let ticket = cluster.get_front(3).client.resubmit_command(now, order, build_create(name, 1));
-        let reply = cluster.wait_for_reply(3, ticket).unwrap();
-        assert_eq!(matches!(reply, Reply::Resubmit(_)), expects_conflict, "{name} {loses_commits}: {reply:?}");
+        let (sender, receiver) = std::sync::mpsc::channel();
+        cluster.filter_request = Box::new(move |_, request| match request {
+            Request::Catalog(CatalogRequest::Command { order, .. }) => sender.send(order.is_reserved).is_ok(),
+            _ => true,
+        });
+        let (now, front) = (cluster.now, cluster.get_front(3));
+        let ticket = front.client.resubmit_command(now, order, build_create(name, 1));
+        front.commands.insert(ticket, (ticket, build_create(name, 1)));
+        cluster.wait_for_reply(3, ticket).unwrap();
+        assert_eq!(receiver.try_iter().any(|is_reserved| is_reserved), expects_conflict, "{name} {loses_commits}");
     }
 }
 
