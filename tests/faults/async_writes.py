@@ -1,15 +1,17 @@
-"""Checks the retryable writes of asynchronous PyMongo in new sessions and on stale routes, and a delayed drop."""
+"""Checks writes of asynchronous PyMongo in new sessions and on stale routes, and late or repeated commands."""
 
 import asyncio
 import itertools
 import shutil
 import signal
 import sys
+import threading
 import time
 
 from pymongo import AsyncMongoClient
 from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.asynchronous.collection import AsyncCollection
+from pymongo.errors import NotPrimaryError
 
 from durability_support import Node, wait_until_ready
 from harness import Cluster, Verdict, capture_outcome, capture_status, define_case, require_condition, run_cases
@@ -173,6 +175,40 @@ def check_delayed_drop_after_catalog_loss(cluster: Cluster) -> Verdict:
 def check_delayed_drop_after_catalog_loss_control(cluster: Cluster) -> Verdict:
     """The same if they restart on their current disks."""
     return run_delayed_drop(cluster, has_old_disks=False)
+
+
+def run_bulk_creation(cluster: Cluster, has_conflict: bool) -> Verdict:
+    """The front gets SIGTERM during createDatabases. With `has_conflict`, another client has just dropped one name."""
+    cluster.create_database("user_0")
+    cluster.create_database("other")
+    client, names = cluster.create_client(serverSelectionTimeoutMS=3000), [f"user_{index}" for index in range(3)]
+    client.admin.command("ping")
+    cluster.client.drop_database("user_0")
+    if not has_conflict:
+        client.admin.command("ping")
+    with cluster.client.start_session() as session:
+        # The open transaction keeps the front running for 2 s.
+        session.start_transaction()
+        cluster.client.other.entries.find_one(session=session)
+        threading.Timer(0.05, signal_nodes, [cluster, ["us-east-front-0"], signal.SIGTERM]).start()
+        try:
+            code = client.admin.command("createDatabases", names, region="ap-south").get("code")
+        except NotPrimaryError as error:
+            code = error.details["code"]
+    created_names = sorted(set(names) & set(cluster.create_client("eu-west").list_database_names()))
+    return code is None or not created_names, f"{code=}, {created_names=}"
+
+
+@define_case("async_writes", region_count=3)
+def check_bulk_creation_at_stopping_front(cluster: Cluster) -> Verdict:
+    """A bulk command that fails with error 91 has created nothing."""
+    return run_bulk_creation(cluster, has_conflict=True)
+
+
+@define_case("async_writes", region_count=3)
+def check_bulk_creation_at_stopping_front_control(cluster: Cluster) -> Verdict:
+    """The same if the client has had a reply since the drop."""
+    return run_bulk_creation(cluster, has_conflict=False)
 
 
 if __name__ == "__main__":
