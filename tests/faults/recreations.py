@@ -1,12 +1,16 @@
-"""Checks a schema's partial TTL index on a collated collection. Needs `mongodump` and `mongorestore` on PATH."""
+"""Checks collections and databases that are dropped and created again. Needs `mongodump` and `mongorestore` on PATH."""
 
+import os
+import signal
+import statistics
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from pymongo.collection import Collection
 
-from harness import Cluster, Verdict, define_case, get_time, require_condition, run_cases
+from harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition, run_cases
 
 CASE_INSENSITIVE = {"locale": "en", "strength": 2}
 HOUR_S = 3600
@@ -33,13 +37,13 @@ def run_insert_after_drop(cluster: Cluster, collation: dict[str, Any] | None) ->
     return document_count == ("collation" not in options), f"{options=}, {document_count=}"
 
 
-@define_case("declared_collations")
+@define_case("recreations")
 def check_ttl_after_drop_of_collated_collection(cluster: Cluster) -> Verdict:
     """A collection that has lost its collation in a drop keeps a document that the declared filter does not match."""
     return run_insert_after_drop(cluster, CASE_INSENSITIVE)
 
 
-@define_case("declared_collations")
+@define_case("recreations")
 def check_ttl_after_drop_of_collated_collection_control(cluster: Cluster) -> Verdict:
     """The same if the dropped collection had no collation."""
     return run_insert_after_drop(cluster, None)
@@ -61,22 +65,53 @@ def run_dump_and_restore(cluster: Cluster, restores_in_place: bool, **index_opti
     return (result.returncode, document_count) == (0, 100), f"{result.returncode=}, {document_count=}, {errors=}"
 
 
-@define_case("declared_collations")
+@define_case("recreations")
 def check_mongorestore_with_simple_ttl_collation(cluster: Cluster) -> Verdict:
     """mongorestore --drop restores the 100 documents of a collated collection whose TTL has the simple collation."""
     return run_dump_and_restore(cluster, restores_in_place=True, collation={"locale": "simple"})
 
 
-@define_case("declared_collations")
+@define_case("recreations")
 def check_mongorestore_of_collated_collection_into_new_database(cluster: Cluster) -> Verdict:
     """The same into a new database of the unchanged schema, if the index inherits the collation."""
     return run_dump_and_restore(cluster, restores_in_place=False)
 
 
-@define_case("declared_collations")
+@define_case("recreations")
 def check_mongorestore_with_simple_ttl_collation_control(cluster: Cluster) -> Verdict:
     """The same into the dumped database, if the index inherits the collation."""
     return run_dump_and_restore(cluster, restores_in_place=True)
+
+
+def run_inserts_at_paused_store(cluster: Cluster, has_stale_route: bool) -> Verdict:
+    names, remote_client = [f"user_{index}" for index in range(24)], cluster.create_client("eu-west")
+    for name in names:
+        cluster.create_database(name)
+        remote_client[name].entries.insert_one({})
+    for name in names:
+        cluster.client.drop_database(name)
+        cluster.create_database(name)
+        if not has_stale_route:
+            remote_client[name].entries.find_one()
+    shards = cluster.client.admin.command("describeRegion", "us-east")["shards"]
+    leader_name = statistics.mode(shard["leader"] for shard in shards)
+    os.kill(cluster.get_node(leader_name)["pid"], signal.SIGSTOP)
+    with ThreadPoolExecutor(len(names)) as executor:
+        statuses = list(executor.map(lambda name: capture_status(remote_client[name].entries.insert_one, {}), names))
+    failures = [status for status in statuses if status != "ok"]
+    return not failures, f"{len(failures)} of {len(names)} inserts fail: {failures[:1]}"
+
+
+@define_case("recreations", 2)
+def check_insert_with_stale_route_at_paused_store(cluster: Cluster) -> Verdict:
+    """A store's pause fails no insert into a database that was dropped and created again before the insert began."""
+    return run_inserts_at_paused_store(cluster, has_stale_route=True)
+
+
+@define_case("recreations", 2)
+def check_insert_with_stale_route_at_paused_store_control(cluster: Cluster) -> Verdict:
+    """The same if the front has read the new database before the pause."""
+    return run_inserts_at_paused_store(cluster, has_stale_route=False)
 
 
 if __name__ == "__main__":
