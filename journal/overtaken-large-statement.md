@@ -11,5 +11,3 @@
 - **Test.** `tests/test_statement_order.py`, `keep_the_position_of_a_statement_that_a_job_parses`.
 - **Cost.** Except with Rust and synchronous PyMongo: a system call per read, and for each request of a transaction a wait of
   at least 0.2 ms and a wake-up of the front's idle workers.
-- **Not covered.** A worker that stalls for over 1 s while another runs, and a backward step of the wall clock between the
-  two requests.

@@ -53,9 +53,18 @@ async def skip_action() -> None:
 
 
 async def judge_order(
-    cluster: Cluster, port: int, padding_bytes: int, before: Action, between: Action, after: Action
+    cluster: Cluster,
+    port: int,
+    padding_bytes: int,
+    before: Action,
+    between: Action,
+    after: Action,
+    allows_abort: bool = False,
 ) -> Verdict:
-    """Send an insert of `padding_bytes` and, once the front's kernel has all of it, a read of its document."""
+    """Send an insert of `padding_bytes` and, once the front's kernel has all of it, a read of its document.
+
+    With `allows_abort`, the insert, the read and the commit may instead all fail with a retryable 251.
+    """
     first, second = create_connection(cluster, port), create_connection(cluster, port)
     await second.run_command("admin", {"ping": 1})
     # Large requests open the TCP window.
@@ -75,6 +84,10 @@ async def judge_order(
         await after()
         replies = [await first.receive_reply(), await second.receive_reply()]
         replies.append(await first.run_command("admin", {"commitTransaction": 1, **fields}))
+        errors = [(get_code(reply), reply.get("errorLabels")) for reply in replies]
+        if allows_abort and errors == [(251, ["TransientTransactionError"])] * 3:
+            counts["aborted"] += 1
+            continue
         require_condition(not any(map(get_code, replies)), f"the transaction commits, but {replies=}")
         counts["seen" if replies[1]["values"] else "missed"] += 1
     first.close(), second.close()
@@ -154,18 +167,18 @@ def run_clock_step(cluster: Cluster, offset_ns: int) -> Verdict:
     async def resume_front() -> None:
         front.send_signal(signal.SIGCONT)
 
-    return asyncio.run(judge_order(cluster, port, 70_000, pause_front, step_clock, resume_front))
+    return asyncio.run(judge_order(cluster, port, 70_000, pause_front, step_clock, resume_front, offset_ns < 0))
 
 
 @define_case("arrival_order")
 def check_order_across_clock_step(cluster: Cluster) -> Verdict:
-    """A read sees its transaction's earlier insert of 70 KB if the wall clock steps back by 1 s between the two."""
+    """A read sees its transaction's earlier insert, or both fail, if the wall clock steps back by 1 s between them."""
     return run_clock_step(cluster, offset_ns=-1_000_000_000)
 
 
 @define_case("arrival_order")
 def check_order_across_clock_step_control(cluster: Cluster) -> Verdict:
-    """The same if it steps forward."""
+    """The read sees the insert if the clock steps forward."""
     return run_clock_step(cluster, offset_ns=1_000_000_000)
 
 

@@ -16,6 +16,9 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// The receive time of input that may precede or follow any other. It is below all known times.
+pub const UNKNOWN_RECEIVE_TIME_NS: u64 = 1;
+
 #[allow(clippy::large_enum_variant, reason = "most events are messages, and a box would cost each an allocation")]
 pub enum Event<'a> {
     Message {
@@ -132,10 +135,12 @@ pub trait Context: Environment {
         false
     }
 
-    /// Makes `get_receive_time_ns` available for later input, at the cost of a system call per read.
+    /// Makes `get_receive_time_ns` available for later input, at the cost of a system call per read. From then on a
+    /// `ClientData` without data reports a change of `get_max_unread_length`, also while the client is paused.
     fn enable_receive_times(&mut self, _connection: ConnectionId) {}
 
-    /// Returns the wall-clock time at which the kernel has received the start of the latest `ClientData`, or 0.
+    /// Returns when the kernel has received the start of the latest `ClientData`, on a clock that the node's workers
+    /// share. Returns 0 if the kernel reports no time, and `UNKNOWN_RECEIVE_TIME_NS` if its clock has stepped back.
     fn get_receive_time_ns(&self, _connection: ConnectionId) -> u64 {
         0
     }

@@ -105,6 +105,15 @@ impl Stream {
         let mut interest = EventFlags::empty();
         interest.set(EventFlags::IN, should_read);
         interest.set(EventFlags::OUT, has_more_output || self.has_unsent_output());
+        self.set_interest(poller, token, interest)
+    }
+
+    /// Requests one event for each arrival of input, although earlier input remains unread.
+    pub fn watch_arrivals(&mut self, poller: &OwnedFd, token: Token) -> io::Result<()> {
+        self.set_interest(poller, token, EventFlags::IN | EventFlags::ET)
+    }
+
+    fn set_interest(&mut self, poller: &OwnedFd, token: Token, interest: EventFlags) -> io::Result<()> {
         match self.interest.replace(interest) {
             None => epoll::add(poller, &self.socket, token.into(), interest)?,
             Some(previous) if previous != interest => epoll::modify(poller, &self.socket, token.into(), interest)?,

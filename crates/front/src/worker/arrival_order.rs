@@ -5,6 +5,11 @@
 //! 1. until every worker has read from the connections that had input when the request was read,
 //! 2. for its user's earlier messages whose remainder is in the kernel, because their session is still unknown,
 //! 3. for the earlier requests of its session.
+//!
+//! # Invariants
+//! - No request is dispatched before an earlier one of its open transaction. If their order is unknown, or the first two
+//!   waits time out, the transaction is aborted first.
+//! - The second wait does not depend on a client: a user's first unread message may exceed its share of the memory.
 
 use super::connection::Login;
 use super::reply::ClientRequest;
@@ -12,14 +17,16 @@ use super::{FrontWorker, SharedState};
 use crate::command::{SessionId, TransactionRole};
 use crate::sessions::compute_poll_interval;
 use crate::sharded_map::ShardedMap;
+use crate::wire::HEADER_BYTES;
+use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::UserId;
-use hearthdb_protocol::worker::{ConnectionId, Context};
+use hearthdb_protocol::worker::{ConnectionId, Context, UNKNOWN_RECEIVE_TIME_NS};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Bounds the first two waits.
-const EARLIER_INPUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the first two waits. It exceeds the 10 s after which stalled uploads lose their memory.
+const EARLIER_INPUT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The session is `None` for the messages that have been read only in part.
 type QueueKey = (UserId, Option<SessionId>);
@@ -31,6 +38,11 @@ pub type ArrivalQueues = ShardedMap<QueueKey, ArrivalQueue>;
 pub struct ArrivalQueue {
     positions: BTreeSet<ArrivalPosition>,
     ticket_count: u64,
+    /// The requests up to here omit the second wait, because one with `is_first_unread_message` has had this position.
+    /// It holds memory that the messages for which they would wait may need.
+    cleared_position: Option<ArrivalPosition>,
+    /// A request has been dispatched although another one may have arrived earlier.
+    has_lost_order: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,10 +56,17 @@ pub struct ArrivalTicket {
     shared: Arc<SharedState>,
     key: QueueKey,
     position: ArrivalPosition,
+    creation_time: Instant,
+}
+
+/// A request's ticket in the queue of its session.
+pub struct RequestArrival {
+    ticket: ArrivalTicket,
+    role: TransactionRole,
 }
 
 impl ArrivalTicket {
-    fn new(shared: &Arc<SharedState>, key: QueueKey, receive_time_ns: u64) -> Self {
+    fn new(shared: &Arc<SharedState>, key: QueueKey, receive_time_ns: u64, now: Instant) -> Self {
         let position = shared.arrival_queues.update_partition(&key, |queues| {
             let queue = queues.entry(key).or_default();
             queue.ticket_count += 1;
@@ -55,14 +74,32 @@ impl ArrivalTicket {
             queue.positions.insert(position);
             position
         });
-        Self { shared: shared.clone(), key, position }
+        Self { shared: shared.clone(), key, position, creation_time: now }
+    }
+
+    fn update_queue<R>(&self, update: impl FnOnce(&mut ArrivalQueue) -> R) -> R {
+        self.shared
+            .arrival_queues
+            .update_partition(&self.key, |queues| update(queues.get_mut(&self.key).expect("a ticket keeps its queue")))
+    }
+
+    fn is_first(&self) -> bool {
+        get_first_position(&self.shared, self.key) == Some(self.position)
+    }
+
+    /// Returns whether another request of the session may have arrived earlier, although this one is the first.
+    fn has_unknown_order(&self) -> bool {
+        self.position.receive_time_ns == UNKNOWN_RECEIVE_TIME_NS
+            && (get_first_position(&self.shared, (self.key.0, None)).is_some()
+                || self.update_queue(|queue| queue.positions.len() > 1))
     }
 
     /// Returns whether an earlier request of the session may lack its ticket.
     fn has_unread_predecessor(&self, context: &mut dyn Context, request: &ClientRequest) -> bool {
         !context.poll_input_barrier(request.arrival_time)
-            || get_first_position(&self.shared, (self.key.0, None))
+            || (get_first_position(&self.shared, (self.key.0, None))
                 .is_some_and(|position| position.receive_time_ns < self.position.receive_time_ns)
+                && self.update_queue(|queue| queue.cleared_position < Some(self.position)))
     }
 }
 
@@ -86,21 +123,32 @@ fn get_first_position(shared: &SharedState, key: QueueKey) -> Option<ArrivalPosi
 }
 
 impl FrontWorker {
-    /// Called after each read from the connection `id` that was appended to its input buffer.
+    /// Called whenever the buffered or the unread input of the connection `id` has changed.
     pub(super) fn update_input_ticket(&mut self, context: &mut dyn Context, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let is_reading = connection.request.is_none() && !connection.is_waiting_for_memory;
-        let missing_length =
-            connection.input.get_message_length().unwrap_or(0).saturating_sub(connection.input.get_length());
+        let is_reading = connection.request.is_none() && !connection.input.is_empty();
+        let message_length = connection.input.get_message_length().unwrap_or(HEADER_BYTES);
+        let missing_length = message_length.saturating_sub(connection.input.get_length());
         if let Login::Active(user) = &connection.login
             && is_reading
             && connection.driver.has_concurrent_requests()
             && (1..=context.get_max_unread_length(id)).contains(&missing_length)
         {
-            let create_ticket = || ArrivalTicket::new(&self.shared, (user.id, None), connection.receive_time_ns);
+            let create_ticket =
+                || ArrivalTicket::new(&self.shared, (user.id, None), connection.receive_time_ns, self.now);
             connection.input_ticket.get_or_insert_with(create_ticket);
         } else {
             connection.input_ticket = None;
+        }
+    }
+
+    /// Called for a connection that waits for memory, which stalled uploads or the requests behind it may hold.
+    pub(super) fn prioritize_first_unread_message(&mut self, context: &mut dyn Context, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(ticket) = &connection.input_ticket else { return };
+        connection.is_first_unread_message |= context.poll_input_barrier(ticket.creation_time) && ticket.is_first();
+        if connection.is_first_unread_message {
+            connection.input.request_priority();
         }
     }
 
@@ -110,35 +158,54 @@ impl FrontWorker {
         request: &ClientRequest,
         role: TransactionRole,
         needs_job: bool,
-    ) -> Option<ArrivalTicket> {
+    ) -> Option<RequestArrival> {
         let needs_queue = needs_job || request.driver.has_concurrent_requests();
         let number =
             role.get_transaction().filter(|_| needs_queue || self.shared.arrival_queues.get_entry_count() > 0)?;
         let connection = self.connections.get(&request.connection)?;
         let Login::Active(user) = &connection.login else { return None };
         let key = (user.id, Some(number.session));
-        (needs_queue || get_first_position(&self.shared, key).is_some())
-            .then(|| ArrivalTicket::new(&self.shared, key, connection.receive_time_ns))
+        let ticket = (needs_queue || get_first_position(&self.shared, key).is_some())
+            .then(|| ArrivalTicket::new(&self.shared, key, connection.receive_time_ns, self.now))?;
+        if connection.is_first_unread_message {
+            ticket.update_queue(|queue| queue.cleared_position = queue.cleared_position.max(Some(ticket.position)));
+        }
+        Some(RequestArrival { ticket, role })
+    }
+
+    /// Makes the dispatch of `request`, and of every other request of its open transaction, fail with a retryable error.
+    fn abort_unordered_transaction(&mut self, request: &ClientRequest, role: TransactionRole) {
+        let login = self.connections.get(&request.connection).map(|connection| &connection.login);
+        let (Some(Login::Active(user)), Some(number)) = (login, role.get_transaction()) else { return };
+        if let TransactionRole::First(_) = role {
+            let _ = self.sessions.advance_session(self.now, user, number, Some(Arc::default()));
+        }
+        self.sessions.abort_transaction(user.id, number);
     }
 
     pub(super) fn dispatch_in_order(
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
-        arrival: Option<ArrivalTicket>,
+        arrival: Option<RequestArrival>,
         dispatch: impl FnOnce(&mut Self, &mut dyn Context) + 'static,
     ) {
-        let Some(ticket) = &arrival else { return dispatch(self, context) };
+        let Some(RequestArrival { ticket, role }) = &arrival else { return dispatch(self, context) };
         let elapsed = self.now - request.arrival_time;
-        let awaits_input = request.driver.has_concurrent_requests() && elapsed < EARLIER_INPUT_TIMEOUT;
         // A message gets its session's ticket before it loses its user's, so the queues must be read in this order.
-        if (awaits_input && ticket.has_unread_predecessor(context, &request))
-            || get_first_position(&self.shared, ticket.key) != Some(ticket.position)
-        {
+        let awaits_input = request.driver.has_concurrent_requests() && ticket.has_unread_predecessor(context, &request);
+        if (awaits_input && elapsed < EARLIER_INPUT_TIMEOUT) || !ticket.is_first() {
             self.continuations.await_time(self.now + compute_poll_interval(0, elapsed), move |worker, context| {
                 worker.dispatch_in_order(context, request, arrival, dispatch)
             });
             return;
+        }
+        let is_unordered = awaits_input || ticket.has_unknown_order();
+        if ticket.update_queue(|queue| {
+            queue.has_lost_order |= is_unordered;
+            queue.has_lost_order
+        }) {
+            self.abort_unordered_transaction(&request, *role);
         }
         dispatch(self, context);
     }

@@ -73,6 +73,8 @@ pub struct Connection {
     pub receive_time_ns: u64,
     /// Set while the kernel holds the remainder of the message in `input`.
     pub input_ticket: Option<ArrivalTicket>,
+    /// Every message of the user that had arrived before the start of the one in `input` has been read.
+    pub is_first_unread_message: bool,
     /// Whether the connection is in `FrontWorker::memory_waiters`.
     pub is_waiting_for_memory: bool,
     pub unsent_reply: Option<UnsentReply>,
@@ -146,6 +148,7 @@ impl FrontWorker {
             input: InputBuffer::default(),
             receive_time_ns: 0,
             input_ticket: None,
+            is_first_unread_message: false,
             is_waiting_for_memory: false,
             unsent_reply: None,
             login_charge: None,
@@ -184,6 +187,9 @@ impl FrontWorker {
 
     pub(super) fn handle_client_data(&mut self, context: &mut dyn Context, id: ConnectionId, data: &[u8]) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if data.is_empty() {
+            return self.update_input_ticket(context, id);
+        }
         connection.recent_reply_bytes = 0;
         if connection.input.is_empty() {
             if connection.driver.has_concurrent_requests() {
@@ -202,11 +208,15 @@ impl FrontWorker {
         }
         connection.input.append_data(data);
         self.process_buffered_input(context, id);
-        self.update_input_ticket(context, id);
     }
 
     /// Starts at most one request, so that a pipelining client gets one turn per flush.
     pub(super) fn process_buffered_input(&mut self, context: &mut dyn Context, id: ConnectionId) {
+        self.start_next_request(context, id);
+        self.update_input_ticket(context, id);
+    }
+
+    fn start_next_request(&mut self, context: &mut dyn Context, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_closed) else { return };
         let length = connection.input.get_message_length().filter(|_| connection.request.is_none());
         if let Some(Err(error)) = length.map(|length| connection.check_message_length(length)) {
@@ -242,6 +252,9 @@ impl FrontWorker {
         connection.is_waiting_for_memory = false;
         context.set_client_paused(id, !connection.input.is_empty());
         self.start_buffered_request(context, id, message);
+        if let Some(connection) = self.connections.get_mut(&id) {
+            (connection.input_ticket, connection.is_first_unread_message) = (None, false);
+        }
     }
 
     /// Closes the connection, after answering its next message with `error` if that is possible.
@@ -270,7 +283,9 @@ impl FrontWorker {
         };
         for id in std::mem::take(&mut self.memory_waiters) {
             if is_waiting(self, id) {
-                self.process_buffered_input(context, id);
+                self.prioritize_first_unread_message(context, id);
+                // The unread length of a paused connection changes only with a `ClientData` event.
+                self.start_next_request(context, id);
                 if is_waiting(self, id) {
                     self.memory_waiters.push(id);
                 }

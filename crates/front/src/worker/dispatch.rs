@@ -1,7 +1,7 @@
 //! Decodes a request, checks its credential and generic fields, and passes it to its handler.
 
 use super::activity::{self, ActivityHandler};
-use super::arrival_order::ArrivalTicket;
+use super::arrival_order::RequestArrival;
 use super::connection::{ActiveRequest, Login};
 use super::control::{ControlHandler, find_control_command_name, find_control_handler};
 use super::reply::{ClientRequest, build_revoked_failure};
@@ -182,7 +182,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
-        arrival: Option<ArrivalTicket>,
+        arrival: Option<RequestArrival>,
         result: Result<DetachedCommand, ParseFailure>,
     ) {
         self.dispatch_in_order(context, request, arrival, move |worker, context| match result {

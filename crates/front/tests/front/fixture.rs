@@ -39,6 +39,9 @@ pub struct MockContext {
     /// Closed by their clients, without an event so far.
     pub pending_disconnects: BTreeSet<ConnectionId>,
     pub queue_delay: Duration,
+    /// The input of each connection that the kernel holds.
+    pub unread_lengths: BTreeMap<ConnectionId, usize>,
+    pub receive_time_ns: u64,
 }
 
 impl Environment for MockContext {
@@ -93,6 +96,14 @@ impl Context for MockContext {
 
     fn has_pending_disconnect(&self, connection: ConnectionId) -> bool {
         self.pending_disconnects.contains(&connection)
+    }
+
+    fn get_receive_time_ns(&self, _connection: ConnectionId) -> u64 {
+        self.receive_time_ns
+    }
+
+    fn get_max_unread_length(&self, connection: ConnectionId) -> usize {
+        self.unread_lengths.get(&connection).copied().unwrap_or(0)
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
@@ -197,6 +208,8 @@ impl Fixture {
             closed_connections: BTreeSet::new(),
             pending_disconnects: BTreeSet::new(),
             queue_delay: Duration::ZERO,
+            unread_lengths: BTreeMap::new(),
+            receive_time_ns: 0,
         };
         let mut fixture = Self {
             worker: FrontWorker::new(shared.clone(), &mut context),
