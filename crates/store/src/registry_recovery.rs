@@ -83,7 +83,7 @@ impl RegistryRecovery {
         self.exports.retain(|_, export| now - export.request_time < SNAPSHOT_IDLE_TIMEOUT);
         let Some(peers) = list_other_voters(host) else {
             self.recovery = None;
-            return registry.require_recovery();
+            return registry.require_recovery(now);
         };
         if registry.is_recovered() {
             return;
@@ -107,7 +107,8 @@ impl RegistryRecovery {
             recovery.imports.insert(node, request_page(context, node, recovery.id, position));
         }
         if let Some(ages) = compute_recovered_ages(&copied_ages, peers.len()) {
-            registry.finish_recovery(ages, now);
+            // A sole voter has been one since its start, although its directory opens later.
+            registry.finish_recovery(if peers.is_empty() { registry.compute_table_ages(now) } else { ages }, now);
             self.recovery = None;
         }
     }

@@ -28,6 +28,8 @@ pub struct SessionRegistry {
     large_transactions: RecordTable,
     writes: RecordTable,
     is_recovered: bool,
+    /// The store's start, or the latest time at which it was no voter.
+    join_time: Instant,
     last_snapshot_time: Option<Instant>,
 }
 
@@ -41,8 +43,9 @@ pub struct RegistrySnapshot {
 struct RecordTable {
     records: LruCache<SessionKey, Entry, FxBuildHasher>,
     memory_bytes: usize,
+    /// The store's start, or the end of its latest recovery.
     start_time: Instant,
-    /// The copies from other stores cover this period before `start_time`.
+    /// The table covers this period before `start_time`.
     recovered_duration: Duration,
     /// No record that was used after this time has been evicted.
     complete_since: Option<Instant>,
@@ -86,6 +89,7 @@ impl SessionRegistry {
             large_transactions: RecordTable::new(now),
             writes: RecordTable::new(now),
             is_recovered: false,
+            join_time: now,
             last_snapshot_time: None,
         }
     }
@@ -137,7 +141,7 @@ impl SessionRegistry {
         while self.transactions.evict_excess_entry().or_else(|| self.writes.evict_excess_entry()).is_some() {}
     }
 
-    fn compute_table_ages(&self, now: Instant) -> TableAges {
+    pub fn compute_table_ages(&self, now: Instant) -> TableAges {
         [&self.transactions, &self.writes].map(|table| table.compute_age(table.complete_since, now))
     }
 
@@ -203,15 +207,15 @@ impl SessionRegistry {
     }
 
     /// Called while the store is no voter, so that fronts do not send it their facts.
-    pub fn require_recovery(&mut self) {
-        self.is_recovered = false;
+    pub fn require_recovery(&mut self, now: Instant) {
+        (self.is_recovered, self.join_time) = (false, now);
     }
 
-    /// Records that the imported copies together are complete for `ages`.
+    /// Records that the imported copies together are complete for `ages`. Earlier uptime counts only as a voter.
     pub fn finish_recovery(&mut self, ages: TableAges, now: Instant) {
         self.is_recovered = true;
         for (table, age) in [&mut self.transactions, &mut self.writes].into_iter().zip(ages) {
-            table.recovered_duration = age.saturating_sub(now - table.start_time);
+            (table.start_time, table.recovered_duration) = (now, age.max(now - self.join_time));
         }
     }
 }
@@ -302,6 +306,18 @@ mod tests {
         assert_eq!((record.facts.len(), coverage.has_copied_facts), (2, true));
         let (record, coverage) = target.add_record(build_record(u128::MAX, 1, 2), now);
         assert_eq!((record.facts.len(), coverage.has_copied_facts), (2, false));
+    }
+
+    #[test]
+    fn cover_only_the_copied_period_and_the_time_as_a_voter() {
+        let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
+        for (join_time_s, expected_age_s) in [(0, 101), (98, 6)] {
+            let mut registry = SessionRegistry::new(get_time(0));
+            registry.require_recovery(get_time(join_time_s));
+            registry.finish_recovery([Duration::from_secs(5); 2], get_time(100));
+            let coverage = registry.add_record(build_record(0, 1, 1), get_time(101)).1;
+            assert_eq!(coverage.age.as_secs(), expected_age_s, "join_time_s={join_time_s}");
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@
 use super::FrontWorker;
 use super::continuation::Continuation;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::message::{CallId, Message};
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::{RecordCoverage, SessionFact, SessionRecord};
@@ -44,7 +45,9 @@ pub enum RegistryError {
 struct Registration {
     /// The registry is that of this shard's region.
     shard: ShardId,
-    /// The registered facts, and those of `responders`.
+    /// Only this is sent again. With another store's facts, a store that has lost its record would seem to have kept it.
+    request: SessionRecord,
+    /// The registered facts, and those of the stores that have answered.
     record: SessionRecord,
     responders: NodeList,
     required_memory: RequiredMemory,
@@ -77,6 +80,8 @@ pub struct RegistryClient {
     registrations: BTreeMap<CallId, Registration>,
     /// The regions whose directory has no answering majority, and when each was last found silent.
     silent_regions: BTreeMap<RegionId, Instant>,
+    /// The transactions of each user whose records this worker has refreshed, and has not yet found ended. None is 0.
+    pub refreshed_transaction_counts: BTreeMap<UserId, u32>,
 }
 
 impl RegistryClient {
@@ -136,6 +141,7 @@ impl FrontWorker {
         let call = CallId(context.generate_random());
         let registration = Registration {
             shard,
+            request: record.clone(),
             record,
             responders: NodeList::new(),
             required_memory,
@@ -261,7 +267,7 @@ impl FrontWorker {
         if self.now >= registration.deadline || !may_answer {
             return (registration.resume)(self, context, Err(RegistryError::Silent));
         }
-        let message = Message::RegisterSession { call, record: registration.record.clone() };
+        let message = Message::RegisterSession { call, record: registration.request.clone() };
         let nodes = self.list_registry_nodes(context, registration.shard);
         for node in nodes.into_iter().filter(|node| !registration.responders.contains(node)) {
             context.send_message(Address { node, worker: 0 }, &message);

@@ -16,12 +16,13 @@ use crate::driver::ObjectMapper;
 use crate::failure::Failure;
 use crate::sessions::{Attempt, derive_transaction_id, derive_write_id, list_requirements};
 use bson::raw::RawDocumentBuf;
-use hearthdb_base::{RegionId, ShardId};
+use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
+use std::collections::btree_map::Entry;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -33,6 +34,12 @@ const ABORT_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 const START_RENEWAL_AGE: Duration = Duration::from_millis(250);
 /// A store evicts an open transaction only if over 100,000 other sessions are used within this time.
 const RECORD_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// The average time between one worker's repeated refreshes. With many open transactions it lengthens their interval.
+const MIN_REFRESH_SPACING: Duration = Duration::from_millis(1);
+/// A longer interval is computed again after this time, because transactions may have ended.
+const MAX_REFRESH_TIMER_DELAY: Duration = Duration::from_secs(10);
+/// The refreshes within this time share one wake-up of the front and of each store.
+const REFRESH_TIMER_RESOLUTION_US: u64 = 10_000;
 /// Bounds the time from the last registration of a start until the client has the statement's reply.
 const MAX_START_REPLY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the time from the client's sending of a first statement until its registration.
@@ -116,7 +123,7 @@ impl FrontWorker {
                     Ok(()) => {
                         operation.has_substitute_registration = worker.is_own_registry_silent();
                         if let Some((user, number)) = operation.request.transaction {
-                            worker.schedule_record_refresh(user, number, id);
+                            worker.schedule_record_refresh(user, number, id, None);
                         }
                         resume(worker, context, operation);
                     }
@@ -251,15 +258,47 @@ impl FrontWorker {
     }
 
     /// Reads the records of the transaction `id` periodically while it is open, so that the stores evict others first.
-    fn schedule_record_refresh(&mut self, user: UserId, number: SessionNumber, id: TransactionId) {
-        self.continuations.await_time(self.now + RECORD_REFRESH_INTERVAL, move |worker, context| {
-            let Some((.., home)) = worker.sessions.get_open_owner(user, number) else { return };
+    /// `last_refresh_time` is `None` before the first read.
+    fn schedule_record_refresh(
+        &mut self,
+        user: UserId,
+        number: SessionNumber,
+        id: TransactionId,
+        last_refresh_time: Option<Instant>,
+    ) {
+        let due_time = match last_refresh_time {
+            Some(time) => time + self.compute_refresh_interval(user),
+            None => self.now + RECORD_REFRESH_INTERVAL,
+        };
+        let due_time_us = due_time.min(self.now + MAX_REFRESH_TIMER_DELAY).as_micros();
+        let timer_time = Instant::from_micros(due_time_us.next_multiple_of(REFRESH_TIMER_RESOLUTION_US));
+        self.continuations.await_time(timer_time, move |worker, context| {
+            let counts = &mut worker.registry.refreshed_transaction_counts;
+            let Some((.., home)) = worker.sessions.get_open_owner(user, number) else {
+                if let (Some(_), Entry::Occupied(mut count)) = (last_refresh_time, counts.entry(user)) {
+                    *count.get_mut() -= 1;
+                    if *count.get() == 0 {
+                        count.remove();
+                    }
+                }
+                return;
+            };
+            *counts.entry(user).or_default() += u32::from(last_refresh_time.is_none());
+            if last_refresh_time.is_some_and(|time| worker.now - time < worker.compute_refresh_interval(user)) {
+                return worker.schedule_record_refresh(user, number, id, last_refresh_time);
+            }
             for shard in worker.list_registry_shards(home) {
                 let query = SessionRecord { id, facts: Vec::new() };
                 worker.send_unanswered_registration(context, shard, query);
             }
-            worker.schedule_record_refresh(user, number, id);
+            worker.schedule_record_refresh(user, number, id, Some(worker.now));
         });
+    }
+
+    /// Gives each user an equal share of the rate that `MIN_REFRESH_SPACING` allows.
+    fn compute_refresh_interval(&self, user: UserId) -> Duration {
+        let counts = &self.registry.refreshed_transaction_counts;
+        (MIN_REFRESH_SPACING * counts[&user] * counts.len() as u32).max(RECORD_REFRESH_INTERVAL)
     }
 
     /// Runs `commitTransaction`, after aborting the transaction if another front may have seen one of its statements.

@@ -11,7 +11,7 @@ use hearthdb_protocol::catalog::{DirectoryResponse, Entry};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, SessionKey, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
-use hearthdb_protocol::session_registry::{RecordCoverage, SessionRecord};
+use hearthdb_protocol::session_registry::{RecordCoverage, SessionFact, SessionRecord};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worker};
 use rand::rngs::SmallRng;
@@ -149,10 +149,15 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(options: FrontOptions) -> Self {
-        Self::start_worker(Self::build_shared_state(options, RegionId(1)), 1)
+        Self::start_worker(Self::build_shared_state(options, RegionId(1), &[]), 1)
     }
 
-    fn build_shared_state(options: FrontOptions, region: RegionId) -> Arc<SharedState> {
+    /// The local region also has the stores `store_names`.
+    pub fn start_with_stores(store_names: &[&str]) -> Self {
+        Self::start_worker(Self::build_shared_state(FrontOptions::default(), RegionId(1), store_names), 1)
+    }
+
+    fn build_shared_state(options: FrontOptions, region: RegionId, store_names: &[&str]) -> Arc<SharedState> {
         let describe_node = |name: &str, role| NodeDescriptor {
             name: name.into(),
             role,
@@ -165,11 +170,14 @@ impl Fixture {
             name: name.into(),
             stores: vec![describe_node(name, NodeRole::Store)],
         };
-        let topology = Topology {
+        let mut topology = Topology {
             version: 0,
             catalog_nodes: vec![describe_node("catalog", NodeRole::Catalog)],
             regions: [(1, "local"), (2, "remote")].map(describe_region).into(),
         };
+        let describe_store =
+            |name: &&str| NodeDescriptor { region: "local".into(), ..describe_node(name, NodeRole::Store) };
+        topology.regions[0].stores.extend(store_names.iter().map(describe_store));
         let settings =
             FrontSettings { node_name: "front".into(), region, topology, limits: Default::default(), options };
         SharedState::new(settings)
@@ -187,13 +195,24 @@ impl Fixture {
     }
 
     pub fn start_remote_front(&self) -> Self {
-        let shared = Self::build_shared_state(FrontOptions::default(), RegionId(2));
+        let shared = Self::build_shared_state(FrontOptions::default(), RegionId(2), &[]);
         Self { session_records: self.session_records.clone(), ..Self::start_worker(shared, 4) }
     }
 
     /// Empties the registry of every store, as a restart does.
     pub fn clear_registries(&self) {
         self.session_records.borrow_mut().clear();
+    }
+
+    pub fn clear_registry(&self, store_name: &str) {
+        self.session_records.borrow_mut().retain(|(node, _), _| *node != NodeId::from_name(store_name));
+    }
+
+    /// Gives every record of the store `store_name` the fact that another front has aborted its transaction.
+    pub fn register_abort(&self, store_name: &str) {
+        for ((node, _), record) in self.session_records.borrow_mut().iter_mut() {
+            record.facts.extend((*node == NodeId::from_name(store_name)).then_some(SessionFact::Aborted));
+        }
     }
 
     fn start_worker(shared: Arc<SharedState>, seed: u64) -> Self {
@@ -356,6 +375,10 @@ impl Fixture {
         }
     }
 
+    fn is_local_store(&self, node: NodeId) -> bool {
+        ["remote", "catalog"].iter().all(|name| NodeId::from_name(name) != node)
+    }
+
     fn answer_message(&mut self, store: Address, message: Message) -> Option<Message> {
         match message {
             Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
@@ -374,7 +397,7 @@ impl Fixture {
                 let answer = Some(ProbeAnswer {
                     term: self.term,
                     is_recovered: true,
-                    leader: Some(store.node),
+                    leader: Some(if self.is_local_store(store.node) { NodeId::from_name("local") } else { store.node }),
                     ..Default::default()
                 });
                 let reply = ProbeReply { id: probe.id, answers: probe.shards.iter().map(|_| answer).collect() };

@@ -3,6 +3,8 @@
 use crate::fixture::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::message::Response;
+use hearthdb_protocol::worker::Event;
 use std::time::Duration;
 
 const TRANSIENT: &[&str] = &["TransientTransactionError"];
@@ -73,10 +75,59 @@ fn let_no_other_region_confirm_a_start_on_a_local_database() {
 
 #[test]
 fn never_commit_a_transaction_that_the_registry_has_lost() {
+    // A recovered store that covers the transaction lacks its start if other stores have stood in for it.
+    for (is_recovered, memory_age_ms) in [(false, u64::MAX), (true, 10), (true, u64::MAX)] {
+        let (mut front, connection) = start_front();
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+        front.clear_registries();
+        (front.coverage.is_recovered, front.memory_age_ms) = (is_recovered, memory_age_ms);
+        assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+    }
+}
+
+#[test]
+fn never_count_a_restarted_store_that_learns_the_start_from_the_commit() {
+    for is_restarted in [false, true] {
+        let mut front = Fixture::start_with_stores(&["second", "third"]);
+        let connection = front.connect_user("alice");
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+        front.store_calls.clear();
+        front.unreachable_nodes.push("third");
+        if is_restarted {
+            // The abort was registered at `second` and `third`.
+            front.register_abort("third");
+            front.clear_registry("second");
+        }
+        front.send_command(connection, build_commit(1));
+        front.advance_time(200);
+        assert_eq!(front.store_calls.is_empty(), is_restarted, "{:?}", front.store_calls);
+        if is_restarted {
+            front.advance_time(2000);
+            assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
+        }
+    }
+}
+
+#[test]
+fn bound_the_refreshes_of_abandoned_transactions() {
     let (mut front, connection) = start_front();
-    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-    front.clear_registries();
-    assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+    for session in 0..3000_u128 {
+        let session_id = doc! { "lsid": { "id": bson::Uuid::from_bytes(session.to_le_bytes()) } };
+        let data = &encode_command(&add_fields(begin_transaction(build_insert(), 1), session_id));
+        front.deliver_event(Event::ClientData { connection, data });
+        while front.store_calls.is_empty() {
+            front.advance_time(1);
+        }
+        front.send_response(Response::Data(build_open(true)));
+        front.store_calls.clear();
+        while front.poll_reply(connection).is_none() {
+            front.advance_time(1);
+        }
+    }
+    front.advance_time(1000);
+    front.registration_count = 0;
+    front.advance_time(6000);
+    assert!((3000..=7000).contains(&front.registration_count), "registration_count={}", front.registration_count);
 }
 
 #[test]
