@@ -96,6 +96,8 @@ pub struct Attempt {
     pub owner: Option<u64>,
     /// Precedes every registration of the transaction by this front.
     pub start_time: Instant,
+    /// Another front can have started the transaction too, or other stores have stood in for a directory's voters.
+    pub needs_start_record: bool,
     pub split_count: u8,
     pub writes: DocumentWrites,
     /// Set if the connection of a successful statement names one.

@@ -74,6 +74,8 @@ pub struct SessionRecord {
 pub struct RecordCoverage {
     /// The record has every fact that the store has confirmed to a finished registration within this time.
     pub age: Duration,
+    /// The same for `Aborted` alone. It outlasts the eviction of records without that fact.
+    pub abort_age: Duration,
     /// The store is a voter of the directory, and has copied the records of the others since it started or joined.
     pub is_recovered: bool,
     /// Some facts come from another store, so their presence does not show that no later one was lost.

@@ -49,6 +49,8 @@ struct RecordTable {
     recovered_duration: Duration,
     /// No record that was used after this time has been evicted.
     complete_since: Option<Instant>,
+    /// The latest `Entry::abort_time` of an evicted record.
+    evicted_abort_time: Option<Instant>,
 }
 
 struct Entry {
@@ -56,6 +58,8 @@ struct Entry {
     /// The table's `complete_since` when it added the entry.
     complete_since: Option<Instant>,
     last_use_time: Instant,
+    /// No `Aborted` of any `txnNumber` has been registered after this time.
+    abort_time: Option<Instant>,
     has_copied_facts: bool,
 }
 
@@ -110,20 +114,23 @@ impl SessionRegistry {
         let session = record.id.session;
         let table = if is_write { &mut self.writes } else { &mut self.transactions };
         let (mut complete_since, mut has_copied_facts) = (table.complete_since, false);
+        let mut abort_time = record.facts.contains(&SessionFact::Aborted).then_some(now);
         if let Some(known_entry) = table.remove_entry(session).or_else(|| self.large_transactions.remove_entry(session))
         {
             has_copied_facts = known_entry.has_copied_facts && known_entry.record.id.number >= record.id.number;
             record.merge_record(known_entry.record);
             complete_since = known_entry.complete_since;
+            abort_time = abort_time.max(known_entry.abort_time);
         }
         record.facts.truncate(MAX_FACT_COUNT);
         let coverage = RecordCoverage {
             age: table.compute_age(complete_since, now),
+            abort_age: table.compute_age(table.evicted_abort_time, now),
             is_recovered: self.is_recovered,
             has_copied_facts,
             snapshot_age: self.last_snapshot_time.map(|time| now - time),
         };
-        let entry = Entry { record: record.clone(), complete_since, last_use_time: now, has_copied_facts };
+        let entry = Entry { record: record.clone(), complete_since, last_use_time: now, abort_time, has_copied_facts };
         if is_large_record(&record) {
             self.large_transactions.insert_entry(entry);
         } else {
@@ -192,11 +199,12 @@ impl SessionRegistry {
             entry.record.facts.shrink_to_fit();
             entry.has_copied_facts |= (entry.record.id, &entry.record.facts) != (own_record.id, &own_record.facts);
             entry.last_use_time = entry.last_use_time.max(last_use_time);
+            entry.abort_time = entry.abort_time.max(Some(last_use_time));
             table.memory_bytes += compute_memory_bytes(&entry.record);
             table.memory_bytes -= compute_memory_bytes(&own_record);
         } else {
-            let complete_since = table.complete_since;
-            table.insert_entry(Entry { record, complete_since, last_use_time, has_copied_facts: true });
+            let (complete_since, abort_time) = (table.complete_since, Some(last_use_time));
+            table.insert_entry(Entry { record, complete_since, last_use_time, abort_time, has_copied_facts: true });
             table.records.demote(&session);
         }
         self.evict_excess_entries();
@@ -228,6 +236,7 @@ impl RecordTable {
             start_time: now,
             recovered_duration: Duration::ZERO,
             complete_since: None,
+            evicted_abort_time: None,
         }
     }
 
@@ -249,6 +258,7 @@ impl RecordTable {
     fn evict_excess_entry(&mut self) -> Option<Entry> {
         let (&session, entry) = self.records.peek_lru().filter(|_| self.memory_bytes > MAX_REGISTRY_BYTES)?;
         self.complete_since = self.complete_since.max(Some(entry.last_use_time));
+        self.evicted_abort_time = self.evicted_abort_time.max(entry.abort_time);
         self.remove_entry(session)
     }
 }
@@ -278,6 +288,21 @@ mod tests {
             get_age_s(session, 20);
         }
         assert_eq!([get_age_s(0, 25), get_age_s(1, 25)], [15, 5]);
+    }
+
+    #[test]
+    fn report_the_time_since_an_abort_may_have_been_lost() {
+        let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
+        for (fact, expected_age_s) in [(SessionFact::Ended, 20), (SessionFact::Aborted, 15)] {
+            let mut registry = SessionRegistry::new(get_time(10));
+            registry.add_record(SessionRecord { facts: vec![fact], ..build_record(0, 1, 1) }, get_time(15));
+            // The session's later transaction removes the fact from its record.
+            for session in 0..=(MAX_REGISTRY_BYTES / ENTRY_BYTES) as u128 {
+                registry.add_record(build_record(session, 3, 1), get_time(20));
+            }
+            let coverage = registry.add_record(build_record(0, 1, 1), get_time(30)).1;
+            assert_eq!([coverage.age.as_secs(), coverage.abort_age.as_secs()], [10, expected_age_s], "fact={fact:?}");
+        }
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub enum RequiredMemory {
     SinceFact {
         fact: SessionFact,
         time: Instant,
+        /// The directory's voters may have evicted `fact`, if they have every `Aborted` since `time`.
+        allows_eviction: bool,
     },
     /// Every fact from this long before the registration.
     Period(Duration),
@@ -64,9 +66,12 @@ struct Registration {
 impl Registration {
     /// Called once a majority has answered.
     fn deliver_record(self, worker: &mut FrontWorker, context: &mut dyn Context) {
+        let has_substitutes = worker.registry.is_region_silent(self.shard.region);
         let result = match self.required_memory {
             // Other stores stood in when `fact` was registered, and may have later facts too.
-            RequiredMemory::SinceFact { fact, .. } if !self.record.facts.contains(&fact) => {
+            RequiredMemory::SinceFact { fact, allows_eviction, .. }
+                if !self.record.facts.contains(&fact) && (has_substitutes || !allows_eviction) =>
+            {
                 Err(RegistryError::Incomplete)
             }
             _ => Ok(self.record),
@@ -193,9 +198,10 @@ impl FrontWorker {
         }
         let is_complete = match registration.required_memory {
             RequiredMemory::Nothing => true,
-            RequiredMemory::SinceFact { fact, time } => {
+            RequiredMemory::SinceFact { fact, time, allows_eviction } => {
+                let age = if allows_eviction { coverage.age.max(coverage.abort_age) } else { coverage.age };
                 (record.facts.contains(&fact) && !coverage.has_copied_facts)
-                    || (coverage.is_recovered && coverage.age >= self.now - time)
+                    || (coverage.is_recovered && age >= self.now - time)
             }
             RequiredMemory::Period(period) => coverage.age >= period + (self.now - registration.start_time),
         };

@@ -149,10 +149,13 @@ impl FrontWorker {
         let ClientRequest { transaction, driver, .. } = operation.request;
         let judge_record = move |worker: &mut Self, record: &SessionRecord| {
             let (user, number) = transaction.expect("a first statement belongs to a transaction");
-            worker
-                .sessions
-                .update_attempt(user, number, |attempt| judge_start(attempt, id, owner, record))
-                .unwrap_or(Ok(()))
+            let needs_start_record =
+                !driver.has_single_first_statement || worker.registry.is_region_silent(shard.region);
+            let result = worker.sessions.update_attempt(user, number, |attempt| {
+                attempt.needs_start_record |= needs_start_record;
+                judge_start(attempt, id, owner, record)
+            });
+            result.unwrap_or(Ok(()))
         };
         let should_notify = shard.region == self.shared.settings.region && !driver.has_single_first_statement;
         let deadline = self.get_deadline(&operation);
@@ -318,6 +321,8 @@ impl FrontWorker {
         };
         let (id, command) = (derive_transaction_id(&user.name, number), command.detach());
         let shards = self.list_registry_shards(home);
+        let allows_eviction =
+            self.sessions.update_attempt(user.id, number, |attempt| !attempt.needs_start_record) == Some(true);
         let parts = split_continuation(shards.len(), move |worker, context, records: Vec<Result<SessionRecord, _>>| {
             if records.iter().all(|record| record.as_ref().is_ok_and(|record| is_sole_owner(id, owner, record))) {
                 return command.attach(|command| worker.resume_transaction_end(context, request, user, command, true));
@@ -336,7 +341,8 @@ impl FrontWorker {
         });
         for (shard, part) in shards.into_iter().zip(parts) {
             let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
-            let memory = RequiredMemory::SinceFact { fact: SessionFact::Started { owner }, time: start_time };
+            let memory =
+                RequiredMemory::SinceFact { fact: SessionFact::Started { owner }, time: start_time, allows_eviction };
             self.register_with_memory(context, shard, record, memory, self.get_request_deadline(&request), part);
         }
         Ok(())

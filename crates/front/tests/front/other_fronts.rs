@@ -86,6 +86,28 @@ fn never_commit_a_transaction_that_the_registry_has_lost() {
 }
 
 #[test]
+fn commit_an_evicted_transaction_only_if_it_has_one_start_and_no_abort_was_lost() {
+    for (driver_name, is_recovered, abort_age_ms, should_commit) in [
+        ("PyMongo", true, 5000, true),
+        ("PyMongo", true, 10, false),
+        ("PyMongo", false, 5000, false),
+        ("nodejs", true, 5000, false),
+    ] {
+        let (mut front, connection) = start_front();
+        front.run_command(connection, build_handshake(driver_name));
+        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+        front.clear_registries();
+        (front.coverage.is_recovered, front.memory_age_ms) = (is_recovered, 10);
+        front.coverage.abort_age = Duration::from_millis(abort_age_ms);
+        if should_commit {
+            assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
+        } else {
+            assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+        }
+    }
+}
+
+#[test]
 fn never_count_a_restarted_store_that_learns_the_start_from_the_commit() {
     for is_restarted in [false, true] {
         let mut front = Fixture::start_with_stores(&["second", "third"]);
