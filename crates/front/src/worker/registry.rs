@@ -6,6 +6,7 @@
 use super::FrontWorker;
 use super::continuation::Continuation;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::message::{CallId, Message};
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::{RecordCoverage, SessionFact, SessionRecord};
@@ -28,6 +29,8 @@ pub enum RequiredMemory {
     SinceFact {
         fact: SessionFact,
         time: Instant,
+        /// The directory's voters may have evicted `fact`, if they have every `Aborted` since `time`.
+        allows_eviction: bool,
     },
     /// Every fact from this long before the registration.
     Period(Duration),
@@ -44,7 +47,9 @@ pub enum RegistryError {
 struct Registration {
     /// The registry is that of this shard's region.
     shard: ShardId,
-    /// The registered facts, and those of `responders`.
+    /// Only this is sent again. With another store's facts, a store that has lost its record would seem to have kept it.
+    request: SessionRecord,
+    /// The registered facts, and those of the stores that have answered.
     record: SessionRecord,
     responders: NodeList,
     required_memory: RequiredMemory,
@@ -61,9 +66,12 @@ struct Registration {
 impl Registration {
     /// Called once a majority has answered.
     fn deliver_record(self, worker: &mut FrontWorker, context: &mut dyn Context) {
+        let has_substitutes = worker.registry.is_region_silent(self.shard.region);
         let result = match self.required_memory {
             // Other stores stood in when `fact` was registered, and may have later facts too.
-            RequiredMemory::SinceFact { fact, .. } if !self.record.facts.contains(&fact) => {
+            RequiredMemory::SinceFact { fact, allows_eviction, .. }
+                if !self.record.facts.contains(&fact) && (has_substitutes || !allows_eviction) =>
+            {
                 Err(RegistryError::Incomplete)
             }
             _ => Ok(self.record),
@@ -77,6 +85,8 @@ pub struct RegistryClient {
     registrations: BTreeMap<CallId, Registration>,
     /// The regions whose directory has no answering majority, and when each was last found silent.
     silent_regions: BTreeMap<RegionId, Instant>,
+    /// The transactions of each user whose records this worker has refreshed, and has not yet found ended. None is 0.
+    pub refreshed_transaction_counts: BTreeMap<UserId, u32>,
 }
 
 impl RegistryClient {
@@ -136,6 +146,7 @@ impl FrontWorker {
         let call = CallId(context.generate_random());
         let registration = Registration {
             shard,
+            request: record.clone(),
             record,
             responders: NodeList::new(),
             required_memory,
@@ -187,9 +198,10 @@ impl FrontWorker {
         }
         let is_complete = match registration.required_memory {
             RequiredMemory::Nothing => true,
-            RequiredMemory::SinceFact { fact, time } => {
+            RequiredMemory::SinceFact { fact, time, allows_eviction } => {
+                let age = if allows_eviction { coverage.age.max(coverage.abort_age) } else { coverage.age };
                 (record.facts.contains(&fact) && !coverage.has_copied_facts)
-                    || (coverage.is_recovered && coverage.age >= self.now - time)
+                    || (coverage.is_recovered && age >= self.now - time)
             }
             RequiredMemory::Period(period) => coverage.age >= period + (self.now - registration.start_time),
         };
@@ -261,7 +273,7 @@ impl FrontWorker {
         if self.now >= registration.deadline || !may_answer {
             return (registration.resume)(self, context, Err(RegistryError::Silent));
         }
-        let message = Message::RegisterSession { call, record: registration.record.clone() };
+        let message = Message::RegisterSession { call, record: registration.request.clone() };
         let nodes = self.list_registry_nodes(context, registration.shard);
         for node in nodes.into_iter().filter(|node| !registration.responders.contains(node)) {
             context.send_message(Address { node, worker: 0 }, &message);
