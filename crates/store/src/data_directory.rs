@@ -7,7 +7,7 @@
 //! - `founding-id` says to which creation of the region the replicas belong, and `founding-id.marker` that it has existed.
 //! - `store-reports`, on a catalog node, holds what the stores have reported that their own disks may lose.
 //!
-//! A file is the little-endian CRC-32C of the rest, the little-endian `FORMAT_VERSION`, and a postcard value.
+//! A file is the little-endian CRC-32C of the rest, the little-endian format version, and a postcard value.
 
 mod background_file;
 mod stored_view;
@@ -28,6 +28,8 @@ use std::time::Duration;
 use stored_view::StoredView;
 
 const FORMAT_VERSION: u32 = 1;
+/// Has the layout of version 1. It makes release 6d89d5c refuse the directory, whose replicas it cannot read.
+const IDENTITY_VERSION: u32 = 2;
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const VIEW_FILE_NAME: &str = "cluster-view";
 const MIN_VIEW_WRITE_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,8 +79,8 @@ impl WorkerDirectory {
     /// Checks that the directory belongs to the owner in `identity`, and returns its disk id. A directory without a
     /// readable identity is claimed: its replicas start as recovering, like any others.
     pub fn verify_identity(&self, mut identity: Identity) -> io::Result<DiskId> {
-        let copies = IDENTITY_FILE_NAMES.map(|name| self.read_value::<Identity>(name));
-        if let Some(stored) = copies.iter().flatten().next() {
+        let copies = IDENTITY_FILE_NAMES.map(|name| self.read_versioned_value::<Identity>(name, IDENTITY_VERSION));
+        if let Some((_, stored)) = copies.iter().flatten().next() {
             let (stored_owner, configured_owner) = (stored.format_owner(), identity.format_owner());
             if stored_owner != configured_owner {
                 let message = format!("the data directory belongs to {stored_owner}, not to {configured_owner}");
@@ -87,17 +89,21 @@ impl WorkerDirectory {
             identity.disk = stored.disk;
         }
         let is_new = copies.iter().all(|copy| copy.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound));
-        let mut unreadable_names = Vec::new();
+        let mut outdated_names = Vec::new();
         for (name, copy) in IDENTITY_FILE_NAMES.into_iter().zip(copies) {
             match copy {
-                Ok(_) => {}
+                Ok((IDENTITY_VERSION, _)) => {}
+                Ok(_) => outdated_names.push(name),
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
-                    unreadable_names.push(name)
+                    outdated_names.push(name)
                 }
                 Err(error) => return Err(error),
             }
         }
-        match unreadable_names.into_iter().try_for_each(|name| self.write_value(name, &identity)) {
+        match outdated_names
+            .into_iter()
+            .try_for_each(|name| self.write_versioned_value(name, IDENTITY_VERSION, &identity))
+        {
             Err(error) if is_new => return Err(error),
             Err(error) => tracing::warn!(%error, "cannot repair the data directory's identity"),
             Ok(()) => {}
@@ -106,11 +112,15 @@ impl WorkerDirectory {
     }
 
     pub fn read_value<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
+        self.read_versioned_value(name, FORMAT_VERSION).map(|(_, value)| value)
+    }
+
+    fn read_versioned_value<T: DeserializeOwned>(&self, name: &str, max_version: u32) -> io::Result<(u32, T)> {
         let path = self.join_path(name);
         let file = self.file_system.open_file(&path, OpenOptions::default())?;
         let mut contents = vec![0; file.get_length()? as usize];
         file.read_exact_at(&mut contents, 0)?;
-        decode_value(&contents).map_err(|error| {
+        decode_value(&contents, max_version).map_err(|error| {
             tracing::warn!(path, %error, "file is unreadable");
             io::Error::new(error.kind(), format!("{path}: {error}"))
         })
@@ -118,7 +128,11 @@ impl WorkerDirectory {
 
     /// Replaces the file atomically and durably.
     pub fn write_value(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        let body = postcard::to_extend(value, FORMAT_VERSION.to_le_bytes().to_vec()).map_err(io::Error::other)?;
+        self.write_versioned_value(name, FORMAT_VERSION, value)
+    }
+
+    fn write_versioned_value(&self, name: &str, version: u32, value: &impl Serialize) -> io::Result<()> {
+        let body = postcard::to_extend(value, version.to_le_bytes().to_vec()).map_err(io::Error::other)?;
         let contents = [&crc32c::crc32c(&body).to_le_bytes(), &body[..]].concat();
         let temporary_path = self.join_path(&format!("{name}.tmp"));
         let file =
@@ -131,15 +145,17 @@ impl WorkerDirectory {
     }
 }
 
-fn decode_value<T: DeserializeOwned>(contents: &[u8]) -> io::Result<T> {
+fn decode_value<T: DeserializeOwned>(contents: &[u8], max_version: u32) -> io::Result<(u32, T)> {
     let (version, value) = (contents.split_first_chunk())
         .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32c::crc32c(body))
         .and_then(|(_, body)| body.split_first_chunk())
         .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "checksum mismatch"))?;
     match u32::from_le_bytes(*version) {
-        FORMAT_VERSION => postcard::from_bytes(value).map_err(io::Error::other),
+        version if (1..=max_version).contains(&version) => {
+            Ok((version, postcard::from_bytes(value).map_err(io::Error::other)?))
+        }
         version => {
-            Err(io::Error::other(format!("the format version is {version}, but this release reads {FORMAT_VERSION}")))
+            Err(io::Error::other(format!("the format version is {version}, but this release reads {max_version}")))
         }
     }
 }
@@ -225,14 +241,32 @@ mod tests {
         let file = file_system.open_file("worker-0/identity.0", OpenOptions::default()).unwrap();
         let mut contents = vec![0; file.get_length().unwrap() as usize];
         file.read_exact_at(&mut contents, 0).unwrap();
-        let body = b"\x01\0\0\0\x01n\x01r\x01c\xac\x02";
+        let body = b"\x02\0\0\0\x01n\x01r\x01c\xac\x02";
         assert_eq!(contents, [&crc32c::crc32c(body).to_le_bytes()[..], body].concat());
+    }
+
+    #[test]
+    fn upgrade_an_identity_of_version_1() {
+        let directory = WorkerDirectory::open(Arc::new(MemoryFileSystem::new(1)), 0).unwrap();
+        for name in IDENTITY_FILE_NAMES {
+            write_body(&directory, name, b"\x01\0\0\0\x01n\x01r\x01c\xac\x02");
+        }
+        for disk in [1, 2] {
+            let [node_name, region_name, cluster_id] = ["n", "r", "c"].map(str::to_owned);
+            let identity = Identity { node_name, region_name, cluster_id, disk };
+            assert_eq!(directory.verify_identity(identity).unwrap(), DiskId(300));
+        }
+        for name in IDENTITY_FILE_NAMES {
+            let error = directory.read_value::<Identity>(name).err().expect("a reader of version 1 refuses the file");
+            assert!(error.to_string().ends_with("the format version is 2, but this release reads 1"), "{error}");
+        }
     }
 
     #[test]
     fn refuse_another_format_version() {
         let body = 2u32.to_le_bytes();
-        let error = decode_value::<()>(&[crc32c::crc32c(&body).to_le_bytes(), body].concat()).unwrap_err();
+        let error =
+            decode_value::<()>(&[crc32c::crc32c(&body).to_le_bytes(), body].concat(), FORMAT_VERSION).unwrap_err();
         assert_eq!(error.to_string(), "the format version is 2, but this release reads 1");
         assert_eq!(error.kind(), ErrorKind::Other);
     }
