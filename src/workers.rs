@@ -67,7 +67,10 @@ pub fn create_store_factory(
         lost_nodes,
     };
     crate::allocator::limit_resident_memory(config.storage.memory_budget_bytes);
-    let file_system = Arc::new(DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?);
+    let mut directory = DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?;
+    // Only a quarter, so that most of `min_free_disk_bytes` stays free for the rest of the machine.
+    directory.reserve_space(config.storage.min_free_disk_bytes / 4);
+    let file_system = Arc::new(directory);
     Ok(Arc::new(move |context| {
         enable_thread_cache();
         Ok(Box::new(StoreWorker::open(settings.clone(), file_system.clone(), context)?))

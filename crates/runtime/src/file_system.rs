@@ -1,7 +1,10 @@
 //! The `FileSystem` of a real data directory, which one process at a time may open.
 
+mod reserve;
+
 use anyhow::{Context, bail};
 use hearthdb_base::file_system::{DirectorySync, File, FileSystem, OpenOptions};
+use reserve::{ReserveGuard, SpaceReserve};
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use std::fs::{self, TryLockError};
@@ -14,6 +17,7 @@ pub struct DataDirectory {
     root: PathBuf,
     /// Holds an exclusive `flock` on the directory itself, so an empty directory stays empty.
     locked_handle: fs::File,
+    reserve: Arc<SpaceReserve>,
 }
 
 impl DataDirectory {
@@ -23,9 +27,17 @@ impl DataDirectory {
             .and_then(|()| fs::File::open(root))
             .with_context(|| format!("cannot open directory {}", root.display()))?;
         match locked_handle.try_lock() {
-            Ok(()) => Ok(Self { root: root.to_owned(), locked_handle }),
+            Ok(()) => Ok(Self { root: root.to_owned(), locked_handle, reserve: Arc::default() }),
             Err(TryLockError::WouldBlock) => bail!("directory {} is in use by another process", root.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock directory {}: {error}", root.display()),
+        }
+    }
+
+    /// Makes `get_available_bytes` allocate up to `max_bytes`, which it counts as available, for writes to a full disk.
+    pub fn reserve_space(&mut self, max_bytes: u64) {
+        match SpaceReserve::create(&self.root, max_bytes) {
+            Ok(reserve) => self.reserve = Arc::new(reserve),
+            Err(error) => tracing::warn!(%error, path = %self.root.display(), "cannot reserve disk space"),
         }
     }
 }
@@ -53,30 +65,27 @@ pub(crate) fn create_durable_directory(path: &Path, create_directory: fn(&Path) 
 impl FileSystem for DataDirectory {
     fn open_file(&self, path: &str, options: OpenOptions) -> io::Result<Arc<dyn File>> {
         let flags = if options.is_direct { OFlags::DIRECT } else { OFlags::empty() };
-        let file = fs::OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(options.should_create)
-            .mode(0o600)
-            .custom_flags(flags.bits() as i32)
-            .open(self.root.join(path))?;
-        Ok(Arc::new(DiskFile { file, is_direct: options.is_direct }))
+        let mut file_options = fs::OpenOptions::new();
+        file_options.read(true).write(true).create(options.should_create).mode(0o600).custom_flags(flags.bits() as i32);
+        let file = self.reserve.run_write(0, || file_options.open(self.root.join(path)))?;
+        Ok(Arc::new(DiskFile { file, is_direct: options.is_direct, reserve: ReserveGuard(self.reserve.clone()) }))
     }
 
     fn rename_file(&self, source_path: &str, target_path: &str) -> io::Result<()> {
-        fs::rename(self.root.join(source_path), self.root.join(target_path))
+        let rename_file = || fs::rename(self.root.join(source_path), self.root.join(target_path));
+        self.reserve.run_write(0, rename_file).map(|()| self.reserve.reclaim_space())
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        fs::remove_file(self.root.join(path)).map(|()| self.reserve.reclaim_space())
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        create_private_directory(&self.root.join(path))
+        self.reserve.run_write(0, || create_private_directory(&self.root.join(path)))
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        fs::remove_dir_all(self.root.join(path))
+        fs::remove_dir_all(self.root.join(path)).map(|()| self.reserve.reclaim_space())
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
@@ -97,14 +106,14 @@ impl FileSystem for DataDirectory {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.locked_handle)?;
-        Ok(statistics.f_bavail * statistics.f_frsize)
+        self.reserve.measure_available_bytes(&self.locked_handle)
     }
 }
 
 struct DiskFile {
     file: fs::File,
     is_direct: bool,
+    reserve: ReserveGuard,
 }
 
 impl File for DiskFile {
@@ -133,15 +142,17 @@ impl File for DiskFile {
     }
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_all_at(buffer, offset)
+        self.reserve.0.run_write(buffer.len() as u64, || self.file.write_all_at(buffer, offset))
     }
 
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.file, flags, offset, length)) {
-            Err(Errno::OPNOTSUPP | Errno::NOSYS) => Err(io::ErrorKind::Unsupported.into()),
-            result => Ok(result?),
-        }
+        self.reserve.0.run_write(0, || {
+            match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.file, flags, offset, length)) {
+                Err(Errno::OPNOTSUPP | Errno::NOSYS) => Err(io::ErrorKind::Unsupported.into()),
+                result => Ok(result?),
+            }
+        })
     }
 
     fn sync_data(&self) -> io::Result<()> {
