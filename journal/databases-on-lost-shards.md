@@ -12,9 +12,19 @@ a store's partial list, and then [lost writes when the shard returned](drop-on-a
 **Kept.** An empty list of open shards replaces the old one. The scan for lost moves asks only the confirmed leader. A region gives up a data
 shard whose stores are all dead, decommissioned and named in some store's `--lost-nodes`, and lists it again if it gets a leader.
 
-**Open.** Such a database cannot be dropped or restored under its name. In a region that was created again, `--min-shards` first brings the
-former shard numbers back. A creation just after the region's start can also be placed on a former shard; asking for the list more often did not
-prevent that. Nothing creates a directory without a survivor again, so its region cannot create or drop databases. No fix was
-tried for that: a new group would reuse the shard's id and terms, so an old replica that returned could pass for one of its own.
+**Fix.** When a drop or a restore waits for a shard that its region does not list, the catalog *fences* that shard: it publishes it in the
+control feed, like a revocation. Fronts then forget their routes to it and send it nothing. Once every front has the fence or has lost its
+revocation proof, the name is freed, and the drop becomes an entry of the names feed, which survives a loss of the catalog's disks. If the shard gets a
+leader again, it executes those drops, and only then loses its fence. `dropDatabase` also ends a creation that waits for such a shard.
 
-**Tests.** Expected failures in `tests/test_lost_shards.py` and `lost_change_tests.rs`, and the case `procedures.restore_of_lost_region`.
+**Cost.** The first drop on each lost shard takes about 10 s. The other databases of a returned shard serve only after the catalog has
+removed the fence. The catalog asks for the region's shards once a second while a fence exists. A front that starts, or has missed changes of the control feed,
+needs one more lookup and 100 ms for its proof. The dropped database's sessions are lost with the shard, so only the session registry stops a
+retry from running again in its successor. Entries and the node protocol have new variants, within their unreleased versions.
+
+**Open.** A drop still waits for a lost shard that is the source or the target of the database's unfinished move, because only those two
+shards know which copy is current. A creation just after a region's second start can be placed on a former shard, and must be dropped.
+Nothing creates a directory without a survivor again, so its region cannot create or drop databases.
+
+**Tests.** `tests/test_lost_shards.py`, `lost_change_tests.rs` in `crates/catalog`, `send_nothing_to_a_fenced_shard`, and the cases
+`procedures.restore_of_lost_region` and `lost_shards`.

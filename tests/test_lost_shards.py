@@ -1,11 +1,12 @@
 """Shards that have no survivor after `--lost-nodes`."""
 
 import contextlib
+from pathlib import Path
 
-import pymongo
 import pytest
-from pymongo.errors import OperationFailure, PyMongoError
+from pymongo.errors import OperationFailure
 
+from control import expect_error
 from harness import Cluster, Document, generate_name, run_cluster, run_hearthdb, wait_until
 from node_status import UNAVAILABLE
 from region_helpers import (
@@ -20,6 +21,7 @@ from test_fault_cases import BrokenPromiseError
 from test_second_founding import restart_nodes
 
 DIRECTORY, PLACEMENT = "1-0", "1-1"
+NAMESPACE_NOT_FOUND = 26
 SETTINGS = ["--set=placement.dead_store_timeout_ms=3000", "--set=placement.replica_count=3"]
 ARGUMENTS = ["--stores=4", "--zones=4", "--fronts=1", *SETTINGS]
 
@@ -56,49 +58,75 @@ def create_database_without_survivor(cluster: Cluster) -> tuple[str, str]:
     return next((store, names[shard]) for store in candidates for shard in names if store not in nodes[shard])
 
 
-def try_drop(cluster: Cluster, name: str) -> bool:
-    try:
-        with pymongo.timeout(12):
-            cluster.connect_client(front_index=0)[name].command("dropDatabase")
-    except PyMongoError as error:
-        if error.timeout:
-            return False
-        raise
-    return True
-
-
 def test_cached_route_to_a_returned_shard_serves_no_dropped_database() -> None:
     with run_cluster([REGION], ["--stores=4", "--zones=4", "--fronts=2", "--front-threads=1", *SETTINGS]) as cluster:
         survivor, name = create_database_without_survivor(cluster)
         lost_stores = [store for store in list_stores(cluster) if store != survivor]
         entries = cluster.connect_client(front_index=1)[name].entries
         entries.insert_one({"_id": "dropped"})
+        client = cluster.connect_client(front_index=0)
+        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+        shard_id = client.admin.command("describeDatabase", name)["shard"]
         replace_other_stores(cluster, survivor)
-        if is_dropped := try_drop(cluster, name):
-            # An acknowledged drop must not depend on a later request of the catalog.
-            cluster.kill_nodes(*(node.name for node in cluster.list_nodes("catalog")))
+        client[name].command("dropDatabase")
+        # An acknowledged drop must not depend on a later request of the catalog.
+        cluster.kill_nodes(*catalog_nodes)
         restart_nodes(cluster, *lost_stores)
-        if not is_dropped:
-            client = cluster.connect_client(front_index=0)
-            wait_until(lambda: name not in client.list_database_names(), "the drop has ended")
 
-        def read_documents() -> Document | None:
+        def has_shard_returned() -> bool:
+            shards = client.admin.command("describeRegion", REGION)["shards"]
+            return any(shard["id"] == shard_id and shard.get("leader") for shard in shards)
+
+        def try_read() -> bool:
             reply = entries.database.command("find", entries.name, check=False)
-            return None if reply.get("code") == UNAVAILABLE else reply
+            assert reply.get("code") in (UNAVAILABLE, NAMESPACE_NOT_FOUND), reply
+            return bool(reply["code"] == NAMESPACE_NOT_FOUND)
 
-        assert not wait_until(read_documents, "the front answers").get("cursor", {}).get("firstBatch")
+        wait_until(has_shard_returned, "the shard has a leader")
+        # Only the catalog can confirm that a name is unused, so these reads may fail.
+        for _ in range(3):
+            try_read()
+        restart_nodes(cluster, *catalog_nodes)
+        wait_until(try_read, "the front answers")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="a drop waits for a shard that may return")
 def test_database_on_a_shard_without_a_survivor_can_be_created_again() -> None:
     with run_cluster([REGION], ARGUMENTS) as cluster:
         client, (survivor, name) = cluster.connect_client(), create_database_without_survivor(cluster)
         replace_other_stores(cluster, survivor)
-        if not try_drop(cluster, name):
-            raise BrokenPromiseError(f"the drop of database {name} has timed out")
+        client[name].command("dropDatabase")
         client.admin.command("createDatabase", name, region=REGION)
         client[name].entries.insert_one({"_id": 1})
         assert client[name].entries.distinct("_id") == [1]
+
+
+def test_restored_database_survives_the_return_of_its_former_shard(tmp_path: Path) -> None:
+    with run_cluster([REGION], ["--stores=4", "--zones=4", "--fronts=2", "--front-threads=1", *SETTINGS]) as cluster:
+        admin, (survivor, name) = cluster.connect_client().admin, create_database_without_survivor(cluster)
+        shard = admin.command("describeDatabase", name)["shard"]
+        other_name = generate_name()
+        while admin.command("createDatabase", other_name, region=REGION)["shard"] != shard:
+            other_name = generate_name()
+        client = cluster.connect_client(front_index=1)
+        client[name].entries.insert_one({"_id": "backed up"})
+        run_hearthdb("backup", name, "--output", tmp_path / "backup", "--dir", cluster.directory)
+        for database_name in (name, other_name):
+            client[database_name].entries.insert_one({"_id": "later"})
+        lost_stores = [store for store in list_stores(cluster) if store != survivor]
+        replace_other_stores(cluster, survivor)
+        run_hearthdb("restore", "--input", tmp_path / "backup", "--drop", "--dir", cluster.directory)
+        with expect_error(UNAVAILABLE, "is unavailable"):
+            client[other_name].entries.insert_one({"_id": "refused"})
+        restart_nodes(cluster, *lost_stores)
+        assert client[name].entries.distinct("_id") == ["backed up"]
+
+        def read_other_database() -> list[str]:
+            with contextlib.suppress(OperationFailure):
+                return client[other_name].entries.distinct("_id")
+            return []
+
+        assert wait_until(read_other_database, "the returned shard serves") == ["later"]
+        assert client[name].entries.distinct("_id") == ["backed up"]
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="nothing creates a lost directory again")

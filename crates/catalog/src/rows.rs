@@ -10,6 +10,7 @@ pub use layout::Layout;
 pub(crate) use layout::{define_enum_layout, define_struct_layout};
 
 use bytes::Bytes;
+use hearthdb_base::ShardId;
 use hearthdb_protocol::catalog::{Entry, EntryKey, Feed};
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
 
@@ -89,9 +90,17 @@ impl Table {
 /// Returns the feed whose table stores the entry.
 pub fn get_entry_feed(key: &EntryKey) -> Feed {
     match key {
-        EntryKey::Route(_) | EntryKey::User(_) => Feed::Names,
-        EntryKey::Schema(_) | EntryKey::Topology => Feed::Control,
+        EntryKey::Route(_) | EntryKey::User(_) | EntryKey::DeferredDropCount(_) | EntryKey::DeferredDrop(..) => {
+            Feed::Names
+        }
+        EntryKey::Schema(_) | EntryKey::Topology | EntryKey::FencedShards => Feed::Control,
     }
+}
+
+fn encode_shard_key(tag: u8, shard: ShardId) -> Vec<u8> {
+    let mut key = vec![tag];
+    shard.write(&mut key);
+    key
 }
 
 /// The topology sorts last, so it is in the last page of a snapshot.
@@ -101,6 +110,11 @@ pub fn encode_entry_key(key: &EntryKey) -> Vec<u8> {
         EntryKey::User(name) => (b"u", name.as_str()),
         EntryKey::Schema(name) => (b"s", name.as_str()),
         EntryKey::Topology => (b"t", ""),
+        EntryKey::FencedShards => (b"f", ""),
+        EntryKey::DeferredDropCount(shard) => return encode_shard_key(b'c', *shard),
+        EntryKey::DeferredDrop(shard, index) => {
+            return [&encode_shard_key(b'e', *shard)[..], &index.to_be_bytes()].concat();
+        }
     };
     [tag, name.as_bytes()].concat()
 }

@@ -69,6 +69,10 @@ pub enum EntryKey {
     User(String),
     Schema(String),
     Topology,
+    FencedShards,
+    DeferredDropCount(ShardId),
+    /// The index is below the shard's `DeferredDropCount`.
+    DeferredDrop(ShardId, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +81,11 @@ pub enum Entry {
     User(Arc<User>),
     Schema(Schema),
     Topology(Arc<Topology>),
+    /// The data shards to which fronts send nothing, because they may hold databases that were dropped without them.
+    FencedShards(Vec<ShardId>),
+    DeferredDropCount(u64),
+    /// A database that has lost its name, and that its fenced home has yet to drop.
+    DeferredDrop(DatabaseId, Home),
 }
 
 impl Entry {
@@ -90,6 +99,10 @@ impl Entry {
 
     pub fn into_schema(self) -> Option<Schema> {
         if let Self::Schema(schema) = self { Some(schema) } else { None }
+    }
+
+    pub fn into_fenced_shards(self) -> Option<Vec<ShardId>> {
+        if let Self::FencedShards(shards) = self { Some(shards) } else { None }
     }
 
     pub fn into_topology(self) -> Option<Arc<Topology>> {

@@ -55,6 +55,7 @@ pub struct Router<T> {
     routes_to_probe: Vec<usize>,
     probe_targets: Vec<(Address, ShardId)>,
     disconnected_nodes: Vec<NodeId>,
+    fenced_shards: Vec<ShardId>,
     has_new_leader: bool,
     next_tick_time: Option<Instant>,
     next_region_check_time: Instant,
@@ -78,6 +79,7 @@ impl<T> Router<T> {
             routes_to_probe: Vec::new(),
             probe_targets: Vec::new(),
             disconnected_nodes: Vec::new(),
+            fenced_shards: Vec::new(),
             has_new_leader: false,
             next_tick_time: None,
             next_region_check_time: Instant::default(),
@@ -100,7 +102,16 @@ impl<T> Router<T> {
         self.failure.as_deref()
     }
 
-    /// Sends `request` to the leader of `shard`. In an unreachable region the call fails at once with `NotSent`.
+    /// Fails the calls to `shards` that are in flight, and all further ones until the list is replaced.
+    pub fn set_fenced_shards(&mut self, shards: Vec<ShardId>) {
+        for call in self.calls.values_mut().filter(|call| shards.contains(&self.routes[call.route_index].shard)) {
+            call.deadline = call.start_time;
+        }
+        self.fenced_shards = shards;
+    }
+
+    /// Sends `request` to the leader of `shard`. If that is fenced or its region is unreachable, the call fails at once
+    /// with `NotSent`.
     pub fn start_call(
         &mut self,
         context: &mut dyn Context,
@@ -115,7 +126,7 @@ impl<T> Router<T> {
         let message = Message::Request { call: id, shard, request };
         let mut call = Call::new(token, message, route_index, now, options.timeout);
         let route = &self.routes[route_index];
-        if !self.regions[route.region_index].is_reachable() {
+        if !self.regions[route.region_index].is_reachable() || self.fenced_shards.contains(&shard) {
             self.completions.push_back(call.into_completion(Err(CallError::NotSent)));
             return id;
         }
@@ -147,7 +158,7 @@ impl<T> Router<T> {
         let route_index = self.resolve_route(context, shard);
         let call = CallId(self.allocate_id());
         let route = &self.routes[route_index];
-        if let Some(leader) = route.leader {
+        if let Some(leader) = route.leader.filter(|_| !self.fenced_shards.contains(&shard)) {
             context.send_message(route.get_address(leader), &Message::Request { call, shard, request });
         }
     }

@@ -491,3 +491,18 @@ fn count_no_delivery_that_was_refused_on_arrival_as_unanswered() {
         assert_eq!(fixture.router.poll_completion().unwrap().has_unanswered_delivery, !is_refused);
     }
 }
+
+#[test]
+fn send_nothing_to_a_fenced_shard() {
+    let mut fixture = Fixture::new();
+    fixture.start_call(false);
+    fixture.router.set_fenced_shards(vec![SHARD]);
+    fixture.start_call(false);
+    assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::NotSent);
+    fixture.advance_time(100);
+    assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::OutcomeUnknown);
+    assert_eq!(fixture.context.requests.len(), 1);
+    fixture.router.set_fenced_shards(Vec::new());
+    fixture.start_call(false);
+    assert_eq!(fixture.context.requests.len(), 2);
+}

@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - A route is published with the intent to create, so the shard and the directories learn of it in parallel.
-//! - A name is free only after its home shard has logged the drop.
+//! - A name is free only after its home shard has logged the drop, or is fenced.
 //! - The source of a move deletes its copy only after the target and the catalog both hold the decision.
 
 use super::Catalog;
@@ -97,6 +97,9 @@ impl Catalog {
         let Some(shard) = self.regions.choose_shard(region) else {
             return defer_command(format!("region {:?} has no data shard yet", self.get_region_name(region)));
         };
+        if self.lost_shards.is_fenced(shard) {
+            return defer_command(format!("shard {shard} has yet to execute the drops that it has missed"));
+        }
         // The route is the next change of the names feed. From its offset a later history can tell whether it has it.
         let history = &self.state.metadata.history;
         let unique_id = history.build_database_id(self.state.get_last_sequence(Feed::Names) + 1);
@@ -140,7 +143,10 @@ impl Catalog {
     }
 
     pub(super) fn drop_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
-        let mut database = self.read_existing_database(context, name)?;
+        let mut database = match self.read_database(context, name)? {
+            Some(database) if self.has_creation_on_lost_shard(&database.route) => database,
+            _ => self.read_existing_database(context, name)?,
+        };
         self.check_reachable(context, database.route.home.shard.region)?;
         let cause = build_refusal(ErrorCode::NamespaceNotFound, format!("database {name:?} was dropped"));
         self.cancel_moves(context, &mut database, None, &cause);
@@ -260,7 +266,7 @@ impl Catalog {
         }
     }
 
-    fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
+    pub(super) fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
         let schema_rows = self.read_schema_rows(context, &task.name)?;
         if !task.sessions.is_empty() {
             // No later database has the same staged name.

@@ -140,6 +140,9 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
 
     let (counters, counter_values) =
         ("05060708090a0b0c0d0e0f 01 0102 0304", "5 6 7 8 9 10 11 12 13 14 15 RegionId 1 RegionId 2 3..4");
+    add_row(decode_row::<Entry>, "02 05 01 070809", "FencedShards ShardId RegionId 7 8 9");
+    add_row(decode_row::<Entry>, "02 06 07", "DeferredDropCount 7");
+    add_row(decode_row::<Entry>, &format!("02 07 ac02 {home}"), &format!("DeferredDrop DatabaseId 300 {HOME}"));
     add_row(decode_row::<Retention>, "01 02 03 05 04", "Retention 2 3 5 4");
     let unstored = "History HistoryStart 0 PerFeed 0 0 0";
     add_row(

@@ -5,6 +5,7 @@
 //! The rows of schema failures are deleted: a database that still fails reports that again when it is used.
 
 use super::lost_moves::LostMoveScan;
+use super::lost_shards::LostShards;
 use super::moves::{Move, build_lost_move_cancellation};
 use super::ordering::{CommandOrdering, RETENTION_KEY, Retention};
 use super::service::CatalogSettings;
@@ -15,6 +16,7 @@ use super::{Catalog, GENERATION_DURATION};
 use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, read_value, scan_rows};
 use crate::startup::ServiceLoader;
 use bytes::Bytes;
+use hearthdb_base::ShardId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::catalog::{
     Entry, EntryKey, Feed, Role, RoleGrant, Route, STAGED_NAME_PREFIX, STAGING_LEASE, StagedName,
@@ -37,6 +39,7 @@ pub struct StoredCatalog {
     tasks: Vec<Task>,
     staged_names: Vec<String>,
     retention: Option<Retention>,
+    fenced_shards: Vec<ShardId>,
     /// Read only after a recovery: the routes that the tasks name, the unfinished moves, and the rows to delete.
     task_routes: BTreeMap<String, Route>,
     moves: Vec<(String, Vec<Move>)>,
@@ -69,7 +72,10 @@ impl StoredCatalog {
                 metadata.user_count += 1;
                 metadata.root_user_count += u64::from(is_root(&user));
             }
-            _ => metadata.database_count += u64::from(!key[1..].starts_with(STAGED_NAME_PREFIX.as_bytes())),
+            Entry::Route(_) => {
+                metadata.database_count += u64::from(!key[1..].starts_with(STAGED_NAME_PREFIX.as_bytes()))
+            }
+            _ => {}
         })?;
         for task in &self.tasks {
             for name in task.get_staged_name().into_iter().chain([&*task.name]) {
@@ -92,10 +98,13 @@ impl ServiceLoader for CatalogLoader {
         let [names, tasks, moves, metadata_rows] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
         let schema_tables = [Table::SchemaFailures, Table::ResolvedSchemaFailures]
             .map(|table| (table, context.get_snapshot(table.get_keyspace())));
+        let control = context.get_snapshot(self.metadata.get_entries_table(Feed::Control).get_keyspace());
         let metadata = self.metadata.clone();
         move || {
             let mut stored = StoredCatalog { metadata, ..StoredCatalog::default() };
             stored.retention = read_value(&*metadata_rows, RETENTION_KEY, ReadMode::Blocking)?;
+            let fence_entry = read_entry(&*control, &EntryKey::FencedShards, ReadMode::Blocking)?;
+            stored.fenced_shards = fence_entry.and_then(Entry::into_fenced_shards).unwrap_or_default();
             visit_rows(&*tasks, &[], |_, task| stored.tasks.push(task))?;
             let prefix = encode_entry_key(&EntryKey::Route(STAGED_NAME_PREFIX.to_owned()));
             visit_rows::<Entry>(&*names, &prefix, |key, _| {
@@ -118,6 +127,7 @@ impl ServiceLoader for CatalogLoader {
         let ordering = CommandOrdering::new(&mut state, first_id, stored.retention);
         let mut catalog = Catalog {
             max_running_moves_per_region_pair: self.settings.max_running_moves_per_region_pair,
+            lost_shards: LostShards::new(stored.fenced_shards, state.get_last_sequence(Feed::Control)),
             state,
             tasks: Tasks::new(stored.tasks),
             ordering,

@@ -13,6 +13,7 @@ mod format_tests;
 mod loader;
 mod location;
 mod lost_moves;
+mod lost_shards;
 mod moves;
 mod ordering;
 mod presence;
@@ -40,6 +41,7 @@ use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, S
 use hearthdb_protocol::topology::{NodeDescriptor, Topology};
 use hearthdb_storage::ReadMode;
 use lost_moves::LostMoveScan;
+use lost_shards::LostShards;
 use ordering::CommandOrdering;
 use regions::Regions;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -77,6 +79,7 @@ enum Work {
     /// Drops the staged database with this name, whose lease has expired.
     DropStaged(String),
     MergeLostChanges(RegionId),
+    EndLostDrops,
     ResumeMove(ShardId, UnusedCopy),
 }
 
@@ -89,6 +92,7 @@ struct Catalog {
     waiters: Waiters,
     ordering: CommandOrdering,
     lost_move_scan: LostMoveScan,
+    lost_shards: LostShards,
     reader: Reader,
     /// Work whose row the next read job fetches.
     unread_work: Vec<(RowKey, Work)>,
@@ -126,6 +130,7 @@ impl Catalog {
             Work::StartMoves(regions) => self.start_queued_moves(context, *regions).inspect(|()| {
                 self.blocked_move_queues.remove(regions);
             }),
+            Work::EndLostDrops => self.end_lost_drops(context).map(|()| self.lost_shards.has_pending_work = false),
             Work::DropStaged(name) => self.drop_expired_database(context, name),
             Work::ResumeMove(shard, copy) => self.resume_move(context, *shard, copy),
             Work::MergeLostChanges(region) => self.merge_lost_changes(context, *region),
@@ -307,6 +312,9 @@ impl Catalog {
         self.ordering.expire_reservations(now);
         self.advance_salvages(context);
         self.advance_lost_move_scan(context);
+        if !std::mem::replace(&mut self.lost_shards.has_pending_work, true) {
+            self.run_work(context, Work::EndLostDrops);
+        }
         // A command with a reservation waits for those with earlier ones.
         self.deferred_work.sort_by_key(|work| match work {
             Work::Request { request: CatalogRequest::Command { order, .. }, .. } => order.position,
@@ -389,6 +397,7 @@ impl ShardService for Catalog {
         self.regions.iterate_salvages().for_each(|(_, salvage)| salvage.handle_response(call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
+            _ if self.lost_shards.owns_call(call) => self.lost_shards.handle_response(context, call, result.ok()),
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),
             Err(error) if self.tasks.find_caller(call).is_some() => self.tasks.repeat_step(call, error.to_string()),
             result => {

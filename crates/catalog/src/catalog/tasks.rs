@@ -206,6 +206,15 @@ impl Tasks {
         self.tasks.values().map(|running| &running.task)
     }
 
+    /// Lists the tasks whose step has failed, or has been unanswered for `min_age`. Such a step is durable.
+    pub fn list_slow_tasks(&self, now: Instant, min_age: Duration) -> impl Iterator<Item = &Task> {
+        let is_slow = move |running: &&RunningTask| {
+            running.reason.is_some()
+                || (running.call.is_some() && now + MIN_RESEND_INTERVAL >= running.earliest_send_time + min_age)
+        };
+        self.tasks.values().filter(is_slow).map(|running| &running.task)
+    }
+
     pub fn get_task_count(&self) -> usize {
         self.tasks.len()
     }

@@ -8,6 +8,7 @@
 
 use super::DirectoryEvent;
 use crate::quorum::should_adopt_topology;
+use hearthdb_base::ShardId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::catalog::{Change, Entry, EntryKey, History, HistoryTag, PerFeed, Route, Schema, User};
 use hearthdb_protocol::topology::Topology;
@@ -43,6 +44,9 @@ pub struct Caches {
     pub schemas: LruCache<String, Schema, FxBuildHasher>,
     users: LruCache<String, CachedUser, FxBuildHasher>,
     pub topology: Arc<Topology>,
+    pub fenced_shards: Vec<ShardId>,
+    /// The position in the control feed that `fenced_shards` reflects.
+    fence_sequence: u64,
     pub history: Arc<History>,
     pub control_sequence: u64,
     /// No cached entry is newer than these.
@@ -58,6 +62,8 @@ impl Caches {
             schemas: LruCache::with_hasher(MAX_CACHED_SCHEMAS, FxBuildHasher),
             users: LruCache::unbounded_with_hasher(FxBuildHasher),
             topology: Arc::new(topology),
+            fenced_shards: Vec::new(),
+            fence_sequence: 0,
             history: Arc::default(),
             control_sequence: 0,
             highest_sequences: PerFeed::default(),
@@ -77,7 +83,8 @@ impl Caches {
         self.users.clear();
         self.routes.clear();
         self.schemas.clear();
-        (self.control_sequence, self.highest_sequences) = Default::default();
+        self.set_fenced_shards(Vec::new());
+        (self.control_sequence, self.highest_sequences, self.fence_sequence) = Default::default();
         Err(Diverged)
     }
 
@@ -104,6 +111,27 @@ impl Caches {
             self.topology = topology.clone();
             self.events.push_back(DirectoryEvent::TopologyChanged(topology));
         }
+    }
+
+    pub fn merge_fenced_shards(&mut self, entry: Option<Entry>, control_sequence: u64) {
+        if control_sequence >= self.fence_sequence {
+            self.fence_sequence = control_sequence;
+            self.set_fenced_shards(entry.and_then(Entry::into_fenced_shards).unwrap_or_default());
+        }
+    }
+
+    /// Also forgets the routes to the shards that gain or lose a fence, because a fenced shard corrects no route.
+    fn set_fenced_shards(&mut self, shards: Vec<ShardId>) {
+        if shards == self.fenced_shards {
+            return;
+        }
+        let has_changed = |shard| shards.contains(&shard) != self.fenced_shards.contains(&shard);
+        let routes = self.routes.iter().filter(|(_, route)| has_changed(route.home.shard));
+        for name in Vec::from_iter(routes.map(|(name, _)| name.clone())) {
+            self.routes.pop(&name);
+        }
+        self.fenced_shards.clone_from(&shards);
+        self.events.push_back(DirectoryEvent::FencedShardsChanged(shards));
     }
 
     pub fn get_user(&mut self, name: &str) -> Option<Arc<User>> {
@@ -150,19 +178,20 @@ impl Caches {
                 self.merge_user(&name, None, self.control_sequence);
             }
             (EntryKey::Schema(name), Some(Entry::Schema(schema))) => self.merge_schema(&name, schema),
+            (EntryKey::FencedShards, entry) => self.merge_fenced_shards(entry, self.control_sequence),
             (_, Some(Entry::Topology(topology))) => self.merge_topology(topology),
             _ => {}
         }
     }
 
-    /// Skips to `control_sequence`, and returns the users that are in use and must be read again.
-    pub fn skip_changes(&mut self, control_sequence: u64) -> Vec<String> {
+    /// Skips to `control_sequence`, and returns the entries that are in use and must be read again.
+    pub fn skip_changes(&mut self, control_sequence: u64) -> Vec<EntryKey> {
         self.control_sequence = control_sequence;
         self.schemas.clear();
         for _ in 0..self.users.len() {
             self.evict_user();
         }
-        self.users.iter().map(|(name, _)| name.clone()).collect()
+        self.users.iter().map(|(name, _)| EntryKey::User(name.clone())).chain([EntryKey::FencedShards]).collect()
     }
 
     /// Evicts the least recently used user, unless it is in use.

@@ -26,7 +26,7 @@ const UNCHANGED_ROUTE_DELAY: Duration = Duration::from_millis(25);
 pub enum Purpose {
     Resolve,
     Refresh(Route, RefreshReason),
-    /// Reads a user again after the client skipped changes. It is repeated until it has a definite answer.
+    /// Reads an entry again after the client skipped changes. It is repeated until it has a definite answer.
     Revalidate,
 }
 
@@ -126,11 +126,11 @@ impl Lookups {
         }
     }
 
-    pub fn revalidate_users(&mut self, names: Vec<String>) {
-        self.revalidation_count += names.len();
-        for name in names {
+    pub fn revalidate_entries(&mut self, keys: Vec<EntryKey>) {
+        self.revalidation_count += keys.len();
+        for key in keys {
             let lookup = Lookup { ticket: Ticket(0), purpose: Purpose::Revalidate, has_catalog_failed: false };
-            self.directory_queue.push_lookup(EntryKey::User(name), lookup);
+            self.directory_queue.push_lookup(key, lookup);
         }
     }
 
@@ -189,8 +189,8 @@ impl Lookups {
         for (key, lookups) in batch.lookups {
             let is_outdated = control_sequence < batch.min_control_sequence && !matches!(key, EntryKey::Route(_));
             let follows_user_creations = min_names_sequence >= self.user_creation_sequence;
-            let proves_drop =
-                follows_user_creations && lookups.iter().all(|lookup| matches!(lookup.purpose, Purpose::Revalidate));
+            let proves_drop = (follows_user_creations || key == EntryKey::FencedShards)
+                && lookups.iter().all(|lookup| matches!(lookup.purpose, Purpose::Revalidate));
             let may_precede_cached_user =
                 !follows_user_creations && matches!(&key, EntryKey::User(name) if caches.get_user(name).is_some());
             // A staged database can take a name that a database with a higher id has had since.
@@ -285,7 +285,7 @@ impl Lookups {
     ) {
         let ticket = lookup.ticket;
         let event = match key {
-            EntryKey::User(_) if matches!(lookup.purpose, Purpose::Revalidate) => {
+            _ if matches!(lookup.purpose, Purpose::Revalidate) => {
                 self.revalidation_count -= 1;
                 return;
             }
@@ -295,9 +295,7 @@ impl Lookups {
             EntryKey::Route(_) => {
                 DirectoryEvent::RouteResolved { ticket, result: result.map(|entry| entry?.into_route()) }
             }
-            EntryKey::Schema(_) | EntryKey::Topology => {
-                DirectoryEvent::SchemaResolved { ticket, result: result.map(|entry| entry?.into_schema()) }
-            }
+            _ => DirectoryEvent::SchemaResolved { ticket, result: result.map(|entry| entry?.into_schema()) },
         };
         caches.events.push_back(event);
     }
@@ -319,6 +317,10 @@ fn merge_entry(caches: &mut Caches, key: &EntryKey, entry: Option<Entry>, contro
             caches.merge_schema(name, schema);
             caches.schemas.get(name).cloned().map(Entry::Schema)
         }
+        (EntryKey::FencedShards, entry) => {
+            caches.merge_fenced_shards(entry, control_sequence);
+            Some(Entry::FencedShards(caches.fenced_shards.clone()))
+        }
         _ => None,
     }
 }
@@ -329,5 +331,7 @@ fn describe_key(key: &EntryKey) -> String {
         EntryKey::User(name) => format!("user {name:?}"),
         EntryKey::Schema(name) => format!("schema {name:?}"),
         EntryKey::Topology => "the topology".to_owned(),
+        EntryKey::FencedShards => "the fenced shards".to_owned(),
+        EntryKey::DeferredDropCount(shard) | EntryKey::DeferredDrop(shard, _) => format!("the drops of shard {shard}"),
     }
 }

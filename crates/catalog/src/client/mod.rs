@@ -74,6 +74,8 @@ pub enum DirectoryEvent {
     /// The user changed without a revocation. The front must replace every `Arc<User>` that has this id.
     UserUpdated(Arc<User>),
     TopologyChanged(Arc<Topology>),
+    /// The front must send no request to these shards, and may send requests to all others.
+    FencedShardsChanged(Vec<ShardId>),
 }
 
 pub struct DirectoryClient {

@@ -120,7 +120,7 @@ impl ProofTracker {
             }
             ControlUpdate::Reset(topology) => {
                 lookups.invalidate_batches(proof.control_sequence, |_| true);
-                lookups.revalidate_users(caches.skip_changes(proof.control_sequence));
+                lookups.revalidate_entries(caches.skip_changes(proof.control_sequence));
                 if let Some(topology) = topology {
                     caches.merge_topology(topology);
                 }

@@ -71,7 +71,15 @@ define_struct_layout!(NodeDescriptor { name, role, region, zone, peer_address })
 define_struct_layout!(RegionDescriptor { id, name, stores });
 define_struct_layout!(Topology { version, catalog_nodes, regions });
 
-define_enum_layout!(EntryKey { 0 => Route(name), 1 => User(name), 2 => Schema(name), 3 => Topology });
+define_enum_layout!(EntryKey {
+    0 => Route(name),
+    1 => User(name),
+    2 => Schema(name),
+    3 => Topology,
+    4 => FencedShards,
+    5 => DeferredDropCount(shard),
+    6 => DeferredDrop(shard, index),
+});
 define_struct_layout!(Change { key, entry, names_sequence });
 define_struct_layout!(FeedBatch { previous_sequence, last_sequence, changes });
 define_struct_layout!(SnapshotPosition { min_sequence, max_sequence, last_user_change_sequence });
@@ -113,6 +121,9 @@ impl Layout for Entry {
             Self::Schema(schema) => write_variant(output, 2, schema),
             Self::Topology(topology) => write_variant(output, 3, topology),
             Self::User(user) => write_variant(output, 4, user),
+            Self::FencedShards(shards) => write_variant(output, 5, shards),
+            Self::DeferredDropCount(count) => write_variant(output, 6, count),
+            Self::DeferredDrop(database, home) => write_variant(output, 7, &(*database, *home)),
         }
     }
 
@@ -123,6 +134,9 @@ impl Layout for Entry {
             2 => Layout::read(input).map(Self::Schema),
             3 => Layout::read(input).map(Self::Topology),
             4 => Layout::read(input).map(Self::User),
+            5 => Layout::read(input).map(Self::FencedShards),
+            6 => Layout::read(input).map(Self::DeferredDropCount),
+            7 => Layout::read(input).map(|(database, home)| Self::DeferredDrop(database, home)),
             _ => None,
         }
     }

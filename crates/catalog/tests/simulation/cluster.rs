@@ -36,6 +36,7 @@ pub struct Front {
     pub client: DirectoryClient,
     /// The users of the open connections.
     pub logins: Vec<Arc<User>>,
+    pub fenced_shards: Vec<ShardId>,
     pub results: BTreeMap<Ticket, DirectoryEvent>,
     /// The commands in progress by the ticket of their last submission, each with the ticket of its first.
     pub commands: BTreeMap<Ticket, (Ticket, Command)>,
@@ -110,6 +111,7 @@ impl Cluster {
         let front = Front {
             client,
             logins: Vec::new(),
+            fenced_shards: Vec::new(),
             results: BTreeMap::new(),
             commands: BTreeMap::new(),
             flush_time: self.now,
@@ -268,7 +270,7 @@ impl Cluster {
                     if matches!(request, PlacementRequest::Describe) { 3 } else { self.listed_shard_count };
                 let describe_shard = |index| ShardStatus {
                     id: ShardId { index, ..shard },
-                    leader: None,
+                    leader: Some("store".to_owned()),
                     replicas: Vec::new(),
                     size_bytes: 0,
                     requests_per_second: 0,
@@ -357,6 +359,7 @@ impl Cluster {
                     front.logins.iter_mut().filter(|login| login.id == user.id).for_each(|login| *login = user.clone());
                 }
                 DirectoryEvent::TopologyChanged(_) => {}
+                DirectoryEvent::FencedShardsChanged(shards) => front.fenced_shards = shards,
             }
         }
         for (call, shard, request, timeout) in calls {

@@ -247,19 +247,79 @@ fn a_database_that_only_an_unreachable_region_knows_keeps_its_name() {
 }
 
 #[test]
-fn a_drop_waits_for_a_shard_that_the_region_does_not_list() {
+fn no_front_uses_an_unlisted_shard_from_a_drop_until_the_shard_has_executed_it() {
+    for (should_elect, should_wipe) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::new(3, 8);
+        let routes = ["a", "b", "c"].map(|name| (name, get_description(&mut cluster, 1, build_create(name, 1)).route));
+        let (name, route) = routes.into_iter().find(|(_, route)| route.home.shard.index == 4).unwrap();
+        cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+        assert_eq!(cluster.run_command(1, build_drop(name)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+        assert_eq!(cluster.list_databases(name, 10).len(), 1, "a drop waits for a listed shard");
+        // The front of this region does not learn of the fence, and keeps its proof for 8 s.
+        cluster.isolated_regions.insert(3);
+        cluster.listed_shard_count = 4;
+        let mut has_freed_name = false;
+        for step in 0..600 {
+            match step {
+                50 | 250 if should_elect => cluster.elect_leader(ShardId::CATALOG),
+                200 => cluster.isolated_regions.clear(),
+                270 if should_wipe => cluster.roll_back(ShardId::CATALOG, 0),
+                // A new leader has no recent changes, so a new front must read the fence as an entry.
+                290 => cluster.elect_leader(ShardId::for_directory(RegionId(2))),
+                300 => cluster.restart_front(2, 3),
+                // The shard is listed, but the catalog does not reach it yet.
+                350 => cluster.listed_shard_count = 5,
+                400 => cluster.filter_request = Box::new(|_, _| true),
+                _ => {}
+            }
+            cluster.run_for_ms(100);
+            has_freed_name = has_freed_name || cluster.list_databases(name, 10).is_empty();
+            let is_stored = cluster.data_shards.databases.get(&route.database).and_then(|model| model.get_home());
+            assert!(step != 349 || (has_freed_name && is_stored.is_some()));
+            for region in cluster.list_serving_regions().into_iter().filter(|_| has_freed_name && is_stored.is_some()) {
+                assert_eq!(cluster.get_front(region).fenced_shards, [route.home.shard], "{region} at {step}");
+            }
+        }
+        assert!(cluster.check_converged().iter().all(|database| database.name != name));
+        assert_eq!(cluster.data_shards.databases[&route.database].get_home(), None);
+        assert!((1..=3).all(|region| cluster.get_front(region).fenced_shards.is_empty()));
+    }
+}
+
+#[test]
+fn a_returned_shard_executes_more_deferred_drops_than_one_batch_holds() {
     let mut cluster = Cluster::new(1, 8);
-    let names = ["a", "b", "c"];
-    let mut is_on_last_shard =
-        |name: &&str| get_description(&mut cluster, 1, build_create(name, 1)).route.home.shard.index == 4;
-    let name = names.into_iter().find(&mut is_on_last_shard).unwrap();
+    let names = Vec::from_iter((0..3600).map(|index| format!("user_{index}")));
+    let run_commands = |cluster: &mut Cluster, build_command: fn(&str) -> Command| {
+        for name in &names {
+            cluster.start_command(1, build_command(name));
+        }
+        cluster.run_for_ms(20_000);
+    };
+    for _ in 0..2 {
+        run_commands(&mut cluster, |name| build_create(name, 1));
+        cluster.filter_request = Box::new(|shard, _| !shard.is_data());
+        cluster.listed_shard_count = 2;
+        run_commands(&mut cluster, build_drop);
+        assert!(cluster.list_databases("user", 10).is_empty());
+        cluster.filter_request = Box::new(|_, _| true);
+        cluster.listed_shard_count = 5;
+        cluster.fault_probability = 0.05;
+        cluster.run_for_ms(60_000);
+        cluster.fault_probability = 0.0;
+        assert!(cluster.check_converged().is_empty());
+        assert!(cluster.data_shards.databases.values().all(|model| model.get_home().is_none()));
+        assert_eq!(cluster.get_front(1).fenced_shards, []);
+    }
+}
+
+#[test]
+fn a_drop_frees_the_name_of_a_creation_on_an_unlisted_shard() {
+    let mut cluster = Cluster::new(1, 8);
     cluster.filter_request = Box::new(|shard, _| shard.index != 4);
-    assert_eq!(cluster.run_command(1, build_drop(name)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
     cluster.listed_shard_count = 4;
-    cluster.run_for_ms(30_000);
-    assert_eq!(cluster.list_databases(name, 10).len(), 1);
-    cluster.filter_request = Box::new(|_, _| true);
-    cluster.run_for_ms(15_000);
+    let name = ["a", "b", "c"].into_iter().find(|name| cluster.run_command(1, build_create(name, 1)).is_err()).unwrap();
+    cluster.run_command(1, build_drop(name)).unwrap();
     assert!(cluster.check_converged().iter().all(|database| database.name != name));
 }
 

@@ -218,6 +218,7 @@ impl FrontWorker {
                 self.connections.values_mut().for_each(|connection| connection.update_user(&user));
             }
             DirectoryEvent::TopologyChanged(topology) => self.router.update_topology(context, &topology),
+            DirectoryEvent::FencedShardsChanged(shards) => self.router.set_fenced_shards(shards),
             DirectoryEvent::RouteResolved { ticket, .. }
             | DirectoryEvent::UserResolved { ticket, .. }
             | DirectoryEvent::SchemaResolved { ticket, .. }
