@@ -24,7 +24,6 @@ retry from running again in its successor. Entries and the node protocol have ne
 
 **Open.** A drop still waits for a lost shard that is the source or the target of the database's unfinished move, because only those two
 shards know which copy is current. A creation just after a region's second start can be placed on a former shard, and must be dropped.
-Nothing creates a directory without a survivor again, so its region cannot create or drop databases.
 
 **Tests.** `tests/test_lost_shards.py`, `lost_change_tests.rs` in `crates/catalog`, `send_nothing_to_a_fenced_shard`, and the cases
 `procedures.restore_of_lost_region` and `lost_shards`.

@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from pymongo.errors import OperationFailure
 
-from control import expect_error
+from control import PASSWORD, create_user, expect_error
 from harness import Cluster, Document, generate_name, run_cluster, run_hearthdb, wait_until
-from node_status import UNAVAILABLE
+from node_status import UNAVAILABLE, read_log
 from region_helpers import (
     REGION,
     add_store,
@@ -17,7 +17,6 @@ from region_helpers import (
     wait_for_layout,
     wait_until_ready,
 )
-from test_fault_cases import BrokenPromiseError
 from test_second_founding import restart_nodes
 
 DIRECTORY, PLACEMENT = "1-0", "1-1"
@@ -36,10 +35,15 @@ def map_replica_nodes(cluster: Cluster) -> dict[str, set[str]]:
     return {shard["id"]: set(list_replica_nodes(shard)) for shard in shards}
 
 
-def replace_other_stores(cluster: Cluster, survivor: str) -> None:
+def declare_other_stores_lost(cluster: Cluster, survivor: str) -> list[str]:
     lost_stores = [store for store in list_stores(cluster) if store != survivor]
     cluster.kill_nodes(*lost_stores)
     run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_stores))
+    return lost_stores
+
+
+def replace_other_stores(cluster: Cluster, survivor: str) -> None:
+    lost_stores = declare_other_stores_lost(cluster, survivor)
     wait_until_ready(cluster, survivor)
     for _ in range(2):
         wait_until_ready(cluster, add_store(cluster))
@@ -129,20 +133,39 @@ def test_restored_database_survives_the_return_of_its_former_shard(tmp_path: Pat
         assert client[name].entries.distinct("_id") == ["backed up"]
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="nothing creates a lost directory again")
-def test_region_creates_databases_after_its_directory_had_no_survivor() -> None:
-    with run_cluster(arguments=[*ARGUMENTS, "--rtt-ms=10-20"]) as cluster:
+@pytest.mark.parametrize(("region_count", "should_add_stores"), [(1, True), (1, False), (3, True)])
+def test_region_creates_databases_after_its_directory_had_no_survivor(
+    region_count: int, should_add_stores: bool
+) -> None:
+    with run_cluster([REGION, "eu-west", "ap-south"][:region_count], [*ARGUMENTS, "--rtt-ms=10-20"]) as cluster:
         nodes = map_replica_nodes(cluster)
         if nodes[PLACEMENT] == nodes[DIRECTORY]:
             pytest.skip("the placement shard would have no survivor either")
-        replace_other_stores(cluster, min(nodes[PLACEMENT] - nodes[DIRECTORY]))
+        survivor, user = (
+            min(nodes[PLACEMENT] - nodes[DIRECTORY]),
+            create_user(cluster.connect_client(), "root", "admin"),
+        )
+        if should_add_stores:
+            replace_other_stores(cluster, survivor)
+        else:
+            declare_other_stores_lost(cluster, survivor)
+            wait_until(lambda: "creating it again" in read_log(cluster, survivor), "the directory is created again")
+            cluster.kill_nodes(survivor)
+            cluster.restart_node(survivor)
 
         def try_creation() -> bool:
             with contextlib.suppress(OperationFailure):
                 return cluster.create_database(REGION) is not None
             return False
 
-        try:
-            wait_until(try_creation, "the region creates a database", timeout_s=10)
-        except TimeoutError as error:
-            raise BrokenPromiseError(str(error)) from error
+        wait_until(try_creation, "the region creates a database", timeout_s=10 if should_add_stores else 60)
+        cluster.connect_client().admin.command("dropUser", user)
+        restart_nodes(cluster, *nodes[DIRECTORY])
+        with pytest.raises(OperationFailure, match="uthentication"):
+            cluster.connect_client(username=user, password=PASSWORD).admin.command("ping")
+        wait_until(try_creation, "the region creates a database after the former replicas have returned")
+
+        def has_three_replicas(shards: list[Document]) -> bool:
+            return [replica["state"] for replica in shards[0]["replicas"]] == ["healthy"] * 3
+
+        wait_for_layout(cluster, has_three_replicas, "the directory has three healthy replicas")

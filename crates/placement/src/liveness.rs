@@ -9,6 +9,8 @@ use std::time::Duration;
 /// The interval between the reports of one store worker.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+/// Added to the dead store timeout, which starts only once the placement shard has a leader.
+const RECENT_DECLARATION_MARGIN: Duration = Duration::from_secs(120);
 
 pub(crate) struct StoreHealth {
     report_time: Instant,
@@ -16,6 +18,7 @@ pub(crate) struct StoreHealth {
     pub worker_count: u8,
     pub spare_disk_bytes: u64,
     lost_nodes: Vec<NodeId>,
+    declaration_age: Option<Duration>,
 }
 
 pub(crate) struct LeaderReport {
@@ -62,11 +65,14 @@ impl Liveness {
             is_stopping,
             led_shards,
             lost_nodes,
+            declaration_age,
             ..
         } = report;
         let report_time = self.now;
-        self.stores
-            .insert(address.node, StoreHealth { report_time, is_stopping, worker_count, spare_disk_bytes, lost_nodes });
+        self.stores.insert(
+            address.node,
+            StoreHealth { report_time, is_stopping, worker_count, spare_disk_bytes, lost_nodes, declaration_age },
+        );
         self.disks.insert(address, (disk, disk_problem));
         for report in led_shards {
             if self.get_leader_report(report.shard).is_none_or(|known| known.report.term <= report.term) {
@@ -87,6 +93,16 @@ impl Liveness {
     /// Returns whether `node` is dead, and the operator has told some store that it is permanently lost.
     pub fn is_declared_lost(&self, node: NodeId) -> bool {
         self.is_dead(node) && self.stores.values().any(|store| store.lost_nodes.contains(&node))
+    }
+
+    /// Like `is_declared_lost`, but ignores a flag that has stayed among a store's arguments: `node` may have returned
+    /// since, and may now only be cut off.
+    pub fn is_recently_declared_lost(&self, node: NodeId) -> bool {
+        let max_age = self.dead_store_timeout + RECENT_DECLARATION_MARGIN;
+        let is_recent = |store: &StoreHealth| {
+            store.declaration_age.is_some_and(|age| age + (self.now - store.report_time) < max_age)
+        };
+        self.is_dead(node) && self.stores.values().any(|store| store.lost_nodes.contains(&node) && is_recent(store))
     }
 
     pub fn get_disk(&self, node: NodeId, worker: u8) -> Option<DiskId> {

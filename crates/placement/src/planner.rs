@@ -10,6 +10,7 @@ use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::placement::{DiskProblem, ReplicaState, ShardReport};
 use hearthdb_protocol::region_map::{NodeList, ShardRecord};
+use hearthdb_protocol::replication::LogPosition;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Bound the time of one round, during which the thread serves nothing else.
@@ -21,6 +22,8 @@ const SYSTEM_GENERATION: u32 = 0;
 const OPEN_SHARD_SLACK_DIVISOR: u64 = 16;
 /// The disk space that a replica needs for its merges, as a multiple of its size.
 const DISK_SPACE_FACTOR: u64 = 2;
+/// Twice the largest jump of a quorum override, which the lost group may have had since its last report.
+const DIRECTORY_TERM_JUMP: u64 = 1 << 20;
 
 pub(crate) struct Planner<'a> {
     pub region: RegionId,
@@ -121,7 +124,8 @@ impl Planner<'_> {
         for (index, (shard, entry)) in shards.into_iter().enumerate() {
             let mut record = entry.record.clone();
             let class = get_class(shard, entry.generation);
-            if let Some(known) = self.liveness.get_leader_report(shard) {
+            let known = self.liveness.get_leader_report(shard);
+            if let Some(known) = known.filter(|known| !is_replaced_directory(&record, &known.report)) {
                 if let Some(position) = known.report.membership_position {
                     (record.voters, record.membership_position) = (known.report.list_voters(), position);
                 }
@@ -144,6 +148,8 @@ impl Planner<'_> {
                 // A lost entry may have recorded the shard as formed. Listed voters keep their replicas.
                 let voters = if shard.index < self.min_new_shard_index { record.target } else { NodeList::new() };
                 record = ShardRecord { voters, ..ShardRecord::default() };
+            } else if self.is_lost_directory(shard, &record) {
+                record = self.plan_new_directory(class, &record, &mut balancer).unwrap_or(record);
             } else if self.has_no_survivor(shard, &record) {
                 // Its stores can then be decommissioned. Listed voters keep their replicas, in case they do return.
                 record = ShardRecord { voters: record.list_nodes(), ..ShardRecord::default() };
@@ -230,6 +236,26 @@ impl Planner<'_> {
         shard.is_data() && record.is_founding() && record.target.iter().any(|node| self.liveness.is_dead(*node))
     }
 
+    /// The stores need not be decommissioned: in a cluster of one region, no front serves until it has a directory.
+    fn is_lost_directory(&self, shard: ShardId, record: &ShardRecord) -> bool {
+        let is_lost = |node: &NodeId| self.liveness.is_recently_declared_lost(*node);
+        shard == ShardId::for_directory(self.region) && record.list_nodes().iter().all(is_lost)
+    }
+
+    /// A directory is a copy of the catalog, so it can start again as in a quorum override whose one survivor is empty.
+    fn plan_new_directory(
+        &self,
+        class: ShardClass,
+        lost: &ShardRecord,
+        balancer: &mut Balancer,
+    ) -> Option<ShardRecord> {
+        let mut target = balancer.assign_new_shard(class);
+        target.truncate(1);
+        let founding_disks = vec![self.liveness.get_disk(*target.first()?, class.worker)?];
+        let membership_position = LogPosition { term: lost.membership_position.term + DIRECTORY_TERM_JUMP, index: 0 };
+        Some(ShardRecord { target, founding_disks, membership_position, voters: NodeList::new() })
+    }
+
     fn has_no_survivor(&self, shard: ShardId, record: &ShardRecord) -> bool {
         let is_lost = |node: &NodeId| {
             self.liveness.is_declared_lost(*node)
@@ -294,6 +320,12 @@ impl Planner<'_> {
 
 fn get_class(shard: ShardId, generation: u32) -> ShardClass {
     ShardClass { worker: shard.worker, generation }
+}
+
+/// Returns whether `report` is from a group that `plan_new_directory` has replaced, and whose stores have returned.
+fn is_replaced_directory(record: &ShardRecord, report: &ShardReport) -> bool {
+    report.shard == ShardId::for_directory(report.shard.region)
+        && report.term + DIRECTORY_TERM_JUMP / 4 < record.membership_position.term
 }
 
 fn is_settled(record: &ShardRecord, report: &ShardReport) -> bool {

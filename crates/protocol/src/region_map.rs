@@ -29,6 +29,7 @@ pub struct ShardRecord {
     pub target: NodeList,
     /// The last committed membership without learners that the shard's leader reported.
     pub voters: NodeList,
+    /// In the founding of a directory that had no survivor, the position at which the new group starts.
     pub membership_position: LogPosition,
     /// Until the group has had a leader: the disks on which `target` may create it.
     pub founding_disks: Vec<DiskId>,

@@ -30,6 +30,8 @@ pub(crate) struct LossDeclaration {
     pub file: BackgroundFile,
     current: StoredDeclaration,
     is_repeated: bool,
+    /// The previous start is known to have had other names.
+    pub is_new: bool,
 }
 
 impl LossDeclaration {
@@ -51,11 +53,12 @@ impl LossDeclaration {
         if is_repeated {
             tracing::warn!("{REPETITION_NOTICE}");
         }
+        let is_new = stored.as_ref().is_some_and(|stored| stored.node_names != node_names);
         let current = StoredDeclaration { node_names, pending_indexes };
         if stored.as_ref() != Some(&current) {
             file.write_value(&current);
         }
-        Ok(Self { file, current, is_repeated })
+        Ok(Self { file, current, is_repeated, is_new })
     }
 
     pub fn iterate_pending_shards(&self, host: &Host) -> impl Iterator<Item = ShardId> {

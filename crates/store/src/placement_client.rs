@@ -9,6 +9,7 @@ use hearthdb_placement::HEARTBEAT_INTERVAL;
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::placement::{DiskProblem, PlacementRequest, PlacementResponse, WorkerReport};
 use hearthdb_protocol::region_map::{DiskId, NodeList};
+use hearthdb_protocol::replication::{LogPosition, Membership, QuorumOverride, SnapshotMetadata};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
 use hearthdb_routing::CallOptions;
@@ -70,6 +71,7 @@ impl PlacementClient {
         leaders: &mut Leaders,
         is_stopping: bool,
         disk_problem: Option<DiskProblem>,
+        declaration_age: Option<Duration>,
     ) {
         let now = context.get_time();
         for shard in leaders.list_shards() {
@@ -99,6 +101,7 @@ impl PlacementClient {
                     .iter()
                     .map(|name| hearthdb_base::NodeId::from_name(name))
                     .collect(),
+                declaration_age,
                 spare_disk_bytes: host.engine.get_spare_disk_bytes().try_into().unwrap_or(0),
                 is_stopping,
                 led_shards: led_shards.collect(),
@@ -159,7 +162,10 @@ impl PlacementClient {
                 host.replication.revoke_abandonment(shard);
             }
             if record.founding_disks.contains(&self.disk) {
-                host.create_group(shard, &record.target);
+                match record.membership_position.term {
+                    0 => host.create_group(shard, &record.target),
+                    _ => replace_lost_group(host, shard, record.membership_position),
+                }
                 assigned_shards.push(shard);
             } else if record.voters.contains(&node) {
                 assigned_shards.extend(record.target.contains(&node).then_some(shard));
@@ -174,5 +180,23 @@ impl PlacementClient {
             }
         }
         obsolete_shards
+    }
+}
+
+/// Makes this node the only voter of an empty group that starts at `position`. The override in its membership tells the
+/// shard's service that commits are lost.
+fn replace_lost_group(host: &mut Host, shard: ShardId, position: LogPosition) {
+    if host.replication.get_last_position(shard) >= Some(position) {
+        return;
+    }
+    let overrides = vec![QuorumOverride { term: position.term, surviving_term: 0 }];
+    let voters = NodeList::from_iter([host.address.node]);
+    let membership = Membership { position, voters, overrides, ..Membership::default() };
+    if host.replication.install_snapshot(shard, SnapshotMetadata { position, membership }) {
+        tracing::warn!(%shard, "all replicas of the directory are declared lost; creating it again");
+        host.delete_shard_data(shard);
+        host.engine.create_shard(shard);
+        host.register_replica(shard, 0);
+        host.update_checkpoint_metadata(shard);
     }
 }

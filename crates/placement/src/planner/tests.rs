@@ -18,6 +18,7 @@ struct Model {
     silent_stores: Vec<NodeId>,
     full_stores: Vec<NodeId>,
     lost_nodes: Vec<NodeId>,
+    declaration_age: Option<Duration>,
     first_generation_size_bytes: u64,
     spare_disk_bytes: u64,
     round_index: usize,
@@ -52,6 +53,7 @@ impl Model {
             silent_stores: Vec::new(),
             full_stores: Vec::new(),
             lost_nodes: Vec::new(),
+            declaration_age: None,
             first_generation_size_bytes: 0,
             spare_disk_bytes: 0,
             round_index: 0,
@@ -123,6 +125,7 @@ impl Model {
                     topology_version: 0,
                     disk_problem: self.full_stores.contains(node).then_some(DiskProblem::Full),
                     lost_nodes: self.lost_nodes.clone(),
+                    declaration_age: self.declaration_age,
                     spare_disk_bytes: self.spare_disk_bytes,
                     is_stopping: false,
                     led_shards: std::mem::take(&mut reports),
@@ -307,6 +310,30 @@ fn give_up_a_formed_shard_only_while_its_stores_are_declared_lost_and_silent() {
     model.unlisted_reports.extend(report);
     model.run_until_stable();
     assert!(!model.state.shards[&shard].record.is_abandoned());
+}
+
+#[test]
+fn replace_a_directory_only_after_a_recent_declaration() {
+    let (mut model, shard) = (Model::new(6, 3, 1), ShardId::for_directory(REGION));
+    let lost_entry = model.state.shards[&shard].clone();
+    let lost_report = model.create_report(shard, &lost_entry);
+    model.silent_stores.extend(&lost_entry.record.target);
+    model.lost_nodes.extend(&lost_entry.record.target);
+    model.liveness = Liveness::new(Instant::default() + Duration::from_secs(model.round_index as u64), 5000);
+    for declaration_age in [None, Some(Duration::from_secs(3600))] {
+        model.declaration_age = declaration_age;
+        (0..10).for_each(|_| _ = model.run_round());
+        assert_eq!(model.state.shards[&shard].record, lost_entry.record);
+    }
+    model.declaration_age = Some(Duration::from_secs(10));
+    model.run_round();
+    let record = model.state.shards[&shard].record.clone();
+    assert!(record.is_founding() && record.target.len() == 1 && !model.lost_nodes.contains(&record.target[0]));
+    // The former group has a leader again before the new one has reported.
+    model.silent_stores = record.target.to_vec();
+    model.unlisted_reports.extend(lost_report);
+    model.run_round();
+    assert_eq!(model.state.shards[&shard].record, record);
 }
 
 #[test]

@@ -70,6 +70,7 @@ impl StoreWorker {
                 &mut self.leaders,
                 condition == Condition::Stopping,
                 disk_problem,
+                self.declaration.is_new.then_some(now - self.start_time),
             );
         }
         self.leaders.retry_held_requests(context, host);
