@@ -28,7 +28,6 @@ def mark_known_issue(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, strict=True)
 
 
-@mark_known_issue("the registry of a session's writes is regional")
 def test_equal_writes_through_two_regions_are_both_stored_or_refused(cluster: Cluster, database: Database) -> None:
     first, second = (
         cluster.connect_client(region, driver=DriverInfo("async"))[database.name] for region in cluster.regions[:2]

@@ -20,6 +20,7 @@ from test_session_identity import (
     INCREMENT,
     build_insert,
     commit_transaction,
+    connect_named_driver,
     generate_transaction_fields,
     generate_write_fields,
 )
@@ -145,13 +146,19 @@ def disconnect_client(database: Database) -> None:
         server.pool.reset()
 
 
-def test_retry_follows_a_failed_write(cluster: Cluster, database: Database) -> None:
-    target, write = connect_asynchronous_driver(cluster, database), INCREMENT | generate_write_fields()
+@pytest.mark.parametrize(("driver_name", "is_disconnected"), [("nodejs", False), ("PyMongo|c|async", True)])
+def test_retry_follows_a_failed_write(
+    cluster: Cluster, database: Database, driver_name: str, is_disconnected: bool
+) -> None:
+    target, retry_target = (connect_named_driver(cluster, driver_name)[database.name] for _ in range(2))
+    write = INCREMENT | generate_write_fields()
     with expect_error(26):
         send_command(target.client[generate_name()], write)
     write["txnNumber"] = Int64(2)
     send_command(target, write)
-    send_command(connect_asynchronous_driver(cluster, database), write)
+    if is_disconnected:
+        disconnect_client(target)
+    send_command(retry_target, write)
     assert database.entries.distinct("count") == [1]
 
 

@@ -16,6 +16,7 @@ from test_session_identity import (
     FIRST,
     INCREMENT,
     commit_transaction,
+    connect_named_driver,
     create_automatic_user,
     generate_transaction_fields,
     generate_write_fields,
@@ -134,8 +135,8 @@ def connect_asynchronous_driver(cluster: Cluster, database: Database) -> Databas
 def test_write_after_consecutive_numbers_is_retried_beside_its_open_connection(
     cluster: Cluster, database: Database
 ) -> None:
-    write = send_increments(connect_asynchronous_driver(cluster, database), [1, 2, 3])
-    send_command(connect_asynchronous_driver(cluster, database), write)
+    first, second = (connect_named_driver(cluster, "nodejs")[database.name] for _ in range(2))
+    send_command(second, send_increments(first, [1, 2, 3]))
     assert database.entries.distinct("count") == [3]
 
 

@@ -36,6 +36,15 @@ def connect_user(cluster: Cluster, user: str, front_index: int = 0) -> Client:
     return cluster.connect_client(front_index=front_index, username=user, password=PASSWORD)
 
 
+def connect_named_driver(
+    cluster: Cluster, driver_name: str, region: str = "us-east", front_index: int | None = None
+) -> Client:
+    """Returns a client whose handshake reports `driver_name` instead of PyMongo."""
+    client = cluster.connect_client(region, front_index=front_index, connect=False)
+    client.options.pool_options._PoolOptions__metadata["driver"]["name"] = driver_name  # type: ignore[attr-defined]
+    return client
+
+
 def create_automatic_user(cluster: Cluster) -> str:
     user, roles = generate_name("app"), [{"role": "dbOwner", "db": "user_*"}]
     cluster.connect_client().admin.command("createUser", user, pwd=PASSWORD, roles=roles, autoCreateRegion="us-east")
@@ -231,7 +240,7 @@ def test_refuse_another_write_with_the_same_number(database: Database) -> None:
 def test_equal_write_through_another_region_is_acknowledged_only_as_a_retry(
     cluster: Cluster, database: Database, regions: tuple[str, str], numbers: list[int], is_retry: bool
 ) -> None:
-    first, second = (cluster.connect_client(region, driver=DriverInfo("async"))[database.name] for region in regions)
+    first, second = (connect_named_driver(cluster, "nodejs", region)[database.name] for region in regions)
     second.command("ping")
     write = INCREMENT | generate_write_fields()
     # Two concurrent writes each increment the number before either is sent, so one number stays unused.

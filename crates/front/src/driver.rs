@@ -69,6 +69,8 @@ pub struct DriverProperties {
     pub mapper: Option<ObjectMapper>,
     /// Concurrent writes of one session can have the same `txnNumber`.
     pub reuses_numbers: bool,
+    /// Writes share a `txnNumber` only after an unused one. PyMongo increments it once for all writes that begin a session.
+    pub increments_for_each_write: bool,
 }
 
 impl DriverProperties {
@@ -86,6 +88,7 @@ impl DriverProperties {
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
             has_single_first_statement: name.split('|').next() == Some("PyMongo") && !reuses_numbers,
             reuses_numbers,
+            increments_for_each_write: name.split('|').next() == Some("nodejs"),
             mapper: ObjectMapper::from_driver_name(name),
         })
     }

@@ -1,12 +1,13 @@
 //! Tells the retry of a write from an equal, concurrent write to which a driver has given the same `txnNumber`.
 //!
-//! A store runs one of them and replays its reply. Each write and transaction increments the session's `txnNumber`, so
+//! A store runs one of them and replays its reply. If the driver increments the session's `txnNumber` for each write,
 //! two writes share a number only if a lower one is unused. Unless the other attempts got errors, a later one is therefore
-//! - a retry if the session has used every lower number,
+//! - a retry if the session has such a driver and has used every lower number,
 //! - refused if it has skipped the previous number,
 //! - otherwise acknowledged only if the other attempts have ended with a disconnect, or their front has failed.
 //!
-//! Attempts through fronts of two regions meet in the registry of the database's home.
+//! Attempts through fronts of two regions meet in the registry of the database's home. A redirected attempt is
+//! registered at each home.
 
 use super::FrontWorker;
 use super::continuation::{Continuation, split_continuation};
@@ -28,6 +29,8 @@ const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// A driver closes the connection before it retries. A disconnect that comes this much later may be an idle timeout.
 const MAX_FAILURE_DELAY: Duration = Duration::from_millis(250);
+/// A write does not depend on its database's former home, so its reply waits at most this long for that registry.
+const FORMER_HOME_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
@@ -40,10 +43,16 @@ pub struct WriteAttempt {
 
 pub struct DuplicateCheck {
     write: WriteAttempt,
-    has_other_attempt: bool,
-    /// The other attempts that the registry of the front's region lists.
-    local_attempts: Vec<u64>,
+    /// The answer of the registry of the front's region.
+    local_record: SessionRecord,
     home_registration: Option<Rc<Cell<HomeRegistration>>>,
+    former_homes: Vec<FormerHome>,
+}
+
+/// A remote home to which the write was routed earlier. Another attempt may have run there before the database moved.
+struct FormerHome {
+    shard: ShardId,
+    registration: Rc<Cell<HomeRegistration>>,
 }
 
 /// The records of a write and of its session's numbers at a remote home. `None` stands for a missing answer.
@@ -59,6 +68,22 @@ enum HomeRegistration {
 }
 
 impl WriteAttempt {
+    /// Returns the write's record and that of its session's numbers.
+    fn split_home_records(self, records: HomeRecords) -> (Option<SessionRecord>, Option<SessionRecord>) {
+        let (mut write_records, mut numbering_records): (Vec<_>, Vec<_>) =
+            records.into_iter().flatten().partition(|record| record.id.session == self.id.session);
+        (write_records.pop(), numbering_records.pop())
+    }
+
+    fn has_attempt_outside(self, record: &SessionRecord, known_record: &SessionRecord) -> bool {
+        self.list_other_attempts(record).any(|other| {
+            !known_record
+                .facts
+                .iter()
+                .any(|fact| matches!(*fact, SessionFact::Sent { attempt, .. } if attempt == other))
+        })
+    }
+
     /// Lists the other attempts that the client may take for acknowledged.
     fn list_other_attempts(self, record: &SessionRecord) -> impl Iterator<Item = u64> {
         let get_attempt =
@@ -99,7 +124,7 @@ impl FrontWorker {
         write: WriteAttempt,
         record: &SessionRecord,
     ) {
-        let request = operation.request;
+        let (request, previous_check) = (operation.request, operation.duplicate_check.take());
         let Some(connection) = self.find_connection(&request).filter(|_| request.driver.reuses_numbers) else { return };
         connection.last_write = Some(write);
         if connection.is_closed {
@@ -107,10 +132,29 @@ impl FrontWorker {
         }
         let home_registration =
             write.remote_home.map(|shard| self.register_write_at_home(context, operation, shard, record.clone()));
-        let has_other_attempt = write.has_other_attempt(record);
-        let local_attempts = write.list_other_attempts(record).collect();
+        let mut former_homes = Vec::new();
+        if let Some(check) = previous_check {
+            let home = check.write.remote_home.zip(check.home_registration);
+            former_homes = check.former_homes;
+            former_homes.extend(home.map(|(shard, registration)| FormerHome { shard, registration }));
+            former_homes.retain(|former| write.remote_home.is_none_or(|home| home.region != former.shard.region));
+        }
         operation.duplicate_check =
-            Some(DuplicateCheck { write, has_other_attempt, local_attempts, home_registration });
+            Some(DuplicateCheck { write, local_record: record.clone(), home_registration, former_homes });
+    }
+
+    /// Called before each delivery of `operation` to `shard`, which a redirect may have changed since its registration.
+    pub(super) fn redirect_duplicate_check(
+        &mut self,
+        context: &mut dyn Context,
+        operation: &mut Operation,
+        shard: ShardId,
+    ) {
+        let remote_home = Some(shard).filter(|shard| shard.region != self.shared.settings.region);
+        if let Some(check) = operation.duplicate_check.as_ref().filter(|check| check.write.remote_home != remote_home) {
+            let (write, record) = (WriteAttempt { remote_home, ..check.write }, check.local_record.clone());
+            self.start_duplicate_check(context, operation, write, &record);
+        }
     }
 
     /// Copies this region's `record` of the write `operation`, and that of its session's numbers, to the region of `home`.
@@ -167,7 +211,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         operation: Box<Operation>,
-        DuplicateCheck { write, has_other_attempt, local_attempts, home_registration }: DuplicateCheck,
+        DuplicateCheck { write, local_record, home_registration, former_homes }: DuplicateCheck,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
         let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
@@ -179,30 +223,75 @@ impl FrontWorker {
                 worker.announce_write_end(context, write, SessionFact::Answered { attempt: write.attempt });
             }
         });
+        let bind_record = move |known_record| {
+            move |worker: &mut Self, context: &mut dyn Context, operation| {
+                worker.check_former_homes(context, operation, write, known_record, former_homes, Box::new(resume));
+            }
+        };
         let Some(registration) = home_registration else {
-            return match has_other_attempt {
-                true => self.judge_later_attempt(context, operation, write, None, resume),
-                false => resume(self, context, operation),
+            return match write.has_other_attempt(&local_record) {
+                true => self.judge_later_attempt(context, operation, write, None, bind_record(local_record)),
+                false => bind_record(local_record)(self, context, operation),
             };
         };
         let judge_records = move |worker: &mut Self, context: &mut dyn Context, records: HomeRecords| {
-            let (mut write_records, mut numbering_records): (Vec<_>, Vec<_>) =
-                records.into_iter().flatten().partition(|record| record.id.session == write.id.session);
-            let home_record = write_records.pop();
+            let (home_record, home_numbering) = write.split_home_records(records);
+            let resume = bind_record(home_record.as_ref().unwrap_or(&local_record).clone());
             if home_record.as_ref().is_some_and(|record| !write.has_other_attempt(record)) {
                 return resume(worker, context, operation);
             }
             // The end of an attempt of this region reaches its own registry without the delay between the regions.
-            let has_remote_attempt = home_record.is_none_or(|record| {
-                write.list_other_attempts(&record).any(|attempt| !local_attempts.contains(&attempt))
-            });
+            let has_remote_attempt = home_record.is_none_or(|record| write.has_attempt_outside(&record, &local_record));
             let write = WriteAttempt { remote_home: write.remote_home.filter(|_| has_remote_attempt), ..write };
-            worker.judge_later_attempt(context, operation, write, numbering_records.pop(), resume);
+            worker.judge_later_attempt(context, operation, write, home_numbering, resume);
         };
+        self.await_home_records(context, &registration, Box::new(judge_records));
+    }
+
+    fn await_home_records(
+        &mut self,
+        context: &mut dyn Context,
+        registration: &Cell<HomeRegistration>,
+        resume: Continuation<HomeRecords>,
+    ) {
         match registration.take() {
-            HomeRegistration::Finished(records) => judge_records(self, context, records),
-            _ => registration.set(HomeRegistration::Awaited(Box::new(judge_records))),
+            HomeRegistration::Finished(records) => resume(self, context, records),
+            _ => registration.set(HomeRegistration::Awaited(resume)),
         }
+    }
+
+    /// Judges `write` against the attempts that `former_homes` list and `known_record` does not.
+    fn check_former_homes(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        write: WriteAttempt,
+        known_record: SessionRecord,
+        mut former_homes: Vec<FormerHome>,
+        resume: Continuation<Box<Operation>>,
+    ) {
+        let Some(FormerHome { shard, registration }) = former_homes.pop() else {
+            return resume(self, context, operation);
+        };
+        let judge_records = move |worker: &mut Self, context: &mut dyn Context, records: HomeRecords| {
+            let (record, numbering) = write.split_home_records(records);
+            let has_unknown_attempt =
+                record.is_some_and(|record| record.id == write.id && write.has_attempt_outside(&record, &known_record));
+            let check_next_home = move |worker: &mut Self, context: &mut dyn Context, operation| {
+                worker.check_former_homes(context, operation, write, known_record, former_homes, resume);
+            };
+            if !has_unknown_attempt {
+                return check_next_home(worker, context, operation);
+            }
+            let write = WriteAttempt { remote_home: Some(shard), ..write };
+            worker.judge_later_attempt(context, operation, write, numbering, check_next_home);
+        };
+        self.await_home_records(context, &registration, Box::new(judge_records));
+        self.continuations.await_time(self.now + FORMER_HOME_TIMEOUT, move |worker, context| {
+            if let HomeRegistration::Awaited(resume) = registration.take() {
+                resume(worker, context, HomeRecords::new());
+            }
+        });
     }
 
     /// Applies the rules of this module to `write`, which may not be the only attempt with its `txnNumber`.
@@ -220,9 +309,10 @@ impl FrontWorker {
         home_numbering.into_iter().for_each(|other| record.merge_record(other));
         self.register_session(context, record, self.now + DISCONNECT_TIMEOUT, move |worker, context, record| {
             let facts = record.filter(|record| record.id == id).map(|record| record.facts).unwrap_or_default();
-            if facts.contains(&SessionFact::FollowsAllNumbers) {
+            let follows_all_numbers = facts.contains(&SessionFact::FollowsAllNumbers);
+            if follows_all_numbers && operation.request.driver.increments_for_each_write {
                 resume(worker, context, operation);
-            } else if facts.contains(&SessionFact::FollowsUsedNumber) {
+            } else if follows_all_numbers || facts.contains(&SessionFact::FollowsUsedNumber) {
                 worker.await_other_attempts(context, operation, write, worker.now, resume);
             } else {
                 worker.fail_operation(context, &operation, build_reused_number_failure(write.id));

@@ -394,6 +394,7 @@ impl FrontWorker {
         let expects_claim =
             !matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. });
         self.record_request(&route);
+        self.redirect_duplicate_check(context, &mut operation, shard);
         // Only the leader that began a transaction executes its later statements.
         let max_lost_leader_count =
             max_lost_leader_count.filter(|_| !matches!(operation.action, DataOperation::Continue { .. }));
