@@ -33,7 +33,8 @@
   first two. A real retry through another region gets 6 if neither registry knows the previous number.
 - **Not covered.** Equal writes after an older gap, if the first one's connection closes or its front fails: a real retry
   in a session that once ran an empty transaction sends the same. Refusing both would end the retries of that session.
-  By reading, also equal writes through two regions whose fronts route to different homes during a move.
+  Asynchronous PyMongo and Motor [need no gap](equal-writes-that-begin-a-session.md). Also equal writes through two regions
+  with [a move between them](equal-writes-on-a-stale-route.md).
 - **Kept.** A model-run test of clients found that Rust, Ruby and Perl rebuild a command for its retry, which then gets 6.
   Rust generates a new `_id` and reports it as inserted, so replaying the reply would return an id that is not stored.
 - **Failed attempt.** Refusing the other command with 117 misreported an applied write whose argument object had changed

@@ -1,5 +1,6 @@
 """An equal write of a session is told from a retry, also without an unused `txnNumber` and on a stale route."""
 
+import time
 from contextlib import nullcontext
 
 import pytest
@@ -83,3 +84,13 @@ def test_write_at_the_new_home_finds_an_equal_write_from_before_the_move(cluster
     database.client.admin.command("moveDatabase", database.name, toRegion="eu-west")
     with expect_error(6, "another write"):
         send_command(connect_single_front(cluster, database, "eu-west"), write)
+
+
+def test_retry_overtakes_the_disconnect_of_a_timeout(cluster: Cluster, database: Database) -> None:
+    first, second = (connect_single_front(cluster, database, region) for region in ("ap-south", "us-east"))
+    write = send_increments(first, [1])
+    # The first attempt counts as answered after 2 s, and its disconnect takes longer to reach the home than the retry.
+    time.sleep(2.5)
+    disconnect_client(first)
+    send_command(second, write)
+    assert database.entries.distinct("count") == [1]

@@ -357,8 +357,12 @@ impl FrontWorker {
         let shard = write.remote_home.unwrap_or(ShardId::for_directory(self.shared.settings.region));
         self.register_in_region(context, shard, record, deadline, move |worker, context, record| {
             // A session that waits for a retry takes no later number.
-            let record = record.filter(|record| record.id == write.id && !write.has_other_answer(record));
-            match record.filter(|record| !(is_late && write.have_others_failed(record))) {
+            let record = record.filter(|record| record.id == write.id);
+            // After a timeout, the retry can overtake the disconnect of an attempt that has `Answered`.
+            let is_refused = |record: &SessionRecord| {
+                is_late && (write.has_other_answer(record) || write.have_others_failed(record))
+            };
+            match record.filter(|record| !is_refused(record)) {
                 None => worker.fail_operation(context, &operation, build_reused_number_failure(write.id)),
                 Some(record) if write.have_others_failed(&record) || worker.now >= end_time => {
                     resume(worker, context, operation);
