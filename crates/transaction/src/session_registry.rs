@@ -28,6 +28,8 @@ pub struct SessionRegistry {
     large_transactions: RecordTable,
     writes: RecordTable,
     is_recovered: bool,
+    /// The store's start, or the latest time at which it was no voter.
+    join_time: Instant,
     last_snapshot_time: Option<Instant>,
 }
 
@@ -41,11 +43,14 @@ pub struct RegistrySnapshot {
 struct RecordTable {
     records: LruCache<SessionKey, Entry, FxBuildHasher>,
     memory_bytes: usize,
+    /// The store's start, or the end of its latest recovery.
     start_time: Instant,
-    /// The copies from other stores cover this period before `start_time`.
+    /// The table covers this period before `start_time`.
     recovered_duration: Duration,
     /// No record that was used after this time has been evicted.
     complete_since: Option<Instant>,
+    /// The latest `Entry::abort_time` of an evicted record.
+    evicted_abort_time: Option<Instant>,
 }
 
 struct Entry {
@@ -53,6 +58,8 @@ struct Entry {
     /// The table's `complete_since` when it added the entry.
     complete_since: Option<Instant>,
     last_use_time: Instant,
+    /// No `Aborted` of any `txnNumber` has been registered after this time.
+    abort_time: Option<Instant>,
     has_copied_facts: bool,
 }
 
@@ -86,6 +93,7 @@ impl SessionRegistry {
             large_transactions: RecordTable::new(now),
             writes: RecordTable::new(now),
             is_recovered: false,
+            join_time: now,
             last_snapshot_time: None,
         }
     }
@@ -106,20 +114,23 @@ impl SessionRegistry {
         let session = record.id.session;
         let table = if is_write { &mut self.writes } else { &mut self.transactions };
         let (mut complete_since, mut has_copied_facts) = (table.complete_since, false);
+        let mut abort_time = record.facts.contains(&SessionFact::Aborted).then_some(now);
         if let Some(known_entry) = table.remove_entry(session).or_else(|| self.large_transactions.remove_entry(session))
         {
             has_copied_facts = known_entry.has_copied_facts && known_entry.record.id.number >= record.id.number;
             record.merge_record(known_entry.record);
             complete_since = known_entry.complete_since;
+            abort_time = abort_time.max(known_entry.abort_time);
         }
         record.facts.truncate(MAX_FACT_COUNT);
         let coverage = RecordCoverage {
             age: table.compute_age(complete_since, now),
+            abort_age: table.compute_age(table.evicted_abort_time, now),
             is_recovered: self.is_recovered,
             has_copied_facts,
             snapshot_age: self.last_snapshot_time.map(|time| now - time),
         };
-        let entry = Entry { record: record.clone(), complete_since, last_use_time: now, has_copied_facts };
+        let entry = Entry { record: record.clone(), complete_since, last_use_time: now, abort_time, has_copied_facts };
         if is_large_record(&record) {
             self.large_transactions.insert_entry(entry);
         } else {
@@ -137,7 +148,7 @@ impl SessionRegistry {
         while self.transactions.evict_excess_entry().or_else(|| self.writes.evict_excess_entry()).is_some() {}
     }
 
-    fn compute_table_ages(&self, now: Instant) -> TableAges {
+    pub fn compute_table_ages(&self, now: Instant) -> TableAges {
         [&self.transactions, &self.writes].map(|table| table.compute_age(table.complete_since, now))
     }
 
@@ -188,11 +199,12 @@ impl SessionRegistry {
             entry.record.facts.shrink_to_fit();
             entry.has_copied_facts |= (entry.record.id, &entry.record.facts) != (own_record.id, &own_record.facts);
             entry.last_use_time = entry.last_use_time.max(last_use_time);
+            entry.abort_time = entry.abort_time.max(Some(last_use_time));
             table.memory_bytes += compute_memory_bytes(&entry.record);
             table.memory_bytes -= compute_memory_bytes(&own_record);
         } else {
-            let complete_since = table.complete_since;
-            table.insert_entry(Entry { record, complete_since, last_use_time, has_copied_facts: true });
+            let (complete_since, abort_time) = (table.complete_since, Some(last_use_time));
+            table.insert_entry(Entry { record, complete_since, last_use_time, abort_time, has_copied_facts: true });
             table.records.demote(&session);
         }
         self.evict_excess_entries();
@@ -203,15 +215,15 @@ impl SessionRegistry {
     }
 
     /// Called while the store is no voter, so that fronts do not send it their facts.
-    pub fn require_recovery(&mut self) {
-        self.is_recovered = false;
+    pub fn require_recovery(&mut self, now: Instant) {
+        (self.is_recovered, self.join_time) = (false, now);
     }
 
-    /// Records that the imported copies together are complete for `ages`.
+    /// Records that the imported copies together are complete for `ages`. Earlier uptime counts only as a voter.
     pub fn finish_recovery(&mut self, ages: TableAges, now: Instant) {
         self.is_recovered = true;
         for (table, age) in [&mut self.transactions, &mut self.writes].into_iter().zip(ages) {
-            table.recovered_duration = age.saturating_sub(now - table.start_time);
+            (table.start_time, table.recovered_duration) = (now, age.max(now - self.join_time));
         }
     }
 }
@@ -224,6 +236,7 @@ impl RecordTable {
             start_time: now,
             recovered_duration: Duration::ZERO,
             complete_since: None,
+            evicted_abort_time: None,
         }
     }
 
@@ -245,6 +258,7 @@ impl RecordTable {
     fn evict_excess_entry(&mut self) -> Option<Entry> {
         let (&session, entry) = self.records.peek_lru().filter(|_| self.memory_bytes > MAX_REGISTRY_BYTES)?;
         self.complete_since = self.complete_since.max(Some(entry.last_use_time));
+        self.evicted_abort_time = self.evicted_abort_time.max(entry.abort_time);
         self.remove_entry(session)
     }
 }
@@ -277,6 +291,21 @@ mod tests {
     }
 
     #[test]
+    fn report_the_time_since_an_abort_may_have_been_lost() {
+        let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
+        for (fact, expected_age_s) in [(SessionFact::Ended, 20), (SessionFact::Aborted, 15)] {
+            let mut registry = SessionRegistry::new(get_time(10));
+            registry.add_record(SessionRecord { facts: vec![fact], ..build_record(0, 1, 1) }, get_time(15));
+            // The session's later transaction removes the fact from its record.
+            for session in 0..=(MAX_REGISTRY_BYTES / ENTRY_BYTES) as u128 {
+                registry.add_record(build_record(session, 3, 1), get_time(20));
+            }
+            let coverage = registry.add_record(build_record(0, 1, 1), get_time(30)).1;
+            assert_eq!([coverage.age.as_secs(), coverage.abort_age.as_secs()], [10, expected_age_s], "fact={fact:?}");
+        }
+    }
+
+    #[test]
     fn copy_a_full_registry_with_its_eviction_order_and_age() {
         let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
         let session_count = (MAX_REGISTRY_BYTES / ENTRY_BYTES) as u64;
@@ -302,6 +331,18 @@ mod tests {
         assert_eq!((record.facts.len(), coverage.has_copied_facts), (2, true));
         let (record, coverage) = target.add_record(build_record(u128::MAX, 1, 2), now);
         assert_eq!((record.facts.len(), coverage.has_copied_facts), (2, false));
+    }
+
+    #[test]
+    fn cover_only_the_copied_period_and_the_time_as_a_voter() {
+        let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
+        for (join_time_s, expected_age_s) in [(0, 101), (98, 6)] {
+            let mut registry = SessionRegistry::new(get_time(0));
+            registry.require_recovery(get_time(join_time_s));
+            registry.finish_recovery([Duration::from_secs(5); 2], get_time(100));
+            let coverage = registry.add_record(build_record(0, 1, 1), get_time(101)).1;
+            assert_eq!(coverage.age.as_secs(), expected_age_s, "join_time_s={join_time_s}");
+        }
     }
 
     #[test]
