@@ -91,7 +91,7 @@ async def run_elections(cluster: Cluster) -> Verdict:
 
 @define_case("async_retries", region_count=3)
 def check_equal_writes_during_election(cluster: Cluster) -> Verdict:
-    """Two equal writes through two regions are both acknowledged only if both are stored, while the leader is paused."""
+    """Two equal writes through two regions are both acknowledged only if both are stored, despite an election."""
     return asyncio.run(run_elections(cluster))
 
 
