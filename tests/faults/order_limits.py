@@ -1,0 +1,113 @@
+"""Checks a transaction's order and atomicity beside unacknowledged writes, full request memory and a full registry."""
+
+import asyncio
+import signal
+import sys
+import time
+
+from pymongo import AsyncMongoClient, MongoClient
+
+from arrival_order import LONG_TRANSACTIONS, STORE_WARMUP_S, start_transactions
+from drivers import build_uri, run_node_script, start_proxy, start_second_front
+from harness import REGIONS, Cluster, Verdict, capture_status, define_case, is_refusal, require_condition, run_cases
+
+
+def run_logged_transactions(cluster: Cluster, replica_count: int) -> Verdict:
+    cluster.create_database().items.insert_one({})
+    time.sleep(STORE_WARMUP_S)
+    counts = run_node_script("order_limits.js", cluster.get_uri(), writeConcern={"w": replica_count})
+    return not counts["reversed"], f"transactions: {counts}"
+
+
+@define_case("order_limits")
+def check_order_behind_unacknowledged_write(cluster: Cluster) -> Verdict:
+    """Two concurrent updates of a transaction run in the order of their arrival, after a write with `w: 0`."""
+    return run_logged_transactions(cluster, replica_count=0)
+
+
+@define_case("order_limits")
+def check_order_behind_unacknowledged_write_control(cluster: Cluster) -> Verdict:
+    """The same after a write with `w: 1`."""
+    return run_logged_transactions(cluster, replica_count=1)
+
+
+def run_refused_statement(cluster: Cluster, reuses_sessions: bool) -> Verdict:
+    items = cluster.create_database().items
+    cluster.create_database("user_b")
+    first_port, second_port = start_second_front(cluster)
+    front = cluster.processes[-1]
+    # Each statement opens a connection, and the load balancer alternates. The first connection is the monitor's.
+    port = start_proxy(cluster, [first_port, second_port])
+    options = {"maxIdleTimeMS": 100, "heartbeatFrequencyMS": 600_000}
+    client = cluster.cleanup.enter_context(MongoClient(build_uri(cluster, [port]), **options))
+    time.sleep(STORE_WARMUP_S)
+    with client.start_session() as session:
+        session.start_transaction()
+        client.user_a.items.insert_one({"_id": "first"}, session=session)
+        time.sleep(0.3)
+        command = {"insert": "items", "documents": [{"_id": "second"}], "writeConcern": {"w": 1}}
+        refusal = capture_status(client.user_a.command, command, session=session)
+        require_condition(is_refusal(refusal), f"the second statement fails, but {refusal=}")
+        front.send_signal(signal.SIGSTOP)
+        start_transactions(cluster, 260_000, is_failing=True, reuses_sessions=reuses_sessions)
+        front.send_signal(signal.SIGCONT)
+        time.sleep(1)
+        status = capture_status(session.commit_transaction)
+    stored_ids = items.distinct("_id")
+    return status != "ok" and not stored_ids, f"second statement: {refusal}; commit: {status}; {stored_ids=}"
+
+
+@define_case("order_limits", cluster_arguments=LONG_TRANSACTIONS, is_slow=True)
+def check_refused_statement_after_eviction(cluster: Cluster) -> Verdict:
+    """A transaction does not commit after another front has refused a statement, and 260,000 sessions have followed."""
+    return run_refused_statement(cluster, reuses_sessions=False)
+
+
+@define_case("order_limits", cluster_arguments=LONG_TRANSACTIONS, is_slow=True)
+def check_refused_statement_after_eviction_control(cluster: Cluster) -> Verdict:
+    """The same if 50 sessions send those requests."""
+    return run_refused_statement(cluster, reuses_sessions=True)
+
+
+def run_remote_uploads(cluster: Cluster, writer_count: int) -> Verdict:
+    cluster.create_database().items.insert_one({})
+    cluster.create_database("user_b", REGIONS[2]).items.insert_one({})
+    time.sleep(STORE_WARMUP_S)
+
+    async def run_clients() -> Verdict:
+        client, uploader = AsyncMongoClient(cluster.get_uri()), AsyncMongoClient(cluster.get_uri(), maxPoolSize=300)
+        deadline, update = time.monotonic() + 15, {"$set": {"padding": bytes(1_500_000)}}
+
+        async def run_writer() -> None:
+            while time.monotonic() < deadline:
+                await uploader.user_b.items.update_one({"_id": "missing"}, update)
+
+        writers = asyncio.gather(*(run_writer() for _ in range(writer_count)))
+        durations_s = []
+        while time.monotonic() < deadline:
+            start_time = time.monotonic()
+            async with client.start_session() as session, await session.start_transaction():
+                for _ in range(3):
+                    await client.user_a.items.insert_one({}, session=session)
+            durations_s.append(round(time.monotonic() - start_time, 2))
+        await writers
+        await client.close(), await uploader.close()
+        return max(durations_s) < 1.5, f"{len(durations_s)} transactions: {max(durations_s)=}"
+
+    return asyncio.run(run_clients())
+
+
+@define_case("order_limits", region_count=3)
+def check_transactions_beside_remote_uploads(cluster: Cluster) -> Verdict:
+    """Local transactions take under 1.5 s while 250 writers of their user send 1.5 MB each to another region."""
+    return run_remote_uploads(cluster, writer_count=250)
+
+
+@define_case("order_limits", region_count=3)
+def check_transactions_beside_remote_uploads_control(cluster: Cluster) -> Verdict:
+    """The same with 100 writers, whose requests fit in the user's share of the request memory."""
+    return run_remote_uploads(cluster, writer_count=100)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
