@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Database, run_cluster, run_hearthdb, wait_until
+from harness import Cluster, Database, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, add_store, list_stores, run_region, wait_for_members, wait_until_ready
@@ -243,40 +243,3 @@ def test_empty_stores_do_not_create_a_region_that_has_held_data(is_upgrade: bool
         restart_nodes(cluster, *stores)
         wait_until_serving(cluster)
         check_entries(database, acknowledged)
-
-
-@pytest.mark.parametrize("usage", ["none", "announced", "dropped", "trimmed"])
-def test_region_added_before_an_upgrade_is_founded_only_if_it_has_had_no_database(usage: str) -> None:
-    """With `announced`, the region has had no database either, but the catalog nodes know that it has started."""
-    with run_cluster([REGION, "eu-west"], ["--stores", 1, "--fronts", 1]) as cluster:
-        admin, region = cluster.create_database(REGION).client.admin, "ap-south"
-        run_hearthdb("cluster", "add-region", region, "--dir", cluster.directory)
-        if usage in ("dropped", "trimmed"):
-            database = cluster.create_database(region)
-            database.client.drop_database(database.name)
-        if usage == "trimmed":
-            # The log is trimmed in segments of 8,192 changes, by a commit after every region has applied them.
-            admin.command("createDatabases", [f"user_{index}" for index in range(9000)], region=REGION)
-            wait_until(
-                lambda: not any(entry["lag"]["names"] for entry in admin.command("describeCatalog")["regions"]),
-                "every region has applied the changes",
-            )
-            cluster.create_database(REGION)
-        time.sleep(LISTENING_DURATION_S)
-        [store], catalog_nodes = cluster.list_nodes("store", region), cluster.list_nodes("catalog")
-        cluster.close_clients()
-        cluster.kill_nodes(store.name, *(node.name for node in catalog_nodes))
-        shutil.rmtree(store.data_dir)
-        for node in catalog_nodes if usage != "announced" else []:
-            Path(node.data_dir, "worker-0", "store-reports").unlink()
-        restart_nodes(cluster, store.name, *(node.name for node in catalog_nodes))
-        if usage == "none":
-            wait_until_ready(cluster, store.name)
-            return
-        wait_until(
-            lambda: "missing=[]; the region has held data" in (get_unreadiness(cluster, store.name) or ""),
-            "every node has answered the founder",
-        )
-        cluster.create_database(REGION)
-        time.sleep(LISTENING_DURATION_S)
-        assert count_foundings(cluster, store.name) == 1

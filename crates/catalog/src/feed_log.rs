@@ -4,14 +4,12 @@
 //! keyspace, so trimming needs no read.
 
 use crate::rows::{Layout, Table, decode_value, define_struct_layout, encode_value, scan_rows};
-use hearthdb_protocol::catalog::{Change, DirectoryResponse, Feed, FeedBatch};
+use hearthdb_protocol::catalog::{DirectoryResponse, Feed, FeedBatch};
 use hearthdb_storage::{KeyspaceId, ReadError, Snapshot, WriteBatch};
-use std::sync::Arc;
 
 /// Part of the stored format.
 const SEGMENT_CHANGES: u64 = 8192;
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
-const MAX_VISITED_SEGMENTS: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FeedLog {
@@ -31,27 +29,6 @@ impl FeedLog {
     /// Returns the keyspace of the batch that follows `sequence`.
     pub fn get_segment_keyspace(&self, feed: Feed, sequence: u64) -> KeyspaceId {
         Table::FeedSegment { feed, reset_count: self.reset_count, segment: sequence / SEGMENT_CHANGES }.get_keyspace()
-    }
-
-    /// Iterates over the keyspaces whose snapshots `visit_all_changes` needs.
-    pub fn iterate_first_keyspaces(feed: Feed) -> impl Iterator<Item = KeyspaceId> {
-        (0..MAX_VISITED_SEGMENTS)
-            .map(move |segment| Table::FeedSegment { feed, reset_count: 0, segment }.get_keyspace())
-    }
-
-    /// Passes every change that the feed has ever had to `visit`. Returns `None` if `segments` lack any. Blocks.
-    pub fn visit_all_changes(&self, segments: &[Arc<dyn Snapshot>], mut visit: impl FnMut(Change)) -> Option<()> {
-        let mut sequence = 0;
-        while sequence < self.sequence {
-            let segment = segments.get((sequence / SEGMENT_CHANGES) as usize)?;
-            let DirectoryResponse::Batches(batches) = read_batches(&**segment, sequence).ok()? else { return None };
-            for batch in batches {
-                (batch.previous_sequence == sequence).then_some(())?;
-                decode_value::<Vec<Change>>(&batch.changes).ok()?.into_iter().for_each(&mut visit);
-                sequence = batch.last_sequence;
-            }
-        }
-        (self.reset_count == 0).then_some(())
     }
 
     /// Deletes every batch, and starts again at sequence number 0.

@@ -107,10 +107,6 @@ pub struct FoundingReply {
     pub is_declaration_repeated: bool,
     /// A store has announced to the catalog node, at any time, that it holds data of the region.
     pub has_region_held_data: bool,
-    /// The region existed before the catalog node began to record those announcements.
-    pub may_region_have_held_data: bool,
-    /// The catalog's log shows that such a region has never been the home of a database.
-    pub is_region_unused: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,9 +41,6 @@ pub(crate) struct Founding {
     is_declaration_repeated: bool,
     /// The region has held data, and the operator has not declared it lost. Its disks may only be unmounted.
     needs_declaration: bool,
-    /// Like `needs_declaration`, for a region from before an upgrade, unless `is_region_unused`.
-    may_need_declaration: bool,
-    is_region_unused: bool,
 }
 
 impl Founding {
@@ -71,13 +68,7 @@ impl Founding {
             catalog_majority_time: None,
             is_declaration_repeated: false,
             needs_declaration: false,
-            may_need_declaration: false,
-            is_region_unused: false,
         })
-    }
-
-    fn lacks_declaration(&self) -> bool {
-        self.needs_declaration || (self.may_need_declaration && !self.is_region_unused)
     }
 
     fn iterate_silent_nodes(&self) -> impl Iterator<Item = &NodeDescriptor> {
@@ -116,8 +107,6 @@ impl Founding {
         self.is_declaration_repeated |= reply.is_declaration_repeated;
         let lost_nodes = if self.is_declaration_repeated { &[][..] } else { &host.settings.lost_nodes };
         self.needs_declaration |= reply.has_region_held_data && lost_nodes.is_empty();
-        self.may_need_declaration |= reply.may_region_have_held_data && lost_nodes.is_empty();
-        self.is_region_unused |= reply.is_region_unused;
         for store in reply.stores {
             match self.members.get(&store.get_id()) {
                 _ if store.region != host.settings.node.region || lost_nodes.contains(&store.name) => {}
@@ -145,7 +134,7 @@ impl Founding {
         let has_catalog_answered =
             silent_count == 0 || self.catalog_majority_time.is_some_and(|time| now - time >= CATALOG_MINORITY_TIMEOUT);
         let is_new = has_catalog_answered
-            && !self.lacks_declaration()
+            && !self.needs_declaration
             && self.relocated_stores.is_empty()
             && self.members.keys().all(|node| self.answered_nodes.contains(node));
         if is_new {
@@ -161,7 +150,7 @@ impl Founding {
             "the first start needs all configured nodes, and all stores that the catalog nodes know in the region \
              unless --lost-nodes names them: missing=[{}]{}{}",
             Vec::from_iter(names.map(String::as_str)).join(", "),
-            if self.lacks_declaration() { DECLARATION_NOTICE } else { "" },
+            if self.needs_declaration { DECLARATION_NOTICE } else { "" },
             if self.is_declaration_repeated { REPETITION_NOTICE } else { "" }
         )
     }

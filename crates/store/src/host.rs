@@ -50,7 +50,6 @@ pub(crate) enum JobOwner {
     ViewCache,
     LossDeclaration,
     StoreRegistry,
-    HomeRegionScan,
     FoundingGuard,
 }
 

@@ -9,8 +9,7 @@
 
 use crate::data_directory::{BackgroundFile, WorkerDirectory};
 use crate::host::{Host, JobOwner};
-use hearthdb_base::{Instant, Job, JobClass, JobOutput, NodeId, RegionId, ShardId};
-use hearthdb_catalog::CatalogService;
+use hearthdb_base::{Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::region_map::DiskId;
 use hearthdb_protocol::replication::LogPosition;
 use hearthdb_protocol::store::{FoundingReply, StoreMessage};
@@ -25,7 +24,6 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(300);
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
 /// Exceeds the longest delay between two connection attempts, plus `ANNOUNCEMENT_INTERVAL`.
 const LISTENING_DURATION: Duration = Duration::from_secs(2);
-const SCAN_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 const FILE_NAME: &str = "store-reports";
 
@@ -37,8 +35,6 @@ struct StoredReports {
     positions: BTreeMap<(u64, u32), (u64, u64)>,
     /// The regions in which a store has held data.
     region_names: BTreeSet<String>,
-    /// The regions that existed before this file. An earlier release did not record which of them had held data.
-    unrecorded_region_names: BTreeSet<String>,
 }
 
 pub(crate) struct StoreRegistry {
@@ -49,21 +45,18 @@ pub(crate) struct StoreRegistry {
     next_announcement_time: Instant,
     /// The last version that this catalog node has sent to the others.
     shared_topology_version: u64,
-    /// The regions that had been the home of a database when this node scanned the catalog's log as its leader.
-    home_regions: Option<BTreeSet<RegionId>>,
-    /// `None` during a scan, and after one that has set `home_regions`.
-    next_scan_time: Option<Instant>,
 }
 
 impl StoreRegistry {
     /// Blocks.
     pub fn load(host: &Host, directory: WorkerDirectory, now: Instant) -> io::Result<Self> {
         let mut file = BackgroundFile::new(directory, FILE_NAME);
+        // An earlier release recorded no regions, so any of them may have held data.
         let regions = host.router.get_topology().regions.iter().filter(|_| !host.is_empty());
-        let unrecorded_region_names = regions.map(|region| region.name.clone()).collect();
+        let region_names = regions.map(|region| region.name.clone()).collect();
         let reports = match host.settings.node.role {
             NodeRole::Catalog => {
-                file.read_or_create_value(host, StoredReports { unrecorded_region_names, ..Default::default() })?
+                file.read_or_create_value(host, StoredReports { region_names, ..Default::default() })?
             }
             _ => None,
         };
@@ -74,8 +67,6 @@ impl StoreRegistry {
             first_answer_time: now + LISTENING_DURATION,
             next_announcement_time: now,
             shared_topology_version: 0,
-            home_regions: None,
-            next_scan_time: Some(now),
         })
     }
 
@@ -143,28 +134,6 @@ impl StoreRegistry {
         StoreMessage::PositionReply { id, positions, catalog_voters: status.map(|status| status.membership.voters) }
     }
 
-    fn is_unrecorded(&self, host: &Host, region: RegionId) -> bool {
-        let descriptor = host.router.get_topology().get_region(region);
-        descriptor.is_some_and(|descriptor| self.reports.unrecorded_region_names.contains(&descriptor.name))
-    }
-
-    /// Finds out whether an unrecorded `region` has had a database. The catalog's service must be running on this worker,
-    /// because another replica may not have applied all commits of the earlier release.
-    pub fn start_due_scan(&mut self, context: &mut dyn Context, host: &mut Host, region: RegionId) {
-        let now = context.get_time();
-        if self.is_unrecorded(host, region) && self.next_scan_time.take_if(|time| *time <= now).is_some() {
-            let scan = CatalogService::prepare_home_region_scan(|keyspace| {
-                host.engine.get_snapshot(ShardId::CATALOG, keyspace)
-            });
-            host.spawn_job(context, Job::new(JobClass::Background, scan), JobOwner::HomeRegionScan);
-        }
-    }
-
-    pub fn handle_scan_result(&mut self, output: JobOutput, now: Instant) {
-        self.home_regions = *output.downcast().expect("the job lists the home regions");
-        self.next_scan_time = self.home_regions.is_none().then_some(now + SCAN_RETRY_DELAY);
-    }
-
     /// Returns `None` unless this is a catalog node that has listened for long enough.
     pub fn build_reply(&self, host: &Host, id: u64, region: RegionId, now: Instant) -> Option<FoundingReply> {
         if host.settings.node.role != NodeRole::Catalog || now < self.first_answer_time {
@@ -181,15 +150,10 @@ impl StoreRegistry {
         let is_catalog_leader = host.is_leader(ShardId::CATALOG);
         let has_region_held_data =
             descriptor.is_some_and(|descriptor| self.reports.region_names.contains(&descriptor.name));
-        let may_region_have_held_data = self.is_unrecorded(host, region);
-        let is_region_unused =
-            may_region_have_held_data && self.home_regions.as_ref().is_some_and(|regions| !regions.contains(&region));
         Some(FoundingReply {
             id,
             stores,
             has_region_held_data,
-            may_region_have_held_data,
-            is_region_unused,
             has_seen_region,
             is_catalog_leader,
             ..FoundingReply::default()
@@ -201,7 +165,7 @@ impl StoreRegistry {
 mod tests {
     use super::*;
 
-    const GOLDEN_BYTES: &[u8] = b"\x01\x04\x01\x01a\x01\xac\x02\x05\x06\x07\x01\x01r\x01\x01u";
+    const GOLDEN_BYTES: &[u8] = b"\x01\x04\x01\x01a\x01\xac\x02\x05\x06\x07\x01\x01r";
 
     #[test]
     fn match_the_golden_bytes_of_the_reports() {
@@ -209,7 +173,6 @@ mod tests {
             declarations: [(4, ["a".to_owned()].into())].into(),
             positions: [((300, 5), (6, 7))].into(),
             region_names: ["r".to_owned()].into(),
-            unrecorded_region_names: ["u".to_owned()].into(),
         };
         assert_eq!(postcard::to_stdvec(&reports).unwrap(), GOLDEN_BYTES);
         assert_eq!(postcard::from_bytes(GOLDEN_BYTES), Ok(reports));

@@ -238,9 +238,6 @@ impl StoreWorker {
             StoreMessage::FoundingQuery { id, shard, lost_nodes } => {
                 let is_declaration_repeated =
                     self.store_registry.retain_declaration(from.node, &lost_nodes.into_iter().collect());
-                if self.leaders.list_shards().contains(&ShardId::CATALOG) {
-                    self.store_registry.start_due_scan(context, host, shard.region);
-                }
                 let reply = match shard.region == host.region {
                     true => Some(build_member_reply(host, id)),
                     false => self.store_registry.build_reply(host, id, shard.region, now),
@@ -299,7 +296,6 @@ impl StoreWorker {
             }
             Some(JobOwner::LossDeclaration) => self.declaration.file.handle_job(output, context.get_time()),
             Some(JobOwner::StoreRegistry) => self.store_registry.file.handle_job(output, context.get_time()),
-            Some(JobOwner::HomeRegionScan) => self.store_registry.handle_scan_result(output, context.get_time()),
             Some(JobOwner::FoundingGuard) => self.founding_guard.file.handle_job(output, context.get_time()),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }

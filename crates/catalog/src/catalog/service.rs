@@ -3,16 +3,11 @@
 use super::loader::CatalogLoader;
 use super::recovery::Recovery;
 use super::state::Metadata;
-use crate::feed_log::FeedLog;
-use crate::rows::{METADATA_KEY, Table, read_value};
 use crate::startup::LoadingService;
-use hearthdb_base::{JobId, JobOutput, RegionId};
-use hearthdb_protocol::catalog::{Entry, Feed, ScramVerifier};
+use hearthdb_base::{JobId, JobOutput};
+use hearthdb_protocol::catalog::ScramVerifier;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
-use hearthdb_storage::{KeyspaceId, ReadMode, Snapshot};
-use std::collections::BTreeSet;
-use std::sync::Arc;
 
 #[derive(Clone, Debug)]
 pub struct CatalogSettings {
@@ -41,30 +36,6 @@ impl CatalogService {
             recovery: Some(Recovery::default()),
             catalog: LoadingService::new(CatalogLoader { settings, metadata: Metadata::default() }),
         }
-    }
-
-    /// Returns a blocking function that lists every region that has ever been the home of a database, according to the
-    /// leader's snapshots. It returns `None` if they do not show that, or if no region has ever been added.
-    pub fn prepare_home_region_scan(
-        mut get_snapshot: impl FnMut(KeyspaceId) -> Arc<dyn Snapshot>,
-    ) -> Box<dyn FnOnce() -> Option<BTreeSet<RegionId>> + Send> {
-        let metadata_rows = get_snapshot(Table::Metadata.get_keyspace());
-        let segments: Vec<_> = FeedLog::iterate_first_keyspaces(Feed::Names).map(get_snapshot).collect();
-        Box::new(move || {
-            let metadata: Metadata = read_value(&*metadata_rows, METADATA_KEY, ReadMode::Blocking).ok()??;
-            // The target of a move becomes the home before the feed says so.
-            let may_lack_homes =
-                metadata.move_count > 0 || metadata.has_lost_commits || !metadata.unscanned_regions.is_empty();
-            // A catalog that was founded again on empty disks has added no region, and knows no earlier database.
-            if may_lack_homes || metadata.region_addition_sequence == 0 {
-                return None;
-            }
-            let mut regions = BTreeSet::new();
-            metadata.feeds[Feed::Names].log.visit_all_changes(&segments, |change| {
-                regions.extend(change.entry.and_then(Entry::into_route).map(|route| route.home.shard.region));
-            })?;
-            Some(regions)
-        })
     }
 }
 
