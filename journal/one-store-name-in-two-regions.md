@@ -10,7 +10,8 @@
   enough stores remain. Placement refuses a decommissioned store whose name another region uses, once no shard lists it, and
   that store exits. A node keeps one address per name and region and tries each, so it reaches the store that remains.
 - **Cost.** The two stores disturb each other until one has exited, and again briefly at each restart of the refused one. A dead
-  store that is not decommissioned also counts as the name's owner.
+  store that is not decommissioned also counts as the name's owner: in a model-run test, an upgrade therefore decommissioned a
+  healthy store of a later region.
 - **Tests.** `admin_tools.concurrent_stores_with_one_name` and `admin_tools.decommissioned_store_with_reused_name`; two in
   `placement`'s `service/tests.rs`; `reach_a_store_whose_name_was_last_registered_in_another_region` in `runtime`.
 - **Rejected,** by reading. An immediate exit can take a shard's quorum away. A reservation of the name in the catalog would

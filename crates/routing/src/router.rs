@@ -282,6 +282,16 @@ impl<T> Router<T> {
 
     /// Adopts `topology` if it is newer and keeps the ids of the regions, and registers its nodes as peers.
     pub fn update_topology(&mut self, context: &mut dyn Context, topology: &Topology) {
+        self.adopt_topology(context, topology, true);
+    }
+
+    /// Like `update_topology`, for one that this node adopted before its restart. It checks no store name, because the
+    /// map that shows the store as registered is restored afterwards.
+    pub fn restore_topology(&mut self, context: &mut dyn Context, topology: &Topology) {
+        self.adopt_topology(context, topology, false);
+    }
+
+    fn adopt_topology(&mut self, context: &mut dyn Context, topology: &Topology, checks_store_name: bool) {
         self.initialize(context);
         match judge_topology(&self.topology, self.own_region, topology) {
             TopologyVerdict::Ignore => return,
@@ -291,7 +301,7 @@ impl<T> Router<T> {
         }
         let get_own_name = |topology: &Topology| Some(topology.get_region(self.own_region?)?.name.clone());
         assert_eq!(get_own_name(topology), get_own_name(&self.topology), "the id of the node's region has changed");
-        if let Some(reason) = self.explain_name_conflict(topology) {
+        if checks_store_name && let Some(reason) = self.explain_name_conflict(topology) {
             return self.failure = Some(reason);
         }
         self.topology = topology.clone();

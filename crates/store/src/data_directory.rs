@@ -174,7 +174,7 @@ impl ViewCache {
     pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
         if let Ok((topology, changes)) = directory.read_value(VIEW_FILE_NAME).map(StoredView::into_view) {
             host.check_stored_region(changes.shards.keys().copied())?;
-            host.router.update_topology(context, &topology);
+            host.router.restore_topology(context, &topology);
             if let Some(reason) = host.router.get_failure() {
                 return Err(io::Error::new(ErrorKind::InvalidInput, reason));
             }
