@@ -6,8 +6,8 @@
 //!
 //! # Invariants
 //! - A command that started after another's client stopped waiting has a higher position than that one carries.
-//! - A name's position is stored in the commit of its command, so an election causes no conflict. A loss of commits does.
-//! - The positions of a new leader are above all earlier ones.
+//! - The positions of a new leader are above all earlier ones, which therefore conflict. The leader cannot tell whether
+//!   its disk lacks a command that changed no feed, so it must not trust stored positions.
 //! - Reserved positions of one name run in order, so a stream of commands cannot starve another command.
 
 use super::state::{Blocked, State};
@@ -79,11 +79,9 @@ pub struct CommandOrdering {
 impl CommandOrdering {
     pub fn new(state: &mut State, first_position: u64, stored_retention: Option<Retention>) -> Self {
         let mut retention = stored_retention.unwrap_or_default();
-        if stored_retention.is_none() || state.metadata.has_lost_commits {
-            // Both tables may lack commands.
-            (0..2).for_each(|_| retention.start_period(state, first_position));
-            state.put_row(Table::Metadata, RETENTION_KEY, &retention);
-        }
+        // Both tables may lack commands.
+        (0..2).for_each(|_| retention.start_period(state, first_position));
+        state.put_row(Table::Metadata, RETENTION_KEY, &retention);
         Self { first_position, last_position: first_position, retention, reservations: BTreeMap::new() }
     }
 

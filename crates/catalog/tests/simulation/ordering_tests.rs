@@ -63,9 +63,10 @@ fn an_abandoned_command_never_follows_a_later_one_on_its_name() {
     }
 }
 
+/// A leader on an old disk that lacks a command on the name has the same state as one after an ordinary election.
 #[test]
-fn an_election_neither_causes_nor_hides_a_conflict() {
-    for (name, loses_commits, expects_conflict) in [("a", false, true), ("b", false, false), ("b", true, true)] {
+fn an_order_from_an_earlier_leader_always_conflicts() {
+    for (name, loses_commits) in [("a", false), ("b", false), ("b", true)] {
         let mut cluster = Cluster::new(3, 1);
         let order = CommandOrder::from_position(cluster.get_front(3).client.get_catalog_position());
         cluster.run_command(1, build_create("a", 1)).unwrap();
@@ -86,7 +87,7 @@ fn an_election_neither_causes_nor_hides_a_conflict() {
         let ticket = front.client.resubmit_command(now, order, build_create(name, 1));
         front.commands.insert(ticket, (ticket, build_create(name, 1)));
         cluster.wait_for_reply(3, ticket).unwrap();
-        assert_eq!(receiver.try_iter().any(|is_reserved| is_reserved), expects_conflict, "{name} {loses_commits}");
+        assert!(receiver.try_iter().any(|is_reserved| is_reserved), "{name} {loses_commits}");
     }
 }
 
