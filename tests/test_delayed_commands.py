@@ -1,10 +1,12 @@
 """A control command that the client's network delays does not take effect after a later command on the same name."""
 
 import contextlib
+import os
+import signal
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -12,9 +14,10 @@ import pymongo
 import pytest
 from bson import Timestamp
 from pymongo.errors import NetworkTimeout
+from pymongo.monitoring import CommandFailedEvent, CommandListener, CommandStartedEvent, CommandSucceededEvent
 
 from audit_log import list_audit_records
-from control import PASSWORD, create_user
+from control import PASSWORD, create_user, expect_error
 from harness import Client, Cluster, generate_name, run_cluster, wait_until
 from region_helpers import add_store, run_region, wait_until_ready
 from test_fault_cases import BrokenPromiseError
@@ -23,6 +26,8 @@ REGION = "us-east"
 USER_EXISTS = 51003
 USER_NOT_FOUND = 11
 NAMESPACE_NOT_FOUND = 26
+HOST_UNREACHABLE = 6
+REAUTHENTICATION_REQUIRED = 391
 
 
 @pytest.fixture(scope="module")
@@ -158,6 +163,83 @@ def test_repeated_bulk_command_runs_each_item_once(cluster: Cluster) -> None:
             (index, USER_EXISTS) for index in expected_indexes
         ]
         assert reply["n"] == len(users) - len(expected_indexes)
+
+
+class RefusalListener(CommandListener):
+    """Calls `callback` between error 391 and the driver's login."""
+
+    def __init__(self, callback: Callable[[], object]) -> None:
+        self.callback, self.refusal_count = callback, 0
+
+    def started(self, event: CommandStartedEvent) -> None:
+        pass
+
+    def succeeded(self, event: CommandSucceededEvent) -> None:
+        pass
+
+    def failed(self, event: CommandFailedEvent) -> None:
+        if event.failure.get("code") == REAUTHENTICATION_REQUIRED:
+            self.refusal_count += 1
+            self.callback()
+
+
+def run_partly_refused_bulk_command(cluster: Cluster, user: str, callback: Callable[[], object]) -> dict[str, Any]:
+    """Sends `createUsers` as `user` with 3 items, of which the catalog first refuses one, and returns the reply."""
+    admin, listener = cluster.connect_client().admin, RefusalListener(callback)
+    options = {"username": user, "password": PASSWORD, "serverSelectionTimeoutMS": 3000, "event_listeners": [listener]}
+    idle_admin = cluster.connect_client(None, 0, **options).admin
+    users = [{"user": generate_name("app"), "pwd": PASSWORD, "roles": []} for _ in range(3)]
+    idle_admin.command("ping")
+    admin.command("createUsers", users[:1])
+    admin.command("dropUser", users[0]["user"])
+    try:
+        return dict(idle_admin.command("createUsers", users))
+    finally:
+        assert listener.refusal_count == 1
+
+
+@pytest.mark.parametrize("has_open_transaction", [True, False])
+def test_stopping_front_finishes_a_partly_executed_bulk_command(has_open_transaction: bool) -> None:
+    with run_region() as cluster:
+        database = cluster.create_database()
+        user, front_id = create_user(database.client, "root", "admin"), cluster.list_nodes("front")[0].pid
+        session = database.client.start_session()
+
+        def stop_front() -> None:
+            if has_open_transaction:
+                session.start_transaction()
+                database.entries.find_one(session=session)
+            os.kill(front_id, signal.SIGTERM)
+            time.sleep(0.2)
+
+        reply = run_partly_refused_bulk_command(cluster, user, stop_front)
+        assert (reply["n"], reply["errors"]) == (3, [])
+        if has_open_transaction:
+            session.commit_transaction()
+        wait_until(lambda: cluster.list_nodes("front")[0].state == "exited", "the front has exited")
+        cluster.restart_node(cluster.list_nodes("front")[0].name)
+
+
+@pytest.mark.parametrize("change", [{"pwd": PASSWORD + "2"}, {"roles": []}], ids=["login", "repetition"])
+def test_partly_executed_bulk_command_has_an_unknown_outcome_after_a_refusal(
+    cluster: Cluster, change: dict[str, Any]
+) -> None:
+    client = cluster.connect_client()
+    user = create_user(client, "root", "admin")
+
+    def revoke_credential() -> None:
+        client.admin.command("updateUser", user, **change)
+        # The front polls for revocations every 100 ms.
+        time.sleep(1)
+
+    with expect_error(HOST_UNREACHABLE, "the outcome is unknown"):
+        run_partly_refused_bulk_command(cluster, user, revoke_credential)
+
+
+def test_partly_executed_bulk_command_has_an_unknown_outcome_after_a_slow_login(cluster: Cluster) -> None:
+    user = create_user(cluster.connect_client(), "root", "admin")
+    with expect_error(HOST_UNREACHABLE, "the outcome is unknown"):
+        run_partly_refused_bulk_command(cluster, user, lambda: time.sleep(10.5))
 
 
 @pytest.fixture

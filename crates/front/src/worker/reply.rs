@@ -261,10 +261,11 @@ impl FrontWorker {
 
     pub(super) fn send_error_reply(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
         let Some(connection) = self.find_connection(request) else { return };
-        let code = failure.error.code;
-        let should_close = (code == ErrorCode::Unauthorized || request.commit_number.is_some())
+        let should_close = (failure.error.code == ErrorCode::Unauthorized || request.commit_number.is_some())
             && matches!(connection.login, Login::Revoked)
             && !connection.is_closed;
+        let failure = connection.origin.adjust_bulk_failure(request, failure);
+        let code = failure.error.code;
         let earliest_time = request.arrival_time + UNKNOWN_COMMIT_DELAY;
         if request.kind == RequestKind::TransactionEnd && code == ErrorCode::HostUnreachable && self.now < earliest_time
         {

@@ -39,8 +39,10 @@ impl FrontWorker {
     /// Returns whether `request` is new work that will be refused, after `DRAIN_TIMEOUT` at the latest.
     pub(super) fn defer_until_shutdown(&mut self, request: &ClientRequest, command: &Command<'_>) -> bool {
         let Some(shutdown) = &mut self.shutdown else { return false };
+        let connection = self.connections.get(&request.connection);
         let is_new_work = !matches!(request.kind, RequestKind::LaterStatement | RequestKind::TransactionEnd)
-            && !matches!(command.name, "getMore" | "killCursors");
+            && !matches!(command.name, "getMore" | "killCursors")
+            && !connection.is_some_and(|connection| connection.origin.continues_bulk_command(request.serial));
         let build_failure = || match find_control_handler(command.name) {
             Some(_) => Failure::for_control_shutdown(request.kind),
             None => Failure::for_shutdown(request.kind),
@@ -52,8 +54,13 @@ impl FrontWorker {
     pub(super) fn advance_shutdown(&mut self, context: &mut dyn Context) {
         let Some(shutdown) = &mut self.shutdown else { return };
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
-        let is_drained =
-            request_count == shutdown.deferred_requests.len() && self.sessions.count_transactions_in_progress() == 0;
+        let awaits_repetition = self
+            .connections
+            .values()
+            .any(|connection| connection.origin.continues_bulk_command(connection.request_count + 1));
+        let is_drained = !awaits_repetition
+            && request_count == shutdown.deferred_requests.len()
+            && self.sessions.count_transactions_in_progress() == 0;
         let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION
             || (self.now >= shutdown.deadline && !self.sessions.has_recent_writer(self.now, DRAIN_TIMEOUT));
         shutdown.is_complete |= is_drained || has_timed_out;

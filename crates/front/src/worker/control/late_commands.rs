@@ -4,6 +4,9 @@
 //! the catalog's position at such a reply is one from before the client stopped waiting, however late the request
 //! arrives, and the command is submitted with it. If the name has had a command since, the front refuses the request. A
 //! client that is still waiting then sends it again, which most drivers do by themselves.
+//!
+//! A bulk command can be refused after some of its items have run. Its login and repetition are then part of a command
+//! in progress: a shutdown waits for them, and their failure is an unknown outcome.
 
 use super::ReplyFields;
 use crate::command::Command;
@@ -44,6 +47,8 @@ pub struct RequestOrigin {
     pub client_time_s: u32,
     /// The last request that is subject to the check.
     checked_request: Option<Box<CheckedRequest>>,
+    /// The serial of a refused bulk command with item results that its client has not received.
+    partial_request_serial: Option<u64>,
 }
 
 struct CheckedRequest {
@@ -73,7 +78,29 @@ struct Refusal {
 
 impl RequestOrigin {
     pub fn new(position: u64) -> Self {
-        Self { position, client_time_s: 0, checked_request: None }
+        Self { position, client_time_s: 0, checked_request: None, partial_request_serial: None }
+    }
+
+    /// Returns whether the request `serial` can be the login or the repetition of a partly executed bulk command.
+    pub fn continues_bulk_command(&self, serial: u64) -> bool {
+        self.partial_request_serial.is_some_and(|first_serial| {
+            (1..=MAX_LOGIN_REQUEST_COUNT + 1).contains(&serial.saturating_sub(first_serial))
+        })
+    }
+
+    /// Returns an unknown outcome in place of `failure` if the driver will report it for a partly executed bulk command.
+    pub fn adjust_bulk_failure(&mut self, request: &ClientRequest, failure: Failure) -> Failure {
+        if !self.continues_bulk_command(request.serial)
+            || !matches!(request.kind, RequestKind::Read | RequestKind::Write)
+        {
+            return failure;
+        }
+        (self.checked_request, self.partial_request_serial) = (None, None);
+        if matches!(failure.error.code, ErrorCode::HostUnreachable | ErrorCode::MaxTimeMSExpired) {
+            return failure;
+        }
+        let cause = format!("some items of the bulk command may have been executed: {}", failure.error.message);
+        Failure::for_lost_reply(RequestKind::Write, &cause)
     }
 
     pub fn record_reply(&mut self, position: u64) {
@@ -92,6 +119,11 @@ pub fn resends_after_reauthentication(hello: &RawDocument) -> bool {
     RESENDING_DRIVERS
         .into_iter()
         .any(|(known_name, min_version)| name == Some(known_name) && version.clone().ge(min_version))
+}
+
+/// Returns whether the item with `result` is left out of the repetition of its bulk command.
+fn is_final_result(result: &ReplyFields) -> bool {
+    !result.as_ref().is_err_and(|error| error.code == ErrorCode::ReauthenticationRequired)
 }
 
 fn build_refusal_error(will_be_repeated: bool) -> CommandError {
@@ -133,6 +165,18 @@ impl FrontWorker {
                 && request.serial - previous.serial <= MAX_LOGIN_REQUEST_COUNT + 1
         });
         let previous_refusal = previous_request.and_then(|previous| previous.refusal);
+        match &previous_refusal {
+            None => origin.partial_request_serial = None,
+            // Without their results, the executed items would run again and conflict with their own effects.
+            Some(refusal)
+                if origin.continues_bulk_command(request.serial)
+                    && request.arrival_time - refusal.reply_time >= MAX_LOGIN_DURATION =>
+            {
+                let message = format!("its repetition arrived after more than {MAX_LOGIN_DURATION:?}");
+                return Err(CommandError::new(ErrorCode::ExceededTimeLimit, message));
+            }
+            Some(_) => {}
+        }
         let max_delay = request.arrival_time - reply_time;
         let may_be_delayed = match &previous_refusal {
             _ if is_strict => true,
@@ -191,10 +235,7 @@ impl FrontWorker {
         if results.len() != item_count {
             return vec![None; item_count];
         }
-        let is_final = |result: &ReplyFields| {
-            !result.as_ref().is_err_and(|error| error.code == ErrorCode::ReauthenticationRequired)
-        };
-        results.into_iter().map(|result| Some(result).filter(is_final)).collect()
+        results.into_iter().map(|result| Some(result).filter(is_final_result)).collect()
     }
 
     /// Keeps the results of a bulk command if its driver will repeat it for the sake of the refused items.
@@ -213,8 +254,17 @@ impl FrontWorker {
         result: Result<T, CommandError>,
     ) -> Result<T, Failure> {
         let now = self.now;
-        let Some(checked) = self.find_checked_request(request) else { return Ok(result?) };
+        let Some(connection) = self.find_connection(request) else { return Ok(result?) };
+        let RequestOrigin { checked_request, partial_request_serial, .. } = &mut connection.origin;
+        let Some(checked) = checked_request.as_deref_mut().filter(|checked| checked.serial == request.serial) else {
+            return Ok(result?);
+        };
         checked.previous_refusal = None;
+        if result.is_ok() {
+            let has_final_result =
+                checked.refusal.iter().flat_map(|refusal| &refusal.item_results).any(is_final_result);
+            *partial_request_serial = has_final_result.then_some(request.serial);
+        }
         let Some(refusal) = &mut checked.refusal else { return Ok(result?) };
         refusal.reply_time = now;
         match result {
