@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
+from bson import Binary
 from pymongo.errors import OperationFailure
 
 from control import PASSWORD, create_user, expect_error
@@ -76,6 +77,43 @@ def test_dropped_collection_is_created_with_the_options_of_a_dump(database: Data
     database.entries.insert_one({"day": 2})
     with expect_error(48):
         database.command("create", "entries", validator={"day": 3})
+
+
+@pytest.mark.parametrize("index_options", [{}, {"collation": {"locale": "simple"}}], ids=["inherited", "simple"])
+@pytest.mark.parametrize("uses_new_database", [False, True], ids=["same_database", "new_database"])
+def test_dump_restores_its_collation_beside_a_declared_unique_index(
+    cluster: Cluster, database: Database, schema: str, index_options: Document, uses_new_database: bool
+) -> None:
+    database.create_collection("entries", collation={"locale": "en", "strength": 2})
+    declared_index = DAY_INDEX | {"unique": True} | index_options
+    apply_indexes(database.client, schema, declared_index)
+    [id_index, dumped_index], options = database.entries.list_indexes(), database.entries.options()
+    target = cluster.create_database(schema=schema) if uses_new_database else database
+    target.entries.drop()
+    target.command("create", "entries", idIndex=id_index, **options)
+    target.entries.insert_one({"day": "monday"})
+    target.command("createIndexes", "entries", indexes=[dumped_index | index_options], ignoreUnknownIndexOptions=True)
+    for version in (2, 3):
+        assert (target.entries.options(), get_adopted_version(target)) == (options, version)
+        reply = target.command("insert", "entries", documents=[{"day": "Monday"}])
+        assert reply["n"] == len(index_options)
+        apply_indexes(database.client, schema, declared_index, {"key": {"code": 1}})
+        target.entries.delete_many({"day": "Monday"}, collation={"locale": "simple"})
+
+
+def test_dump_with_a_preserved_uuid_creates_its_collection(cluster: Cluster, database: Database) -> None:
+    command = {"create": "entries", "validator": {"day": 1}, "idIndex": ID_INDEX}
+    operation = {"op": "c", "ns": f"{database.name}.$cmd", "o": command, "ui": Binary(bytes(16), 4)}
+    admin, reader = database.client.admin, create_user(database.client, "read", database.name)
+    with expect_error(13):
+        cluster.connect_client(username=reader, password=PASSWORD).admin.command("applyOps", [operation])
+    for operations in ([], [operation] * 2, [operation | {"op": "i"}], [operation | {"o": {"drop": "entries"}}]):
+        with expect_error(59):
+            admin.command("applyOps", operations)
+    with expect_error(59):
+        admin.command("applyOps", [operation], preCondition=[])
+    admin.command("applyOps", [operation])
+    assert database.entries.options() == {"validator": {"day": 1}}
 
 
 def dump_indexes_before_change(database: Database, schema: str, old_index: Document, new_index: Document) -> Document:

@@ -127,6 +127,10 @@ impl<'a> Command<'a> {
             let message = format!("OP_QUERY supports only the handshake; send '{name:.100}' as OP_MSG");
             return Err(CommandError::new(ErrorCode::UnsupportedOpQueryCommand, message));
         }
+        let (name, database, body) = match (name == "applyOps").then(|| parse_create_operation(source)).flatten() {
+            Some((database, command)) => ("create", database, command.as_bytes().to_vec()),
+            None => (name, database, body),
+        };
         let body = RawDocumentBuf::from_bytes(body).map_err(convert_bson_error)?;
         Ok(Self { name, database, body, role: generic.get_role()?, generic, source })
     }
@@ -160,6 +164,22 @@ impl DetachedCommand {
         }
         handle(Command { name: &name, database: &database, body, role, generic, source: &generic_fields })
     }
+}
+
+/// Returns the database and the `create` command of the `applyOps` that `mongorestore --preserveUUID` sends after it has
+/// dropped the collection. The operation's UUID is ignored, because a collection's UUID derives from its namespace.
+fn parse_create_operation(source: &[u8]) -> Option<(&str, Document<'_>)> {
+    let source = Document::new(source);
+    let is_supported = |element: Element<'_>| {
+        matches!(element.name, b"applyOps" | b"comment" | b"bypassDocumentValidation" | b"bypassEmptyTsReplacement")
+            || GenericFields::default().consume_field(element).unwrap_or(false)
+    };
+    let mut operations = source.get("applyOps").as_array()?.iter_values();
+    let operation = operations.next()?.as_document()?;
+    let command = operation.get("o").as_document()?;
+    let is_create = operation.get("op").as_str() == Some("c") && command.get_first_name() == b"create";
+    (is_create && operations.next().is_none() && source.iter_elements().all(is_supported))
+        .then_some((operation.get("ns").as_str()?.strip_suffix(".$cmd")?, command))
 }
 
 pub fn is_hello(command_name: &str) -> bool {

@@ -60,7 +60,8 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
     }
     // Only `mongorestore` sends `idIndex`. It sends the dump's other indexes after the documents.
     // The collection need not be empty, because an application may have written since the `drop`.
-    if !get_option(command, "idIndex").is_missing() {
+    let is_from_dump = !get_option(command, "idIndex").is_missing();
+    if is_from_dump {
         statement.start_expiry_hold(name)?;
     }
     let metadata = statement.get_metadata();
@@ -69,7 +70,11 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
         Some(existing) if are_equal_options(&options, &existing.record.options) => {}
         Some(existing) if are_equal_options(&options, &existing.build_options()?) => {}
         // The schema has created the collection, or kept it after `drop`, so for the client it does not exist yet.
-        Some(existing) if is_only_declared(statement, existing.record)? && accepts_collation(existing, &options) => {
+        // A dump's collation is always accepted: the documents were written under it, and the dump's indexes follow.
+        Some(existing)
+            if is_only_declared(statement, existing.record)?
+                && (is_from_dump || accepts_collation(existing, &options)) =>
+        {
             // A dump's validator is one of the schema's versions, so it must not outlast the schema's.
             let collation = build_document! { "collation" => Document::new(&options).get("collation") };
             let options = match existing.record.has_schema_validator() {
