@@ -3,11 +3,12 @@
 import contextlib
 import random
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness import Cluster, Database, run_cluster, run_hearthdb, wait_until
+from harness import BINARY_PATH, Cluster, Database, run_cluster, run_hearthdb, wait_until
 from journal_writers import run_writers
 from node_status import read_log
 from region_helpers import REGION, create_databases, run_region
@@ -28,21 +29,27 @@ def fill_databases(cluster: Cluster, region: str) -> list[Database]:
     return databases
 
 
-@contextlib.contextmanager
-def check_writes_beside_ballast(cluster: Cluster, disk: Path) -> Iterator[None]:
-    """Restarts one store on `disk` with `FREE_BYTES`. Fails if a write is refused, or that store finds it full."""
+def restart_beside_ballast(cluster: Cluster, disk: Path, free_bytes: int) -> str:
+    """Restarts one store on `disk` with `free_bytes`, and returns its name."""
     store = cluster.list_nodes("store", REGION)[0]
     wait_until(lambda: len(list(Path(store.data_dir).rglob("*.log"))) < 8, "checkpoints cover most of the log")
     cluster.wait_for_replicas(REGION)
     cluster.kill_nodes(store.name)
     Path(store.data_dir).symlink_to(shutil.move(store.data_dir, disk / store.name))
-    (disk / "ballast").write_bytes(bytes(shutil.disk_usage(disk).free - FREE_BYTES))
+    (disk / "ballast").write_bytes(bytes(shutil.disk_usage(disk).free - free_bytes))
     cluster.restart_node(store.name)
     cluster.wait_for_replicas(REGION)
+    return store.name
+
+
+@contextlib.contextmanager
+def check_writes_beside_ballast(cluster: Cluster, disk: Path) -> Iterator[None]:
+    """Restarts one store on `disk` with `FREE_BYTES`. Fails if a write is refused, or that store finds it full."""
+    store_name = restart_beside_ballast(cluster, disk, FREE_BYTES)
     with run_writers(create_databases(cluster, 2)) as writers:
         yield
         writers.wait_for_commits()
-    assert "disk space changed" not in read_log(cluster, store.name)
+    assert "disk space changed" not in read_log(cluster, store_name)
     (disk / "ballast").unlink()
 
 
@@ -71,3 +78,21 @@ def test_restore_replaces_more_databases_than_the_free_space_holds(tmp_path: Pat
         with check_writes_beside_ballast(cluster, disk):
             run_hearthdb("restore", "--drop", "--input", path, "--uri", cluster.get_uri())
         assert {database.documents.count_documents({}) for database in databases} == {DOCUMENT_COUNT}
+
+
+def test_region_without_space_delays_no_restore_into_another(tmp_path: Path) -> None:
+    arguments, path = ["--fronts", 1, "--rtt-ms", "2-4", *(f"--set={value}" for value in SETTINGS)], tmp_path / "backup"
+    with mount_small_disk(tmp_path) as disk, run_cluster([REGION, OTHER_REGION], arguments) as cluster:
+        client, uri = cluster.connect_client(), cluster.get_uri()
+        regions = {"a_before": OTHER_REGION, "b_refused": REGION, "c_after": OTHER_REGION}
+        for name, region in regions.items():
+            client.admin.command("createDatabase", name, region=region)
+            client[name].documents.insert_one({})
+        run_hearthdb("backup", *regions, "--concurrency", 1, "--output", path, "--uri", uri)
+        for name in regions:
+            client[name].documents.insert_one({})
+        restart_beside_ballast(cluster, disk, free_bytes=28 << 20)
+        options = ["--drop", "--concurrency", "1", "--input", str(path), "--uri", uri]
+        result = subprocess.run([BINARY_PATH, "restore", *options], capture_output=True, timeout=60, check=False)
+        assert (result.returncode, b"the disk of its store is full" in result.stderr) == (1, True)
+        assert [client[name].documents.count_documents({}) for name in regions] == [1, 2, 1]

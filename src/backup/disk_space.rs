@@ -1,4 +1,4 @@
-//! Fits a restore into the free disk space of the stores.
+//! Fits a restore into the free disk space of one region's stores.
 //!
 //! Copies run concurrently until a store refuses one for lack of space. That copy is deleted and repeated alone, and may
 //! then wait until the stores have released the log and the replaced databases of the earlier copies.
@@ -8,7 +8,7 @@ use hearthdb_document::ErrorCode;
 use hearthdb_protocol::limits::FULL_DISK_MESSAGE;
 use std::cell::Cell;
 use std::time::{Duration, Instant};
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A store accepts only a part of its free space before it measures again, which it does every second.
@@ -38,15 +38,19 @@ impl CopyScheduler {
         !self.has_timed_out.get() && self.last_insert_time.get().is_some_and(|time| time.elapsed() < RELEASE_TIMEOUT)
     }
 
-    /// `copy_database` deletes its copy when it fails. `print_warning` precedes the restore's first repetition.
-    pub async fn run_copy(
+    /// Waits for the queued repetitions. A first attempt holds the guard until its copy is switched or deleted.
+    pub async fn admit_first_attempt(&self) -> RwLockReadGuard<'_, ()> {
+        self.lock.read().await
+    }
+
+    /// Repeats a copy whose first attempt had `result`, if it lacked space. `copy_database` deletes its copy when it
+    /// fails. `print_warning` precedes the region's first repetition.
+    pub async fn repeat_refused_copy(
         &self,
+        mut result: anyhow::Result<()>,
         copy_database: impl AsyncFn() -> anyhow::Result<()>,
         print_warning: impl Fn(),
     ) -> anyhow::Result<()> {
-        let guard = self.lock.read().await;
-        let mut result = copy_database().await;
-        drop(guard);
         if !result.as_ref().is_err_and(is_full_disk_error) || !self.expects_release() {
             return result;
         }
@@ -70,7 +74,7 @@ impl CopyScheduler {
         result
     }
 
-    /// Repeats `insert_batch` while a lack of space may be temporary. Call it within `run_copy`.
+    /// Repeats `insert_batch` while a lack of space may be temporary. Call it within a first attempt or a repetition.
     pub async fn run_insert<T>(&self, mut insert_batch: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut first_refusal_time = None;
         loop {

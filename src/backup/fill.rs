@@ -141,16 +141,18 @@ impl<'a> BatchReader<'a> {
     }
 }
 
-/// Inserts the documents that follow the header in `entry`, and returns their numbers.
+/// Inserts the documents that follow the header in `entry`, and returns their numbers. A batch occupies `region_window`
+/// from before its read, and `front_window`, which all regions share, only while it is sent.
 pub async fn insert_documents<'a>(
     client: &Client,
     database: &str,
     collections: &'a [CollectionDefinition],
     entry: EntryReader,
-    window: &'a InsertWindow,
+    region_window: &'a InsertWindow,
+    front_window: &InsertWindow,
     scheduler: &CopyScheduler,
 ) -> anyhow::Result<DocumentCounts<'a>> {
-    let reader = BatchReader { entry, collections, next_record: None, window };
+    let reader = BatchReader { entry, collections, next_record: None, window: region_window };
     let batches = stream::try_unfold(reader, async |mut reader| {
         anyhow::Ok(reader.read_batch().await?.map(|batch| (batch, reader)))
     });
@@ -159,8 +161,12 @@ pub async fn insert_documents<'a>(
     let insert_batch = async |batch: Batch<'a>| {
         let mut session = idle_sessions.borrow_mut().pop().unwrap_or_else(|| client.start_session());
         let mut send_batch = async || {
+            let front_permit = front_window.acquire_permit(batch.command.as_bytes().len()).await;
             let send_time = Instant::now();
-            session.run_retryable_write(database, &batch.command).await.map(|_| send_time.elapsed())
+            let round_trip =
+                session.run_retryable_write(database, &batch.command).await.map(|_| send_time.elapsed())?;
+            front_permit.record_acknowledgement(round_trip);
+            Ok(round_trip)
         };
         let round_trip =
             scheduler.run_insert(async || Ok(retry_request(Error::is_overload, &mut send_batch).await?)).await?;

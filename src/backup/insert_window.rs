@@ -7,7 +7,7 @@ use tokio::sync::{Mutex, Notify};
 
 /// Twice the permit that precedes the read of a batch, so that small batches can fill half of the window and grow it.
 const MIN_BYTES_IN_FLIGHT: usize = 1 << 20;
-/// For all databases together. At a round trip of 150 ms, this allows 200 MB/s.
+/// For all databases that share the window. At a round trip of 150 ms, this allows 200 MB/s.
 const MAX_BYTES_IN_FLIGHT: usize = 32 << 20;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 

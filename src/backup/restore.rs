@@ -26,7 +26,7 @@ use futures_util::{StreamExt, stream};
 use hearthdb_client::Error;
 use hearthdb_document::ErrorCode;
 use indicatif::ProgressBar;
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -144,6 +144,20 @@ struct Summary {
     failed: i64,
 }
 
+/// The limits of one target region, so that its link and its disks do not affect the copies into other regions.
+struct RegionLimits {
+    insert_window: InsertWindow,
+    copy_scheduler: CopyScheduler,
+}
+
+#[derive(Clone, Copy)]
+enum CopyAttempt<'a> {
+    /// Receives the limits of the region in which the catalog has staged the copy.
+    First(&'a Cell<Option<Rc<RegionLimits>>>),
+    /// Runs while its region admits no other copy.
+    Repetition,
+}
+
 struct Restorer<'a> {
     connection: &'a Connection,
     args: &'a RestoreArgs,
@@ -151,8 +165,8 @@ struct Restorer<'a> {
     /// The schemas that are known to exist.
     schemas: Mutex<BTreeMap<String, Rc<TargetSchema>>>,
     newest_backup_schemas: tokio::sync::OnceCell<BTreeMap<String, SchemaDefinition>>,
-    insert_window: InsertWindow,
-    copy_scheduler: CopyScheduler,
+    front_window: InsertWindow,
+    region_limits: RefCell<BTreeMap<String, Rc<RegionLimits>>>,
     progress: ProgressBar,
     summary: RefCell<Summary>,
     /// An error with which every later entry would fail too.
@@ -176,8 +190,8 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
         region_names,
         schemas: Mutex::default(),
         newest_backup_schemas: tokio::sync::OnceCell::new(),
-        insert_window: InsertWindow::new(),
-        copy_scheduler: CopyScheduler::default(),
+        front_window: InsertWindow::new(),
+        region_limits: RefCell::default(),
         progress: create_progress_bar(selected_names.as_ref().map(|names| names.len() as u64).or(archive.entry_count)),
         summary: RefCell::default(),
         fatal_error: OnceCell::new(),
@@ -301,7 +315,11 @@ impl Restorer<'_> {
             EntryKind::Database => {
                 let message = "the stores lack disk space; restoring one database at a time while they release it";
                 let print_warning = || self.print_warning(format_args!("{message}"));
-                self.copy_scheduler.run_copy(async || self.restore_database(entry).await, print_warning).await
+                let limits = Cell::new(None);
+                let result = self.restore_database(entry, CopyAttempt::First(&limits)).await;
+                let Some(limits) = limits.take() else { return result };
+                let copy_database = async || self.restore_database(entry, CopyAttempt::Repetition).await;
+                limits.copy_scheduler.repeat_refused_copy(result, copy_database, print_warning).await
             }
             EntryKind::Schema if !self.args.without_schemas => {
                 self.create_missing_schema(&open_entry(entry).await?.read_value()?).await.map(drop)
@@ -322,7 +340,13 @@ impl Restorer<'_> {
         }
     }
 
-    async fn restore_database(&self, entry: &Entry) -> anyhow::Result<()> {
+    fn get_region_limits(&self, region: &str) -> Rc<RegionLimits> {
+        let create_limits =
+            || Rc::new(RegionLimits { insert_window: InsertWindow::new(), copy_scheduler: CopyScheduler::default() });
+        self.region_limits.borrow_mut().entry(region.to_owned()).or_insert_with(create_limits).clone()
+    }
+
+    async fn restore_database(&self, entry: &Entry, attempt: CopyAttempt<'_>) -> anyhow::Result<()> {
         let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
         let (mut is_schema_outdated, mut ttl_changes) = (false, Vec::new());
         let document_count = loop {
@@ -335,7 +359,7 @@ impl Restorer<'_> {
             if header.schema.is_none() && order == FillOrder::SchemaFirst {
                 order = FillOrder::IndexesFirst;
             }
-            let error = match self.copy_and_switch(&header, reader, order).await {
+            let error = match self.copy_and_switch(&header, reader, order, attempt).await {
                 Ok((document_count, adoption_error)) => {
                     schema_error = schema_error.or(adoption_error);
                     break document_count;
@@ -398,6 +422,7 @@ impl Restorer<'_> {
         header: &DatabaseHeader,
         reader: EntryReader,
         order: FillOrder,
+        attempt: CopyAttempt<'_>,
     ) -> anyhow::Result<(i64, Option<String>)> {
         let (mut target, mut is_target_newer) = (None, false);
         if let Some(copy) = &header.schema {
@@ -420,7 +445,13 @@ impl Restorer<'_> {
         };
         let (client, staged) = (&self.connection.client, StagedDatabase::create(self.connection, &options).await?);
         let database = if adopts_schema { &staged.name } else { &staged.name_without_schema };
+        let limits = self.get_region_limits(&staged.region);
+        let mut _admission = None;
         let fill = async {
+            if let CopyAttempt::First(attempt_limits) = attempt {
+                attempt_limits.set(Some(limits.clone()));
+                _admission = Some(limits.copy_scheduler.admit_first_attempt().await);
+            }
             // A collection's collation is fixed at its creation, so the schema must not create the collection first.
             create_collections(client, &staged.name_without_schema, &collections, order != FillOrder::IndexesLast)
                 .await?;
@@ -435,8 +466,9 @@ impl Restorer<'_> {
                 database,
                 &header.collections,
                 reader,
-                &self.insert_window,
-                &self.copy_scheduler,
+                &limits.insert_window,
+                &self.front_window,
+                &limits.copy_scheduler,
             )
             .await?;
             let is_outdated = match target.and_then(|target| target.find_mismatch(header, &document_counts)) {

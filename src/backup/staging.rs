@@ -26,6 +26,7 @@ pub struct StagedDatabase<'a> {
     pub name: String,
     /// Requests under this name never adopt it.
     pub name_without_schema: String,
+    pub region: String,
     lease: Duration,
 }
 
@@ -49,6 +50,7 @@ impl<'a> StagedDatabase<'a> {
             connection,
             name: reply.get_str("stagedName")?.to_owned(),
             name_without_schema: reply.get_str("stagedNameWithoutSchema")?.to_owned(),
+            region: reply.get_str("region")?.to_owned(),
             lease: Duration::from_secs(reply.get_i32("leaseSeconds")?.try_into()?),
         })
     }
