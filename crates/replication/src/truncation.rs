@@ -28,7 +28,10 @@ pub fn truncate_log(host: &mut Host, groups: &mut Groups) {
     // A limit per call spreads the checkpoints over time.
     let mut remaining_request_count = groups.len().div_ceil(16);
     let aged_frame = host.log.find_aged_frame(host.now);
-    let checkpoint_frame = host.log.find_expired_frame(host.config.checkpoint_log_bytes).max(aged_frame);
+    // Moves that wait for space write nothing, so without a checkpoint the log would keep that space until `max_log_age`.
+    let blocks_moves = host.move_limit_bytes == 0 && !host.is_space_low;
+    let checkpoint_log_bytes = if blocks_moves { 0 } else { host.config.checkpoint_log_bytes };
+    let checkpoint_frame = host.log.find_expired_frame(checkpoint_log_bytes).max(aged_frame);
     for group in groups.values_mut() {
         if remaining_request_count > 0 && group.request_checkpoint(host, checkpoint_frame) {
             remaining_request_count -= 1;

@@ -102,6 +102,22 @@ fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
 }
 
 #[test]
+fn release_the_log_while_moves_wait_for_its_space() {
+    const MARGIN_BYTES: u64 = 1 << 30;
+    let mut cluster = Cluster::with_group(3);
+    for _ in 0..10 {
+        cluster.propose_entry(A, SHARD, 6000).unwrap();
+        cluster.advance_time(50);
+    }
+    for (spare_bytes, should_release) in [(MARGIN_BYTES + 10_000, false), (MARGIN_BYTES - 1, true)] {
+        let replication = &mut cluster.get_node(B).process.as_mut().unwrap().replication;
+        replication.limit_moves(spare_bytes, replication.get_appended_bytes(), MARGIN_BYTES);
+        cluster.advance_time(1000);
+        assert_eq!(cluster.get_process(B).unwrap().replication.get_releasable_bytes() == 0, should_release);
+    }
+}
+
+#[test]
 fn pause_background_copies_while_the_slowest_voter_lags() {
     let mut cluster = Cluster::with_group(4);
     cluster.commit_entries(SHARD, 1);
