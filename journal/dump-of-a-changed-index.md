@@ -40,3 +40,7 @@
 
 The last two end with error 85, and the first with 85 or 86 if the indexes conflict. The tool then skips the remaining collections'
 indexes. `test_dump_without_a_ttl_keeps_its_documents_or_fails` is expected to fail.
+
+Two more designs were rejected by reading. Failing `createIndexes` whenever documents are due under a TTL that the dump lacks only delays
+their deletion by an hour, and a dump without secondary indexes sends no such command. A hold without an end would exempt every database
+that is restored from an older dump from its schema's retention.

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -113,6 +114,30 @@ def test_new_ttl_applies_only_if_the_restored_database_adopts_its_version(
     assert database.entries.count_documents({}) == (len(titles) if has_duplicate else 0)
     assert ("by_title" in database.entries.index_information()) != has_duplicate
     assert ("until it can adopt its schema" in warnings) == has_duplicate
+
+
+@pytest.mark.parametrize("can_adopt", [True, False])
+def test_own_ttl_waits_for_the_adoption_that_follows_the_documents(
+    cluster: Cluster, tmp_path: Path, can_adopt: bool
+) -> None:
+    client, schema, lifetime_s = cluster.connect_client(), generate_name("schema"), 6
+    client.admin.command("applySchema", schema, collections={})
+    database = cluster.create_database(schema=schema)
+    database.tokens.insert_many({"title": title} for title in (0, int(can_adopt)))
+    database.entries.insert_many({"text": "x" * 200_000} for _ in range(20))
+    for name in ("entries", "sessions"):
+        database.command("createIndexes", name, indexes=[build_ttl_index(HOUR_S)])
+    database.entries.update_many({}, {"$set": build_entry(HOUR_S - lifetime_s)})
+    database.sessions.insert_one(build_entry(HOUR_S - lifetime_s))
+    expiry_time, path = time.monotonic() + lifetime_s, write_backup(cluster, tmp_path, database)
+    indexes = {"entries": [build_ttl_index(YEAR_S)], "tokens": [build_ttl_index(HOUR_S), UNIQUE_TITLE]}
+    client.admin.command("applySchema", schema, collections={name: {"indexes": indexes[name]} for name in indexes})
+    time.sleep(max(0, expiry_time - time.monotonic()))
+    assert database.entries.count_documents({}) == 20
+    restore_backup(cluster, path, "--drop")
+    wait_until(lambda: not database.sessions.find_one(), "the TTL that the schema does not declare applies")
+    assert database.entries.count_documents({}) == 20
+    assert database.entries.index_information()["retention"]["expireAfterSeconds"] == YEAR_S
 
 
 def test_shorter_ttl_waits_for_the_adoption_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:

@@ -13,6 +13,8 @@ pub struct RestoredCollection<'a> {
     /// The backup's version of the schema, if a later one has shortened a TTL of the collection.
     pub schema_version: Option<i64>,
     pub expiry_hold_end: Option<DateTime>,
+    /// The copy will adopt a schema, so its own TTLs must delete nothing before that.
+    pub awaits_schema: bool,
 }
 
 /// What a database would lose by following a definition of its schema.
@@ -238,6 +240,7 @@ pub fn list_restored_collections<'a>(
             indexes: view.effective.indexes.iter().filter_map(build_index).collect(),
             schema_version: schema.and_then(|schema| schema.version),
             expiry_hold_end: view.own.expiry_hold_end,
+            awaits_schema: target.is_some() && includes_all_indexes,
         });
     }
     collections

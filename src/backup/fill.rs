@@ -47,6 +47,9 @@ async fn restore_collection(
     if let Some(end_time) = collection.expiry_hold_end {
         command.append(cstr!("expiryHoldEnd"), end_time);
     }
+    if collection.awaits_schema {
+        command.append(cstr!("awaitsSchema"), true);
+    }
     run_definition_command(client, database, command).await
 }
 

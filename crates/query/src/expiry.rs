@@ -134,9 +134,10 @@ impl Statement<'_> {
         })
     }
 
-    /// A newer version may also have declared one of the database's own indexes, and lengthened its TTL.
-    fn needs_confirmation(&self, index: &Index<'_>) -> bool {
-        index.is_from_schema || self.context.schema.adopted_version > 0
+    /// A newer version may also have declared one of the database's own indexes, and lengthened its TTL. Before
+    /// the first adoption, only a declared collection shows that the database has a schema.
+    fn needs_confirmation(&self, collection: &Collection<'_>, index: &Index<'_>) -> bool {
+        index.is_from_schema || collection.record.schema_options.is_some() || self.context.schema.adopted_version > 0
     }
 
     /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.
@@ -147,8 +148,11 @@ impl Statement<'_> {
             if find_hold_end_ms(&metadata, collection, index).is_some() {
                 continue;
             }
-            let limit_ms =
-                if self.needs_confirmation(index) { self.context.schema.confirmed_time_ms } else { Some(i64::MAX) };
+            let limit_ms = if self.needs_confirmation(collection, index) {
+                self.context.schema.confirmed_time_ms
+            } else {
+                Some(i64::MAX)
+            };
             let Some(time_ms) = limit_ms.min(Some(self.context.now_ms)) else { continue };
             let writer = CollectionWriter { deletion_budget: Some(budget), ..CollectionWriter::new(self, collection) };
             let mut range = build_date_range(index, time_ms.saturating_sub(lifetime_ms));
@@ -182,8 +186,11 @@ impl Statement<'_> {
             })?;
             let hold_end_ms = find_hold_end_ms(&metadata, collection, index).unwrap_or(i64::MIN);
             let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms).max(hold_end_ms));
-            let owner_time_ms =
-                if self.needs_confirmation(index) { &mut forecast.schema_time_ms } else { &mut forecast.own_time_ms };
+            let owner_time_ms = if self.needs_confirmation(collection, index) {
+                &mut forecast.schema_time_ms
+            } else {
+                &mut forecast.own_time_ms
+            };
             for time_ms in [&mut forecast.time_ms, owner_time_ms] {
                 *time_ms = time_ms.iter().copied().chain(expiry_ms).min();
             }

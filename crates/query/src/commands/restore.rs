@@ -21,7 +21,7 @@ fn parse_definition<'a>(value: Value<'a>, name: &str) -> Result<Document<'a>> {
 /// Creates the collection and the indexes that do not exist yet. They come from listings of stored definitions, so the
 /// checks for new input do not apply.
 pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &["options", "indexes", "schemaVersion", "expiryHoldEnd"])?;
+    check_option_names(command, &["options", "indexes", "schemaVersion", "expiryHoldEnd", "awaitsSchema"])?;
     let name = parse_collection_name(command)?;
     statement.environment.charge_work(4 * command.get("options").get_payload_bytes())?;
     let options = merge_options(Document::EMPTY, parse_definition(command.get("options"), "options")?)?;
@@ -40,7 +40,8 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         };
         let mut index = IndexRecord::new(specification, parse_flag(fields, "isFromSchema")?);
         index.is_from_command |= parse_flag(fields, "isFromCommand")?;
-        if index.is_from_schema {
+        // The TTLs of a declared collection delete nothing before an adoption, which may lengthen them.
+        if index.is_from_schema || (index.get_ttl_seconds().is_some() && parse_flag(command, "awaitsSchema")?) {
             record.schema_options.get_or_insert(Bytes::from_static(Document::EMPTY.as_bytes()));
         }
         match record.indexes.iter().find(|other| other.get_name() == index.get_name()) {
