@@ -9,4 +9,10 @@
   removes the mark from a collection that the schema omits.
 - **Tests:** `test_own_ttl_waits_for_the_adoption_that_follows_the_documents`, and the fault case `restored_ttls.restore_of_raised_own_ttl`.
 - **Cost:** Such a copy holds its expired documents until the adoption.
-- **Not changed,** by reading: If a database has never adopted a version, a collection that the failed one omits needs no confirmation.
+- **Second fix:** The same test lost documents in two more ways.
+  - After a failed first adoption, an idle database deleted by an own TTL that a later version had raised. A stored failure now also shows
+    that the database has a schema (`test_own_ttl_needs_a_current_version_after_a_failed_first_adoption`,
+    `restored_ttls.raised_own_ttl_before_first_adoption`).
+  - A database that was [restored without its schema](outdated-ttl-without-a-schema.md) kept the short TTL. An own index now gets the longer
+    or removed TTL of a definition that declares it (`test_database_without_its_schema_gets_the_declared_ttl_of_an_own_index`,
+    `restored_ttls.previous_backup_with_raised_own_ttl`).

@@ -329,6 +329,45 @@ def test_database_without_its_schema_gets_the_longer_ttl(cluster: Cluster, targe
     assert client[database.name].entries.index_information()["retention"]["expireAfterSeconds"] == YEAR_S
 
 
+@pytest.mark.parametrize(
+    ("declared_index", "expected_seconds"),
+    [
+        ({"key": {"created_at": 1}, "expireAfterSeconds": YEAR_S}, YEAR_S),
+        ({"key": {"created_at": 1}, "name": "created_at_1"}, None),
+        (build_ttl_index(YEAR_S), HOUR_S),
+    ],
+    ids=["raised", "removed", "other_name"],
+)
+def test_database_without_its_schema_gets_the_declared_ttl_of_an_own_index(
+    cluster: Cluster, target: Cluster, tmp_path: Path, declared_index: Document, expected_seconds: int | None
+) -> None:
+    schema, client = generate_name("schema"), target.connect_client()
+    collections = {"entries": {"indexes": [declared_index]}, "notes": {"indexes": [build_ttl_index(HOUR_S)]}}
+    client.admin.command("applySchema", schema, collections=collections)
+    apply_indexes(cluster.connect_client(), schema)
+    database = cluster.create_database(schema=schema)
+    database.entries.create_index("created_at", expireAfterSeconds=HOUR_S)
+    database.notes.insert_one(build_entry(2 * HOUR_S))
+    restore_backup(target, write_backup(cluster, tmp_path, database))
+    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+    index = client[database.name].entries.index_information()["created_at_1"]
+    assert index.get("expireAfterSeconds") == expected_seconds
+
+
+def test_own_ttl_needs_a_current_version_after_a_failed_first_adoption(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema, lifetime_s = cluster.connect_client(), generate_name("schema"), 4
+    client.admin.command("applySchema", schema, collections={})
+    database = cluster.create_database(schema=schema)
+    database.command("createIndexes", "entries", indexes=[build_ttl_index(HOUR_S)])
+    database.tokens.insert_many({"title": "same"} for _ in range(2))
+    client.admin.command("applySchema", schema, collections={"tokens": {"indexes": [UNIQUE_TITLE]}})
+    restore_backup(cluster, write_backup(cluster, tmp_path, database), "--drop")
+    database.entries.insert_one(build_entry(HOUR_S - lifetime_s))
+    apply_indexes(client, schema, build_ttl_index(YEAR_S))
+    time.sleep(lifetime_s + 3)
+    assert database.entries.count_documents({}) == 1
+
+
 def test_dropped_collection_gets_its_collation_back(cluster: Cluster) -> None:
     client, schema, collation = cluster.connect_client(), generate_name("schema"), {"locale": "de"}
     client.admin.command("applySchema", schema, collections={})

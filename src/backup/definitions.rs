@@ -119,6 +119,18 @@ impl CollectionView<'_> {
         declared.filter_map(get_ttl_seconds).min()
     }
 
+    /// Returns whether an adoption of the declaration takes over `index` and sets its TTL, also if it is an own one.
+    fn declares_replacement(&self, index: Document<'_>) -> bool {
+        let key = index.get("key").as_document().unwrap_or_default();
+        let name_parts = key.iter_named().map(|(path, order)| format!("{path}_{}", order.to_f64().unwrap_or_default()));
+        let default_name = name_parts.collect::<Vec<_>>().join("_");
+        self.iter_declared_indexes().any(|declared| {
+            index.get("name").as_str() == declared.get("name").as_str().or(Some(&default_name))
+                && has_equal_fields(declared, index, &["key", "unique", "sparse"])
+                && self.has_same_expiry_scope(declared, index)
+        })
+    }
+
     fn is_schema_index(&self, index: Document<'_>) -> bool {
         self.find_own_index(index).is_none_or(|own| self.is_declared_index(own))
     }
@@ -187,12 +199,17 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
         [&*copy.collections, target.unwrap_or(&copy.collections)].map(|schema| list_collections(header, Some(schema)));
     let (mut replacements, mut descriptions) = (Vec::new(), Vec::new());
     for (collection_position, (view, target_view)) in views.iter().zip(&target_views).enumerate() {
-        for (position, index) in view.iter_indexes().enumerate().filter(|(_, index)| view.is_schema_index(*index)) {
+        for (position, index) in view.iter_indexes().enumerate() {
             let Some(seconds) = get_ttl_seconds(index) else { continue };
-            let declared = [view, target_view].map(|view| view.find_declared_ttl(index));
-            // An index that `createIndexes` has made too outlasts its declaration.
-            let is_removed = declared.contains(&None) && view.find_own_index(index).is_none();
-            let new_seconds = (!is_removed).then(|| declared.into_iter().flatten().fold(seconds, i64::max));
+            let new_seconds = [view, target_view].into_iter().try_fold(seconds, |longest_seconds, declaring_view| {
+                let declared_seconds = declaring_view.find_declared_ttl(index);
+                match view.find_own_index(index).is_none() || declaring_view.declares_replacement(index) {
+                    true => Some(longest_seconds.max(declared_seconds?)),
+                    // An index that `createIndexes` has made too outlasts its declaration.
+                    false if view.is_schema_index(index) => Some(longest_seconds).max(declared_seconds),
+                    false => Some(longest_seconds),
+                }
+            });
             if new_seconds != Some(seconds) {
                 let new_ttl = new_seconds.map_or("no TTL".into(), |seconds| format!("a TTL of {seconds} s"));
                 let (name, collection_name) = (index.get("name").as_str().unwrap_or_default(), &view.effective.name);

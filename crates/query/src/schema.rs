@@ -29,7 +29,7 @@ const DOCUMENT_KEYS_FIELD: &str = "documentKeys";
 /// What the caller knows about the database's schema.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SchemaContext {
-    /// The version that the database has adopted, or 0.
+    /// The version that the database has adopted, or else the first that it has failed to adopt, or 0.
     pub adopted_version: u64,
     /// A time at which the schema had no version that keeps documents longer than the stored definitions do. Under a
     /// schema, TTL indexes delete only the documents that were due by then, and none without it.

@@ -148,6 +148,11 @@ impl SchemaAdoption {
         self.state.as_ref().map_or(0, |state| state.version)
     }
 
+    /// Like `get_adopted_version`, but a database whose adoptions have all failed has a version too.
+    pub fn get_ttl_base_version(&self) -> u64 {
+        self.state.as_ref().map_or(0, SchemaState::get_ttl_base_version)
+    }
+
     /// Returns the newest known version, unless it is adopted.
     pub fn get_pending_version(&self) -> Option<u64> {
         (self.newest_version > self.get_adopted_version()).then_some(self.newest_version)

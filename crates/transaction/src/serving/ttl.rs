@@ -63,7 +63,7 @@ impl ServingCopy {
     /// Returns the context of a program that may delete expired documents.
     pub(super) fn build_expiry_context(&self) -> SchemaContext {
         let confirmed_time_ms = self.expiry.confirmed_time_ms.filter(|_| self.schema.has_current_ttls());
-        SchemaContext { confirmed_time_ms, adopted_version: self.schema.get_adopted_version() }
+        SchemaContext { confirmed_time_ms, adopted_version: self.schema.get_ttl_base_version() }
     }
 
     /// Returns whether a step at `time_ms` may delete a document.
@@ -199,7 +199,7 @@ impl ServingCopy {
         if self.expiry.forecast.is_none() {
             let view = self.get_newest_view(shard);
             self.expiry.forecast = self.executor.read_inline(shard, &view, hearthdb_query::forecast_expiry);
-            if self.schema.get_adopted_version() > 0 {
+            if self.schema.get_ttl_base_version() > 0 {
                 self.expiry.forecast.iter_mut().for_each(ExpiryForecast::assign_all_to_schema);
             }
         }
