@@ -364,7 +364,7 @@ def test_own_ttl_needs_a_current_version_after_a_failed_first_adoption(cluster: 
     restore_backup(cluster, write_backup(cluster, tmp_path, database), "--drop")
     database.entries.insert_one(build_entry(HOUR_S - lifetime_s))
     apply_indexes(client, schema, build_ttl_index(YEAR_S))
-    time.sleep(lifetime_s + 3)
+    time.sleep(lifetime_s + 8)
     assert database.entries.count_documents({}) == 1
 
 

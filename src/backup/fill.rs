@@ -167,7 +167,7 @@ pub async fn insert_documents<'a>(
             let front_permit = front_window.acquire_permit(batch.command.as_bytes().len()).await;
             let send_time = Instant::now();
             let round_trip =
-                session.run_retryable_write(database, &batch.command).await.map(|_| send_time.elapsed())?;
+                session.run_repeatable_insert(database, &batch.command).await.map(|_| send_time.elapsed())?;
             front_permit.record_acknowledgement(round_trip);
             Ok(round_trip)
         };
