@@ -60,10 +60,6 @@ pub enum Table {
     DroppedSessions {
         period: u64,
     },
-    /// The position of the last command in `period` on each name, by the name's hash.
-    CommandPositions {
-        period: u64,
-    },
 }
 
 impl Table {
@@ -81,7 +77,6 @@ impl Table {
             Self::SchemaFailures => (9, 0),
             Self::ResolvedSchemaFailures => (10, 0),
             Self::DroppedSessions { period } => (11, period),
-            Self::CommandPositions { period } => (12, period),
         };
         KeyspaceId(number << 4 | kind)
     }

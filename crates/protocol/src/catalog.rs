@@ -337,14 +337,11 @@ pub struct CommandOrder {
     /// A conflict reserves no position, because the front could not use it for the same command in time. A command that
     /// would change nothing then runs despite a conflict.
     pub skips_reservation: bool,
-    /// The latest position that the front knew when it last saw the client's connection open. A `Reply::Resubmit` that
-    /// keeps it reports no conflict, but asks for a later one.
-    pub front_position: Option<u64>,
 }
 
 impl CommandOrder {
     pub fn from_position(position: u64) -> Self {
-        Self { position, is_reserved: false, skips_reservation: false, front_position: None }
+        Self { position, is_reserved: false, skips_reservation: false }
     }
 }
 

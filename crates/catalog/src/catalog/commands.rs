@@ -79,10 +79,6 @@ impl Catalog {
         if let Some(outcome) = self.state.read_row(context, table, key)? {
             return Ok(outcome);
         }
-        // Every duplicate gets the same answer, so it needs no row.
-        if self.ordering.needs_confirmation(order) && command.get_ordered_name().is_some() {
-            return Ok(Outcome::new(Reply::Resubmit(order), []));
-        }
         let is_user_change = may_revoke_credential(command);
         if !is_user_change {
             self.check_capacity(context)?;
@@ -129,8 +125,7 @@ impl Catalog {
             self.authorize_user_change(context, actor, name, change)?;
         }
         let Some(name) = command.get_ordered_name() else { return self.execute_command(context, command) };
-        let mut read_row = |table, key: &[u8]| self.state.read_row(context, table, key);
-        let must_wait = match self.ordering.admit_command(&mut read_row, &name, order)? {
+        let must_wait = match self.ordering.admit_command(&name, order) {
             Admission::Execute => false,
             Admission::Wait => true,
             // A reserved position would be recorded in place of the later one with which it conflicts.
@@ -149,7 +144,7 @@ impl Catalog {
         }
         let result = self.execute_command(context, command);
         if matches!(result, Ok(_) | Err(Failure::Refused(_))) {
-            self.ordering.record_command(&mut self.state, name, order);
+            self.ordering.record_command(name, order);
         }
         result
     }

@@ -2,7 +2,6 @@
 
 use super::dropped_sessions::DropRecord;
 use super::moves::{Move, MoveOutcome};
-use super::ordering::Retention;
 use super::state::Metadata;
 use super::tasks::Task;
 use super::waiters::Outcome;
@@ -104,7 +103,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         (format!("0001 {description}"), format!("Ok Database {described}")),
         (format!("0002 05 {description}"), format!("Ok MovePending MoveId 5 {described}")),
         ("0003 05".to_owned(), "Ok SchemaVersion 5".to_owned()),
-        ("0004 05 01".to_owned(), "Ok Resubmit CommandOrder 5 true false None".to_owned()),
+        ("0004 05 01".to_owned(), "Ok Resubmit CommandOrder 5 true false".to_owned()),
         ("01 34 0162".to_owned(), r#"Err Refusal 26 "b""#.to_owned()),
     ] {
         let conditions = "TaskFinished TaskId 5 InDirectory RegionId 6 7 InMajority 8 ControlAcknowledged 9";
@@ -143,7 +142,6 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     add_row(decode_row::<Entry>, "02 05 01 070809", "FencedShards ShardId RegionId 7 8 9");
     add_row(decode_row::<Entry>, "02 06 07", "DeferredDropCount 7");
     add_row(decode_row::<Entry>, &format!("02 07 ac02 {home}"), &format!("DeferredDrop DatabaseId 300 {HOME}"));
-    add_row(decode_row::<Retention>, "01 02 03 05 04", "Retention 2 3 5 4");
     let unstored = "History HistoryStart 0 PerFeed 0 0 0";
     add_row(
         decode_row::<Metadata>,

@@ -7,13 +7,13 @@
 use super::lost_moves::LostMoveScan;
 use super::lost_shards::LostShards;
 use super::moves::{Move, build_lost_move_cancellation};
-use super::ordering::{CommandOrdering, RETENTION_KEY, Retention};
+use super::ordering::CommandOrdering;
 use super::service::CatalogSettings;
 use super::state::{Metadata, State};
 use super::tasks::{Completion, Step, Task, Tasks};
 use super::users::is_root;
 use super::{Catalog, GENERATION_DURATION};
-use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, read_value, scan_rows};
+use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, scan_rows};
 use crate::startup::ServiceLoader;
 use bytes::Bytes;
 use hearthdb_base::ShardId;
@@ -38,7 +38,6 @@ pub struct StoredCatalog {
     metadata: Metadata,
     tasks: Vec<Task>,
     staged_names: Vec<String>,
-    retention: Option<Retention>,
     fenced_shards: Vec<ShardId>,
     /// Read only after a recovery: the routes that the tasks name, the unfinished moves, and the rows to delete.
     task_routes: BTreeMap<String, Route>,
@@ -94,15 +93,14 @@ impl ServiceLoader for CatalogLoader {
         &self,
         context: &mut dyn LeaderContext,
     ) -> impl FnOnce() -> Result<StoredCatalog, ReadError> + Send + 'static {
-        let tables = [self.metadata.get_entries_table(Feed::Names), Table::Tasks, Table::Moves, Table::Metadata];
-        let [names, tasks, moves, metadata_rows] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
+        let tables = [self.metadata.get_entries_table(Feed::Names), Table::Tasks, Table::Moves];
+        let [names, tasks, moves] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
         let schema_tables = [Table::SchemaFailures, Table::ResolvedSchemaFailures]
             .map(|table| (table, context.get_snapshot(table.get_keyspace())));
         let control = context.get_snapshot(self.metadata.get_entries_table(Feed::Control).get_keyspace());
         let metadata = self.metadata.clone();
         move || {
             let mut stored = StoredCatalog { metadata, ..StoredCatalog::default() };
-            stored.retention = read_value(&*metadata_rows, RETENTION_KEY, ReadMode::Blocking)?;
             let fence_entry = read_entry(&*control, &EntryKey::FencedShards, ReadMode::Blocking)?;
             stored.fenced_shards = fence_entry.and_then(Entry::into_fenced_shards).unwrap_or_default();
             visit_rows(&*tasks, &[], |_, task| stored.tasks.push(task))?;
@@ -123,14 +121,13 @@ impl ServiceLoader for CatalogLoader {
 
     fn build_service(&self, context: &mut dyn LeaderContext, stored: StoredCatalog) -> Box<dyn ShardService> {
         let first_id = stored.metadata.history.build_id(0);
-        let mut state = State::new(stored.metadata);
-        let ordering = CommandOrdering::new(&mut state, first_id, stored.retention);
+        let state = State::new(stored.metadata);
         let mut catalog = Catalog {
             max_running_moves_per_region_pair: self.settings.max_running_moves_per_region_pair,
             lost_shards: LostShards::new(stored.fenced_shards, state.get_last_sequence(Feed::Control)),
             state,
             tasks: Tasks::new(stored.tasks),
-            ordering,
+            ordering: CommandOrdering::new(first_id),
             lost_move_scan: LostMoveScan::new(context.get_time()),
             next_generation_time: context.get_time() + GENERATION_DURATION,
             ..Catalog::default()

@@ -205,12 +205,6 @@ impl State {
         })
     }
 
-    #[cfg(test)]
-    pub fn get_unapplied_row<T: Row>(&self, table: Table, key: &[u8]) -> Option<T> {
-        let (_, value) = self.unapplied_rows.get(&(table.get_keyspace(), SmallVec::from_slice(key)))?;
-        decode_value(value.as_ref()?).ok()
-    }
-
     pub fn read_entry(&self, context: &mut dyn LeaderContext, key: &EntryKey) -> Result<Option<Entry>, Blocked> {
         self.read_row(context, self.metadata.get_entries_table(get_entry_feed(key)), &encode_entry_key(key))
     }

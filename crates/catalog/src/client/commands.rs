@@ -26,7 +26,6 @@ const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_OPERATIONS: usize = 131_072;
 
-#[expect(clippy::large_enum_variant, reason = "nearly every operation has the large variant")]
 enum Step {
     AskCatalog(CatalogRequest),
     /// Asks the database's home which schema version it has adopted.

@@ -175,7 +175,6 @@ impl DirectoryClient {
     /// The command's client must have been waiting after the catalog reached `order`.
     pub fn resubmit_command(&mut self, now: Instant, order: CommandOrder, command: Command) -> Ticket {
         let ticket = self.allocate_ticket();
-        let order = CommandOrder { front_position: Some(self.proof.get_position()), ..order };
         self.commands.start_command(now, ticket, self.proof.get_generation(now), order, command);
         ticket
     }

@@ -88,7 +88,7 @@ define_struct_layout!(HistoryStart { number, sequences, nonce });
 define_struct_layout!(History { start, earlier_starts });
 define_struct_layout!(HistoryClaim { number, nonce });
 
-define_struct_layout!(CommandOrder { position, is_reserved; skips_reservation, front_position });
+define_struct_layout!(CommandOrder { position, is_reserved; skips_reservation });
 define_struct_layout!(Refusal { code, message });
 define_enum_layout!(Reply {
     0 => Done,

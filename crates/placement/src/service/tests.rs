@@ -127,6 +127,7 @@ fn send_heartbeat(
         topology_version: 0,
         disk_problem: None,
         lost_nodes: Default::default(),
+        declaration_age: None,
         spare_disk_bytes: 0,
         is_stopping: false,
         led_shards: Vec::new(),

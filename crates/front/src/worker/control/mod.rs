@@ -166,9 +166,6 @@ impl FrontWorker {
             None => self.directory.start_command(self.now, command.clone()),
         };
         self.continuations.await_ticket(ticket, move |worker, context, result| match result {
-            Ok(Reply::Resubmit(order)) if order.front_position.is_some() => {
-                worker.submit_in_order(context, client, command, Some(order), may_be_delayed, receive);
-            }
             Ok(Reply::Resubmit(order)) if may_be_delayed && !worker.is_command_abandoned(context, &client) => {
                 let error = worker.request_repetition(&client, order);
                 receive(worker, context, Err(error));
