@@ -20,12 +20,15 @@ async function runTransaction(connection) {
     attemptCount += 1;
     const stock = await Stock.findOne().session(session);
     if (hasConflict && attemptCount === 1) await Stock.updateOne({}, { count: 5 });
-    const mayPushTwo = ["int64Id", "versionedUpdate"].includes(scenario);
+    const mayPushTwo = ["int64Id", "versionedUpdate", "versionFirstUpdate"].includes(scenario);
     const steps = mayPushTwo && stock.count > 5 ? ["reserved", "reserved"] : ["reserved"];
     stock.count -= steps.length;
     await stock.save({ session });
     if (scenario === "versionedUpdate") {
       return Order.updateOne({ _id }, { $push: { history: { $each: steps } }, $inc: { __v: 1 } }, { session });
+    }
+    if (scenario === "versionFirstUpdate") {
+      return Order.updateOne({ _id }, { $inc: { __v: 1 }, $push: { history: { $each: steps } } }, { session });
     }
     if (scenario === "int64Id") order = await Order.findOne().session(session);
     order.history.push(...steps);

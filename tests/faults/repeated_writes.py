@@ -56,6 +56,12 @@ def check_rerun_of_versioned_update(cluster: Cluster) -> Verdict:
 
 
 @define_case("repeated_writes")
+def check_rerun_of_version_first_update(cluster: Cluster) -> Verdict:
+    """The same if `$inc` precedes `$push` in the argument, so that Mongoose sends the command of a `save()`."""
+    return run_transaction(cluster, "versionFirstUpdate", True, ["reserved"])
+
+
+@define_case("repeated_writes")
 def check_rerun_with_int64_id(cluster: Cluster) -> Verdict:
     """A rerun commits if it loads a document whose `_id` is stored as an int64, and pushes fewer elements."""
     return run_transaction(cluster, "int64Id", True, ["reserved"])

@@ -115,6 +115,42 @@ test("a rerun may send fewer elements or another increment if it has no document
   }
 });
 
+test("a rerun of an updateOne that increments __v may push fewer elements", async (context) => {
+  const { Entry, runWithConflict } = await openModel(context);
+  const { _id } = await Entry.create({});
+  await runWithConflict((session, attemptIndex) => {
+    const tags = attemptIndex === 0 ? ["a", "b"] : ["b"];
+    return Entry.updateOne({ _id }, { $push: { tags: { $each: tags } }, $inc: { __v: 1 } }, { session });
+  });
+  assert.deepEqual(await Entry.distinct("tags"), ["b"]);
+});
+
+test("a rerun may save fewer elements in a loaded document whose _id is an int64", async (context) => {
+  const { Entry, runWithConflict } = await openModel(context);
+  const Order = Entry.db.model("Order", new mongoose.Schema({ _id: Number, tags: [String] }));
+  await Order.init();
+  await Order.db.db?.command({ insert: "orders", documents: [{ _id: 1n, tags: [], __v: 0 }] });
+  await runWithConflict(async (session, attemptIndex) => {
+    const order = await Order.findOne().session(session).orFail();
+    order.tags.push(...(attemptIndex === 0 ? ["a", "b"] : ["b"]));
+    await order.save();
+  });
+  assert.deepEqual(await Order.distinct("tags"), ["b"]);
+});
+
+test("a rerun of a bulkSave or of a save with $inc does not commit with fewer elements", async (context) => {
+  for (const method of ["bulkSave", "save"]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const entry = await Entry.create({ count: 0 });
+    entry.tags.push("a");
+    const transaction = runWithConflict((session) => {
+      entry.tags.push("b");
+      return method === "save" ? entry.$inc("count", 1).save({ session }) : Entry.bulkSave([entry], { session });
+    });
+    await assert.rejects(transaction, { code: 112, message: /omits a write/ }, method);
+  }
+});
+
 test("a rerun that repeats the array changes of a document from outside commits", async (context) => {
   const { Entry, runWithConflict } = await openModel(context);
   const entry = await Entry.create({});

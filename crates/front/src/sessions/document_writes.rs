@@ -9,6 +9,7 @@
 
 use crate::command::MAX_WRITE_BATCH_SIZE;
 use crate::driver::ObjectMapper;
+use hearthdb_document::key_encoding::{KeyBuffer, encode_key};
 use hearthdb_document::{Document, Value};
 use hearthdb_protocol::session_registry::{SessionFact, is_rerun};
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,15 +52,27 @@ fn compute_hash(parts: &[&[u8]]) -> u64 {
     parts.iter().fold(0, |hash, part| xxh3_64_with_seed(part, hash))
 }
 
-/// Returns the encoded `_id` field, unless it is missing or a condition.
-fn find_id(document: Document<'_>) -> Option<&[u8]> {
-    let element = document.iter_elements().find(|element| element.name == b"_id")?;
-    element.get_value().as_document().is_none_or(|id| !id.starts_with_operator()).then_some(element.bytes)
+/// Returns the key of the `_id` field, unless it is missing or a condition. Equal numbers of any type have the same key.
+fn find_id(document: Document<'_>) -> Option<KeyBuffer> {
+    let id = document.get("_id");
+    (!id.is_missing() && id.as_document().is_none_or(|id| !id.starts_with_operator())).then(|| encode_key(id, None))
 }
 
 /// Mongoose sends such a `find` for the `save` of an unchanged document.
 fn is_existence_check(command: Document<'_>) -> bool {
     command.get("projection").as_document().is_some_and(|fields| fields.iter().map(|(name, _)| name).eq([b"_id"]))
+}
+
+fn is_array_operator(operator: &[u8]) -> bool {
+    matches!(operator, b"$push" | b"$addToSet" | b"$pull" | b"$pullAll")
+}
+
+/// Returns whether `update` increments `__v` as Mongoose's `save` does, which appends that change to the others.
+fn is_versioned_save(update: Document<'_>) -> bool {
+    let Some(paths) = update.get("$inc").as_document() else { return false };
+    let mut later_operators = update.iter().map(|(operator, _)| operator).skip_while(|operator| *operator != b"$inc");
+    paths.iter().last().is_some_and(|(path, _)| path == b"__v")
+        && (paths.get_first_name() != b"__v" || !later_operators.any(is_array_operator))
 }
 
 fn is_array_operator_hash(hash: u64) -> bool {
@@ -140,14 +153,14 @@ impl DocumentWrites {
         let ids = documents
             .take(MAX_LOADED_COUNT - self.loaded_documents.len())
             .filter_map(|document| find_id(document.as_document()?));
-        self.loaded_documents.extend(ids.map(|id| compute_hash(&[collection, id])));
+        self.loaded_documents.extend(ids.map(|id| compute_hash(&[collection, &id])));
     }
 
     /// Returns whether a mapper's document may have caused `entry`.
     fn record_entry(&mut self, command_name: &[u8], collection: &[u8], entry: Document<'_>) -> bool {
         if command_name == b"insert" {
             if self.inserted_documents.len() < MAX_TRACKED_COUNT {
-                self.inserted_documents.extend(find_id(entry).map(|id| compute_hash(&[collection, id])));
+                self.inserted_documents.extend(find_id(entry).map(|id| compute_hash(&[collection, &id])));
             }
             self.add_write(&[collection]);
             return true;
@@ -155,11 +168,11 @@ impl DocumentWrites {
         let Some(id) = entry.get("q").replace_missing(entry.get("query")).as_document().and_then(find_id) else {
             return false;
         };
-        if self.has_untracked_writes || self.inserted_documents.contains(&compute_hash(&[collection, id])) {
+        if self.has_untracked_writes || self.inserted_documents.contains(&compute_hash(&[collection, &id])) {
             return true;
         }
         if command_name == b"delete" || entry.get("remove").is_truthy() {
-            self.add_write(&[collection, id]);
+            self.add_write(&[collection, &id]);
         }
         let update = entry
             .get("u")
@@ -168,14 +181,14 @@ impl DocumentWrites {
             .filter(|update| update.starts_with_operator());
         let Some(update) = update else { return true };
         // Only this tells Mongoose's `save` of an array from an `updateOne`, whose elements may rightly differ.
-        let increments_version = update.get("$inc").as_document().is_some_and(|paths| paths.get("__v").is_number());
+        let increments_version = is_versioned_save(update);
         let changes = update.iter().flat_map(|(operator, paths)| {
             paths.as_document().into_iter().flat_map(Document::iter).map(move |change| (operator, change))
         });
-        let document_hash = compute_hash(&[collection, id]);
+        let document_hash = compute_hash(&[collection, &id]);
         for (operator, (path, operand)) in changes.take(MAX_TRACKED_COUNT + 1) {
             let write_hash = self.add_write(&[&document_hash.to_le_bytes(), path]);
-            if increments_version && matches!(operator, b"$push" | b"$addToSet" | b"$pull" | b"$pullAll") {
+            if increments_version && is_array_operator(operator) {
                 self.add_array_operator(document_hash, write_hash, operator, count_elements(operand));
             }
         }
