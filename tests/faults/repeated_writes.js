@@ -12,7 +12,7 @@ async function runTransaction(connection) {
   await Stock.create({ count: 10 });
   const _id = scenario === "int64Id" ? mongoose.mongo.Long.fromNumber(1) : 1;
   await Order.collection.insertOne({ _id, history: [], __v: 0 });
-  let order = await Order.findOne({}, scenario === "projection" ? "history" : "");
+  let order = await Order.findOne({}, scenario.startsWith("projection") ? "history" : "");
   if (scenario === "projection") order.history.push("paid");
   let attemptCount = 0;
   let errorCode = null;
@@ -29,6 +29,10 @@ async function runTransaction(connection) {
     }
     if (scenario === "versionFirstUpdate") {
       return Order.updateOne({ _id }, { $inc: { __v: 1 }, $push: { history: { $each: steps } } }, { session });
+    }
+    if (scenario === "projectionAndUpdate") {
+      const $each = stock.count > 5 ? ["paid", "reserved"] : ["reserved"];
+      return Order.updateOne({ _id }, { $push: { history: { $each } } }, { session });
     }
     if (scenario === "int64Id") order = await Order.findOne().session(session);
     order.history.push(...steps);

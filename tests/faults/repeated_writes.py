@@ -50,6 +50,12 @@ def check_push_after_projection_control(cluster: Cluster) -> Verdict:
 
 
 @define_case("repeated_writes")
+def check_update_after_projection(cluster: Cluster) -> Verdict:
+    """A correct rerun of `updateOne` commits, although it sends the commands of `push_after_projection`."""
+    return run_transaction(cluster, "projectionAndUpdate", True, ["reserved"])
+
+
+@define_case("repeated_writes")
 def check_rerun_of_versioned_update(cluster: Cluster) -> Verdict:
     """A rerun commits if its `updateOne` increments `__v` and pushes fewer elements."""
     return run_transaction(cluster, "versionedUpdate", True, ["reserved"])
