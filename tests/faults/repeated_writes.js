@@ -7,11 +7,11 @@ const { scenario, hasConflict, siblingDatabase, siblingDelayMs } = JSON.parse(op
 
 async function runTransaction(connection) {
   const Stock = connection.model("Stock", new mongoose.Schema({ count: Number }));
-  const Order = connection.model("Order", new mongoose.Schema({ _id: Number, history: [String] }));
+  const Order = connection.model("Order", new mongoose.Schema({ _id: Number, history: [String], total: Number }));
   await Promise.all([Stock.init(), Order.init()]);
   await Stock.create({ count: 10 });
   const _id = scenario === "int64Id" ? mongoose.mongo.Long.fromNumber(1) : 1;
-  await Order.collection.insertOne({ _id, history: [], __v: 0 });
+  await Order.collection.insertOne({ _id, history: [], total: 0, __v: 0 });
   let order = await Order.findOne({}, scenario.startsWith("projection") ? "history" : "");
   if (scenario === "projection") order.history.push("paid");
   let attemptCount = 0;
@@ -34,16 +34,18 @@ async function runTransaction(connection) {
       const $each = stock.count > 5 ? ["paid", "reserved"] : ["reserved"];
       return Order.updateOne({ _id }, { $push: { history: { $each } } }, { session });
     }
+    if (scenario === "connectionIncrement") return order.$inc("total", 5).save({ session });
     if (scenario === "int64Id") order = await Order.findOne().session(session);
     order.history.push(...steps);
     return order.save({ session });
   };
   const transaction =
-    scenario === "connectionTransaction"
+    scenario.startsWith("connection")
       ? connection.transaction(reserveItems)
       : connection.getClient().withSession((session) => session.withTransaction(reserveItems));
   await transaction.catch((error) => (errorCode = error.code ?? error.message));
-  return { errorCode, attemptCount, history: (await Order.findOne().lean()).history };
+  const { history, total } = await Order.findOne().lean();
+  return { errorCode, attemptCount, history, total };
 }
 
 async function runSiblingWrites(client) {

@@ -38,6 +38,14 @@ def check_push_in_connection_transaction_control(cluster: Cluster) -> Verdict:
 
 
 @define_case("repeated_writes")
+def check_increment_in_connection_transaction(cluster: Cluster) -> Verdict:
+    """After a conflict, `connection.transaction()` stores the `$inc` of a save without `__v` once, or fails."""
+    cluster.create_database()
+    report = run_node_script("repeated_writes.js", cluster.get_uri(), scenario="connectionIncrement", hasConflict=True)
+    return report["total"] == (5 if report["errorCode"] is None else 0), str(report)
+
+
+@define_case("repeated_writes")
 def check_push_after_projection(cluster: Cluster) -> Verdict:
     """A rerun does not commit without a push from before the callback to a document that was loaded without `__v`."""
     return run_transaction(cluster, "projection", True, ["paid", "reserved"], may_fail=True)

@@ -18,16 +18,20 @@ async function openModel(context) {
   /**
    * Runs `write` in a transaction whose first `conflictCount` attempts conflict.
    * @param {(session: import("mongoose").ClientSession, attemptIndex: number) => Promise<unknown>} write
+   * @param {{ conflictCount?: number, causalConsistency?: boolean, restoresDocuments?: boolean }} options
    */
-  async function runWithConflict(write, { conflictCount = 1, causalConsistency = true } = {}) {
-    const session = await connection.startSession({ causalConsistency });
+  async function runWithConflict(write, options = {}) {
+    const { conflictCount = 1, causalConsistency = true, restoresDocuments = false } = options;
     let attemptCount = 0;
-    await session.withTransaction(async () => {
+    /** @param {import("mongoose").ClientSession} session */
+    const runAttempt = async (session) => {
       const counter = await Entry.findById(_id).session(session).orFail();
       await counter.set({ count: (counter.count ?? 0) + 1 }).save();
       await write(session, attemptCount);
       if (++attemptCount <= conflictCount) await Entry.updateOne({ _id }, { count: 10 * attemptCount });
-    });
+    };
+    if (restoresDocuments) return connection.transaction(runAttempt);
+    await (await connection.startSession({ causalConsistency })).withTransaction(runAttempt);
   }
   return { Entry, runWithConflict };
 }
@@ -159,6 +163,56 @@ test("a rerun that repeats the array changes of a document from outside commits"
     await entry.save({ session });
   });
   assert.deepEqual(await Entry.distinct("notes.text"), ["attempt 1"]);
+});
+
+test("a rerun of connection.transaction() that doubles a change does not commit", async (context) => {
+  for (const method of ["push", "addToSet", "pull", "$inc", "bulkSave"]) {
+    for (const conflictCount of [1, 2]) {
+      const { Entry, runWithConflict } = await openModel(context);
+      const entry = await Entry.create({ count: 100, tags: ["a", "b", "c"] });
+      const tags = /** @type {mongoose.Types.Array<string>} */ (entry.tags);
+      const transaction = runWithConflict(
+        (session) => {
+          if (method === "addToSet") entry.notes.addToSet({ text: "d" });
+          else if (method === "pull") tags.pull(tags[0]);
+          else if (method === "$inc") entry.$inc("count", 5).increment();
+          else tags.push("d");
+          return method === "bulkSave" ? Entry.bulkSave([entry], { session }) : entry.save({ session });
+        },
+        { conflictCount, restoresDocuments: true },
+      );
+      await assert.rejects(transaction, { code: 112, message: /doubles it/ }, method);
+      assert.deepEqual(await Entry.distinct("tags"), ["a", "b", "c"]);
+    }
+  }
+});
+
+test("a rerun of connection.transaction() that doubles no change commits", async (context) => {
+  const expectedTags = { earlier: "ab", twoSaves: "abc", addToSet: "ab", pull: "", loaded: "abb", created: "ab" };
+  for (const [method, expected] of Object.entries(expectedTags)) {
+    for (const conflictCount of [1, 2]) {
+      const { Entry, runWithConflict } = await openModel(context);
+      let entry = await Entry.create({ count: 100, tags: ["a"] });
+      const tags = /** @type {mongoose.Types.Array<string>} */ (entry.tags);
+      if (method === "earlier" || method === "twoSaves") entry.$inc("count", 5).tags.push("b");
+      await runWithConflict(
+        async (session, attemptIndex) => {
+          if (method === "loaded") entry = await Entry.findById(entry._id).session(session).orFail();
+          if (method === "created") entry = await new Entry({ tags: ["a"] }).save({ session });
+          if (method === "loaded" || method === "created") entry.tags.push("b");
+          if (method === "loaded" && attemptIndex > 0) entry.tags.push("b");
+          if (method === "addToSet") tags.addToSet("b");
+          if (method === "pull") tags.pull("a");
+          await entry.save({ session });
+          if (method !== "twoSaves") return;
+          tags.push("c");
+          await entry.save({ session });
+        },
+        { conflictCount, restoresDocuments: true },
+      );
+      assert.equal((await Entry.findById(entry._id).orFail()).tags.join(""), expected, method);
+    }
+  }
 });
 
 test("every acknowledged one of a session's concurrent writes is applied", async (context) => {

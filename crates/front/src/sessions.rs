@@ -328,8 +328,8 @@ impl SessionTable {
                     }
                     if session.attempt.as_ref().is_some_and(|attempt| !attempt.writes.has_required_writes()) {
                         transaction.close(Phase::Aborted, releases);
-                        let message = "the transaction omits a write that its aborted attempt had made, or the writes of \
-                                       the session's previous transaction are unknown";
+                        let message = "the transaction omits a write that its aborted attempt had made or doubles it, or the \
+                                       writes of the session's previous transaction are unknown";
                         return Some(Err(Failure::new(ErrorCode::WriteConflict, message).forbid_rerun()));
                     }
                 }

@@ -6,6 +6,8 @@
 //!
 //! Mongoose saves only the array elements that were added or removed since the previous save. Unless the rerun has loaded
 //! the document, it must therefore repeat such an array operator with at least as many elements.
+//!
+//! Its `connection.transaction()` instead restores the changes of a document's first save, and the rerun must not add to them.
 
 use crate::command::MAX_WRITE_BATCH_SIZE;
 use crate::driver::ObjectMapper;
@@ -21,7 +23,10 @@ const MAX_TRACKED_COUNT: usize = 256;
 const MAX_STATEMENT_COUNT: usize = 16;
 /// Further documents in a rerun's replies do not count as loaded.
 const MAX_LOADED_COUNT: usize = 4096;
-/// Set only in the hash of an array operator on a path, whose count is a number of elements.
+/// `summarize_change` ignores further elements of an idempotent array operator.
+const MAX_DISTINCT_COUNT: usize = 4096;
+/// Set only in the hash of an array operator on a path, whose count is a number of elements, and in that of a
+/// path's first save, whose count comes from `summarize_change`.
 const ARRAY_OPERATOR_BIT: u64 = 1;
 
 /// The maps count writes by their hash.
@@ -44,6 +49,8 @@ pub struct DocumentWrites {
     /// Empty unless there are `required_counts`.
     loaded_documents: BTreeSet<u64>,
     has_untracked_writes: bool,
+    /// A save has both the restored changes of an earlier attempt and those of this one.
+    has_doubled_changes: bool,
     /// Some statement will be sent again in any rerun. Without one, the driver would not send the rerun's commit.
     has_repeated_statement: bool,
 }
@@ -79,10 +86,28 @@ fn is_array_operator_hash(hash: u64) -> bool {
     hash & ARRAY_OPERATOR_BIT != 0
 }
 
-/// Counts the elements in an operand such as `[..]`, `{$each: [..]}` or `{_id: {$in: [..]}}`.
-fn count_elements(operand: Value<'_>) -> u32 {
+/// Returns the array in an operand such as `[..]`, `{$each: [..]}` or `{_id: {$in: [..]}}`.
+fn find_elements(operand: Value<'_>) -> Option<Document<'_>> {
     let first_values = std::iter::successors(Some(operand), |value| value.as_document()?.iter_values().next());
-    first_values.take(3).find_map(Value::as_array).map_or(1, |array| array.iter_elements().count() as u32)
+    first_values.take(3).find_map(Value::as_array)
+}
+
+fn count_elements(operand: Value<'_>) -> u32 {
+    find_elements(operand).map_or(1, |array| array.iter_elements().count() as u32)
+}
+
+/// Returns a number that differs if Mongoose adds an effective change to `operand`, or `None` if it would replace `operand`.
+fn summarize_change(operator: &[u8], operand: Value<'_>) -> Option<u32> {
+    let hash_value = |value| compute_hash(&[&encode_key(value, None)]);
+    match operator {
+        b"$inc" => Some(hash_value(operand) as u32),
+        b"$push" => Some(count_elements(operand)),
+        _ if is_array_operator(operator) => {
+            let elements = find_elements(operand)?.iter_values().take(MAX_DISTINCT_COUNT);
+            Some(BTreeSet::from_iter(elements.map(hash_value)).len() as u32)
+        }
+        _ => None,
+    }
 }
 
 fn merge_counts(counts: &mut BTreeMap<u64, u32>, other_counts: impl IntoIterator<Item = (u64, u32)>) {
@@ -182,13 +207,28 @@ impl DocumentWrites {
         let Some(update) = update else { return true };
         // Only this tells Mongoose's `save` of an array from an `updateOne`, whose elements may rightly differ.
         let increments_version = is_versioned_save(update);
+        // `connection.transaction()` resets `__v` for the rerun, which turns its `$inc` into a `$set`.
+        let sets_version = update.get("$set").as_document().is_some_and(|paths| paths.get("__v").is_number());
         let changes = update.iter().flat_map(|(operator, paths)| {
             paths.as_document().into_iter().flat_map(Document::iter).map(move |change| (operator, change))
         });
         let document_hash = compute_hash(&[collection, &id]);
         for (operator, (path, operand)) in changes.take(MAX_TRACKED_COUNT + 1) {
             let write_hash = self.add_write(&[&document_hash.to_le_bytes(), path]);
-            if increments_version && is_array_operator(operator) {
+            let mut is_save = increments_version;
+            if (increments_version || sets_version)
+                && path != b"__v"
+                && let Some(summary) = summarize_change(operator, operand)
+            {
+                let hash = compute_hash(&[&write_hash.to_le_bytes(), operator, b"first save"]) | ARRAY_OPERATOR_BIT;
+                if increments_version {
+                    self.element_counts.entry(hash).or_insert(summary);
+                } else if let Some(first_summary) = self.required_counts.get(&hash) {
+                    self.has_doubled_changes |= summary != *first_summary;
+                    is_save = true;
+                }
+            }
+            if is_save && is_array_operator(operator) {
                 self.add_array_operator(document_hash, write_hash, operator, count_elements(operand));
             }
         }
@@ -235,7 +275,9 @@ impl DocumentWrites {
         let has_elements =
             |hash| self.required_counts.get(hash).is_some_and(|count| self.element_counts.get(hash) >= Some(count));
         !(self.is_rerun || self.repeats_previous_attempt())
-            || (self.required_counts.iter().all(has_write) && self.checked_operators.iter().all(has_elements))
+            || (!self.has_doubled_changes
+                && self.required_counts.iter().all(has_write)
+                && self.checked_operators.iter().all(has_elements))
     }
 
     fn list_facts(&self) -> Vec<SessionFact> {
