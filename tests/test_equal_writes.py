@@ -4,6 +4,7 @@ import time
 from contextlib import nullcontext
 
 import pytest
+from bson import Int64
 
 from control import expect_error, send_command
 from harness import Cluster, Database
@@ -94,3 +95,40 @@ def test_retry_overtakes_the_disconnect_of_a_timeout(cluster: Cluster, database:
     disconnect_client(first)
     send_command(second, write)
     assert database.entries.distinct("count") == [1]
+
+
+@pytest.mark.parametrize(
+    ("driver_name", "sibling_numbers", "number", "is_disconnected", "is_refused"),
+    [
+        ("nodejs", [2], 2, False, True),
+        ("nodejs", [3], 3, True, True),
+        (ASYNC_PYMONGO, [2], 2, True, True),
+        (ASYNC_PYMONGO, [2, 3], 2, True, True),
+        # Two writes that begin together leave a gap.
+        ("nodejs", [3], 3, False, False),
+        (ASYNC_PYMONGO, [2], 2, False, False),
+        # A sequential session may repeat a write after a disconnect.
+        ("nodejs", [], 2, True, False),
+        ("nodejs", [2], 3, True, False),
+    ],
+)
+def test_retry_with_the_number_of_a_write_to_another_database_is_refused(
+    cluster: Cluster,
+    database: Database,
+    driver_name: str,
+    sibling_numbers: list[int],
+    number: int,
+    is_disconnected: bool,
+    is_refused: bool,
+) -> None:
+    other_name = cluster.create_database().name
+    first, sibling, second = (connect_named_driver(cluster, driver_name, front_index=index) for index in (0, 1, 0))
+    write = send_increments(first[database.name], [1])
+    if is_disconnected:
+        disconnect_client(first[database.name])
+        time.sleep(0.3)
+    for sibling_number in sibling_numbers:
+        send_command(sibling[other_name], write | {"txnNumber": Int64(sibling_number)})
+    with expect_error(6, "another write") if is_refused else nullcontext():
+        send_command(second[database.name], write | {"txnNumber": Int64(number)})
+    assert database.entries.distinct("count") == [1 if is_refused else 2]

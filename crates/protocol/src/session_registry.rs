@@ -58,6 +58,14 @@ pub enum SessionFact {
     FollowsStart,
     /// A front has acknowledged the commit by itself. A transaction that changed nothing has no outcome record.
     Committed,
+    /// A write of a driver that can reuse numbers has the command with this `hash`.
+    SentCommand { hash: u64 },
+    /// The session's previous write to the database had that command.
+    FollowsCommand { hash: u64 },
+    /// An attempt of that previous write has `Failed` or was `Rejected`.
+    FollowsFailure,
+    /// Accompanies `UsedNumber`, with the hash of the database's name.
+    UsedInDatabase { hash: u64 },
 }
 
 /// Stands for required writes that are unknown. No transaction meets it.
@@ -145,6 +153,8 @@ impl SessionRecord {
             SessionFact::UsedInRegion { .. } => Some(*fact),
             SessionFact::Started { .. } | SessionFact::FollowsStart => Some(SessionFact::FollowsStart),
             SessionFact::UsedNumber => Some(SessionFact::FollowsUsedNumber),
+            SessionFact::SentCommand { hash } => Some(SessionFact::FollowsCommand { hash }),
+            SessionFact::Failed { .. } | SessionFact::Rejected { .. } => Some(SessionFact::FollowsFailure),
             SessionFact::FollowsAllNumbers if is_used => Some(*fact),
             _ if has_ended => None,
             SessionFact::Wrote { hash, count } => Some(SessionFact::RequiresWrite { hash, count }),

@@ -8,10 +8,14 @@
 //!
 //! Attempts through fronts of two regions meet in the registry of the database's home. A redirected attempt is
 //! registered at each home.
+//!
+//! Such a driver also gives a retry the session's current number, which a concurrent write may have raised. A store refuses
+//! that retry if it has the other write's record. `check_renumbered_retry` covers a write to another database.
 
 use super::FrontWorker;
 use super::continuation::{Continuation, split_continuation};
 use super::forwarding::Operation;
+use super::session_checks::SILENT_REGISTRY_CAUSE;
 use crate::command::SessionNumber;
 use crate::failure::{Failure, RequestKind};
 use crate::sessions::derive_numbering_id;
@@ -22,6 +26,7 @@ use hearthdb_protocol::worker::{ConnectionId, Context};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A write counts as answered if its connection stays open for this long.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -115,7 +120,52 @@ fn has_fact(record: &SessionRecord, fact: SessionFact) -> bool {
     record.facts.binary_search(&fact).is_ok()
 }
 
+/// Returns `None` unless `operation` is a retryable write of a driver that can reuse its `txnNumber`.
+pub fn get_command_hash(operation: &Operation) -> Option<u64> {
+    let identity = operation.action.get_statement()?.retry_identity;
+    identity.filter(|_| operation.request.driver.reuses_numbers).map(|identity| identity.command_hash)
+}
+
+fn build_database_fact(operation: &Operation) -> SessionFact {
+    SessionFact::UsedInDatabase { hash: xxh3_64(operation.database_name.as_bytes()) }
+}
+
 impl FrontWorker {
+    /// Calls `resume` unless the write with `record` may be a retry that has the number of a write to another database.
+    pub(super) fn check_renumbered_retry(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        record: &SessionRecord,
+        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
+    ) {
+        if !get_command_hash(&operation).is_some_and(|hash| has_fact(record, SessionFact::FollowsCommand { hash })) {
+            return resume(self, context, operation);
+        }
+        let numbering = self.build_numbering_record(&operation).expect("a retryable write has a txnNumber");
+        let (id, deadline) = (numbering.id, self.get_deadline(&operation));
+        let follows_failure = has_fact(record, SessionFact::FollowsFailure);
+        self.register_session(context, numbering, deadline, move |worker, context, numbering| {
+            let Some(numbering) = numbering else {
+                return worker.fail_undelivered_operation(context, &operation, SILENT_REGISTRY_CAUSE);
+            };
+            let own_fact = build_database_fact(&operation);
+            let is_other_database =
+                |fact: &SessionFact| matches!(fact, SessionFact::UsedInDatabase { .. }) && *fact != own_fact;
+            let is_superseded = numbering.id != id;
+            let is_shared = is_superseded || numbering.facts.iter().any(is_other_database);
+            // A front that has crashed registers no failure.
+            let implies_retry = !is_superseded
+                && operation.request.driver.increments_for_each_write
+                && has_fact(&numbering, SessionFact::FollowsAllNumbers);
+            if is_shared && (follows_failure || implies_retry) {
+                worker.fail_operation(context, &operation, build_reused_number_failure(id));
+            } else {
+                resume(worker, context, operation);
+            }
+        });
+    }
+
     /// `record` is the registry's answer to the `Sent` of `write`.
     pub(super) fn start_duplicate_check(
         &mut self,
@@ -334,7 +384,7 @@ impl FrontWorker {
             return None;
         };
         let session = operation.session.filter(|_| operation.request.driver.reuses_numbers)?;
-        let mut facts = vec![SessionFact::UsedNumber];
+        let mut facts = vec![SessionFact::UsedNumber, build_database_fact(operation)];
         // The stores may have restarted since the previous number.
         if self.sessions.has_previous_number(operation.user.id, SessionNumber { session, number: id.number }) {
             facts.push(SessionFact::FollowsUsedNumber);

@@ -7,7 +7,7 @@
 
 use super::FrontWorker;
 use super::continuation::split_continuation;
-use super::duplicate_writes::WriteAttempt;
+use super::duplicate_writes::{WriteAttempt, get_command_hash};
 use super::forwarding::Operation;
 use super::registry::{RegistryError, RequiredMemory};
 use super::reply::ClientRequest;
@@ -536,7 +536,8 @@ impl FrontWorker {
         let (id, own_attempt) = (derive_write_id(*id, &operation.database_name), statement.cursor_id as u64);
         let (database, home) = route.map(|route| (route.database, route.home.shard)).unzip();
         let build_fact = move |attempt| database.map(|database| SessionFact::Sent { attempt, database });
-        let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().collect() };
+        let command_fact = database.and(get_command_hash(&operation)).map(|hash| SessionFact::SentCommand { hash });
+        let record = SessionRecord { id, facts: build_fact(own_attempt).into_iter().chain(command_fact).collect() };
         let deadline = self.get_deadline(&operation);
         self.register_session(context, record, deadline, move |worker, context, record| {
             let Some(record) = record else {
@@ -550,7 +551,9 @@ impl FrontWorker {
                     matches!(*fact, SessionFact::Sent { attempt, .. } if attempt != own_attempt
                         && build_fact(attempt).is_none_or(|fact| record.facts.binary_search(&fact).is_err()))
                 });
-            resume(worker, context, operation, was_sent_elsewhere);
+            worker.check_renumbered_retry(context, operation, &record, move |worker, context, operation| {
+                resume(worker, context, operation, was_sent_elsewhere);
+            });
         });
     }
 }
