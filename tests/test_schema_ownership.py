@@ -92,7 +92,9 @@ def test_dump_restores_its_collation_beside_a_declared_unique_index(
     target.entries.drop()
     target.command("create", "entries", idIndex=id_index, **options)
     target.entries.insert_one({"day": "monday"})
-    target.command("createIndexes", "entries", indexes=[dumped_index | index_options], ignoreUnknownIndexOptions=True)
+    target.command(
+        "createIndexes", "entries", indexes=[{**dumped_index, **index_options}], ignoreUnknownIndexOptions=True
+    )
     for version in (2, 3):
         assert (target.entries.options(), get_adopted_version(target)) == (options, version)
         reply = target.command("insert", "entries", documents=[{"day": "Monday"}])
