@@ -3,7 +3,7 @@
 - **Found by** a model-run test of the session registry.
 - **Symptom.** A commit of synchronous PyMongo got 251 after its front was paused while 260,000 sessions used another one.
 - **Cause.** The paused front could not refresh the record, and a commit required the evicted start.
-- **Fix.** That driver marks only one statement as the first, so the only fact that forbids its commit is `Aborted`. A store
+- **Fix.** That driver marks only one statement as the first, so only the record of an abort forbids its commit. A store
   reports since when it has evicted no record of an aborted transaction, and a recovered voter counts if that covers the
   transaction. This does not apply if other stores have stood in for the voters, at the start or at the commit.
 - **Test.** `commit_an_evicted_transaction_only_if_it_has_one_start_and_no_abort_was_lost`,

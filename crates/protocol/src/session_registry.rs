@@ -74,7 +74,7 @@ pub struct SessionRecord {
 pub struct RecordCoverage {
     /// The record has every fact that the store has confirmed to a finished registration within this time.
     pub age: Duration,
-    /// The same for `Aborted` alone. It outlasts the eviction of records without that fact.
+    /// The same for `Aborted` and `FollowsAbort` alone. It outlasts the eviction of records without those facts.
     pub abort_age: Duration,
     /// The store is a voter of the directory, and has copied the records of the others since it started or joined.
     pub is_recovered: bool,

@@ -58,7 +58,7 @@ struct Entry {
     /// The table's `complete_since` when it added the entry.
     complete_since: Option<Instant>,
     last_use_time: Instant,
-    /// No `Aborted` of any `txnNumber` has been registered after this time.
+    /// No fact with `is_abort` has been registered after this time, for any `txnNumber`.
     abort_time: Option<Instant>,
     has_copied_facts: bool,
 }
@@ -70,6 +70,11 @@ fn compute_memory_bytes(record: &SessionRecord) -> usize {
 fn is_statement_hash(fact: &SessionFact) -> bool {
     use SessionFact::{PreviousRan, Ran, RequiresWrite, Wrote};
     matches!(fact, Wrote { .. } | RequiresWrite { .. } | Ran { .. } | PreviousRan { .. })
+}
+
+/// A front that refuses a statement of another front's transaction may register only `FollowsAbort` in its own region.
+fn is_abort(fact: &SessionFact) -> bool {
+    matches!(fact, SessionFact::Aborted | SessionFact::FollowsAbort { .. })
 }
 
 fn is_large_record(record: &SessionRecord) -> bool {
@@ -114,7 +119,7 @@ impl SessionRegistry {
         let session = record.id.session;
         let table = if is_write { &mut self.writes } else { &mut self.transactions };
         let (mut complete_since, mut has_copied_facts) = (table.complete_since, false);
-        let mut abort_time = record.facts.contains(&SessionFact::Aborted).then_some(now);
+        let mut abort_time = record.facts.iter().any(is_abort).then_some(now);
         if let Some(known_entry) = table.remove_entry(session).or_else(|| self.large_transactions.remove_entry(session))
         {
             has_copied_facts = known_entry.has_copied_facts && known_entry.record.id.number >= record.id.number;
@@ -293,7 +298,8 @@ mod tests {
     #[test]
     fn report_the_time_since_an_abort_may_have_been_lost() {
         let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
-        for (fact, expected_age_s) in [(SessionFact::Ended, 20), (SessionFact::Aborted, 15)] {
+        let follows_abort = SessionFact::FollowsAbort { split_count: 0, allows_rerun: false };
+        for (fact, expected_age_s) in [(SessionFact::Ended, 20), (SessionFact::Aborted, 15), (follows_abort, 15)] {
             let mut registry = SessionRegistry::new(get_time(10));
             registry.add_record(SessionRecord { facts: vec![fact], ..build_record(0, 1, 1) }, get_time(15));
             // The session's later transaction removes the fact from its record.
