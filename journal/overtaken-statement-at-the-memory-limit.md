@@ -13,4 +13,3 @@
   earlier complete messages, except with Rust and synchronous PyMongo, and fail with 251 after 15 s. With TLS, an upload
   that stalls within its last 16 KiB counts as complete until it is read or evicted. Beside 200 concurrent requests of 1.5 MB at a
   limit of 96 MB, the same user's small transaction took about 0.5 s instead of 9 ms, and none failed.
-- **Not covered.** A statement that waits on its connection behind a write with `w: 0` has no position until that write ends.

@@ -2,7 +2,7 @@
 const { MongoClient } = require("mongodb");
 
 async function countTransactions() {
-  const { writeConcern } = JSON.parse(process.argv[3]);
+  const { writeConcern, backlogCount } = JSON.parse(process.argv[3]);
   const client = new MongoClient(process.argv[2], { monitorCommands: true });
   const [items, log] = ["items", "log"].map((name) => client.db("user_a").collection(name));
   await Promise.all([0, 1, 2].map(() => items.findOne()));
@@ -14,6 +14,9 @@ async function countTransactions() {
       session.withTransaction(async () => {
         await items.insertOne({ _id, value: 0 }, { session });
         await log.insertOne({}, { writeConcern });
+        for (let index = 0; index < backlogCount; index++) {
+          await log.insertOne({ padding: Buffer.alloc(20_000) }, { writeConcern });
+        }
         await Promise.all([1, 2].map((value) => items.updateOne({ _id }, { $set: { value } }, { session })));
       }),
     );

@@ -12,10 +12,11 @@ from drivers import build_uri, run_node_script, start_proxy, start_second_front
 from harness import REGIONS, Cluster, Verdict, capture_status, define_case, is_refusal, require_condition, run_cases
 
 
-def run_logged_transactions(cluster: Cluster, replica_count: int) -> Verdict:
+def run_logged_transactions(cluster: Cluster, replica_count: int, backlog_count: int = 0) -> Verdict:
     cluster.create_database().items.insert_one({})
     time.sleep(STORE_WARMUP_S)
-    counts = run_node_script("order_limits.js", cluster.get_uri(), writeConcern={"w": replica_count})
+    options = {"writeConcern": {"w": replica_count}, "backlogCount": backlog_count}
+    counts = run_node_script("order_limits.js", cluster.get_uri(), **options)
     return not counts["reversed"], f"transactions: {counts}"
 
 
@@ -29,6 +30,12 @@ def check_order_behind_unacknowledged_write(cluster: Cluster) -> Verdict:
 def check_order_behind_unacknowledged_write_control(cluster: Cluster) -> Verdict:
     """The same after a write with `w: 1`."""
     return run_logged_transactions(cluster, replica_count=1)
+
+
+@define_case("order_limits")
+def check_order_behind_unacknowledged_backlog(cluster: Cluster) -> Verdict:
+    """The same after 20 further writes of 20 KB with `w: 0`."""
+    return run_logged_transactions(cluster, replica_count=0, backlog_count=20)
 
 
 def run_refused_statement(cluster: Cluster, reuses_sessions: bool) -> Verdict:

@@ -145,6 +145,11 @@ pub trait Context: Environment {
         0
     }
 
+    /// Like `get_receive_time_ns`, for the end of the latest `ClientData`.
+    fn get_end_receive_time_ns(&self, connection: ConnectionId) -> u64 {
+        self.get_receive_time_ns(connection)
+    }
+
     /// Returns an upper bound of the input that has arrived and awaits a `ClientData` event.
     fn get_max_unread_length(&self, _connection: ConnectionId) -> usize {
         0

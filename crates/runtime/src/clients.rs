@@ -78,12 +78,16 @@ impl Client {
         self.stream.get_buffered_length() + self.copied_part_bytes
     }
 
-    fn read_input(&mut self, input: &mut Vec<u8>, poll_time: Instant) -> io::Result<()> {
+    fn read_input(&mut self, input: &mut Vec<u8>, buffer: &mut Vec<u8>, poll_time: Instant) -> io::Result<()> {
         let Some(receive_clock) = &mut self.receive_clock else { return self.stream.read_input(input) };
-        receive_clock.record_timestamp(self.stream.peek_receive_time_ns(), poll_time);
-        self.stream.read_input(input)?;
+        let start_time_ns = self.stream.peek_receive_time_ns();
+        let mut end_time_ns = self.stream.read_timestamped_input(input, buffer)?;
         // A short read can end within a TLS record, and `InputProgress` requires that the worker sees the message.
-        if input.is_empty() { self.stream.read_input(input) } else { Ok(()) }
+        if input.is_empty() {
+            end_time_ns = self.stream.read_timestamped_input(input, buffer)?;
+        }
+        receive_clock.record_timestamps([start_time_ns, end_time_ns], poll_time);
+        Ok(())
     }
 
     fn write_output(&mut self, mut max_part_bytes: usize) -> io::Result<()> {
@@ -117,6 +121,8 @@ pub struct Clients {
     /// The latest call of `write_clients`, and the events since then.
     last_write_time: Instant,
     event_count: usize,
+    /// For `Stream::read_timestamped_input`.
+    read_buffer: Vec<u8>,
 }
 
 impl Clients {
@@ -132,6 +138,7 @@ impl Clients {
             poll_time: Instant::default(),
             last_write_time: Instant::default(),
             event_count: 0,
+            read_buffer: Vec::new(),
         }
     }
 
@@ -169,7 +176,8 @@ impl Clients {
         let mut is_broken = flags.intersects(EventFlags::ERR | EventFlags::HUP);
         if flags.contains(EventFlags::IN) && !is_broken {
             client.has_deferred_input = !client.is_readable();
-            is_broken = client.is_readable() && client.read_input(input, self.poll_time).is_err();
+            is_broken =
+                client.is_readable() && client.read_input(input, &mut self.read_buffer, self.poll_time).is_err();
         }
         if is_broken {
             self.remove_client(index);
@@ -231,8 +239,8 @@ impl Clients {
         }
     }
 
-    pub fn get_receive_time_ns(&self, id: ConnectionId) -> Option<u64> {
-        Some(self.clients[self.find_open_client(id)?].receive_clock.as_ref()?.receive_time_ns)
+    pub fn get_receive_times_ns(&self, id: ConnectionId) -> Option<[u64; 2]> {
+        Some(self.clients[self.find_open_client(id)?].receive_clock.as_ref()?.receive_times_ns)
     }
 
     pub fn get_max_unread_length(&self, id: ConnectionId) -> usize {

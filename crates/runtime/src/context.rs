@@ -118,7 +118,11 @@ impl Context for LoopContext {
     }
 
     fn get_receive_time_ns(&self, connection: ConnectionId) -> u64 {
-        self.clients.get_receive_time_ns(connection).unwrap_or(0)
+        self.clients.get_receive_times_ns(connection).map_or(0, |[start_time_ns, _]| start_time_ns)
+    }
+
+    fn get_end_receive_time_ns(&self, connection: ConnectionId) -> u64 {
+        self.clients.get_receive_times_ns(connection).map_or(0, |[_, end_time_ns]| end_time_ns)
     }
 
     fn get_max_unread_length(&self, connection: ConnectionId) -> usize {

@@ -71,20 +71,25 @@ fn read_clocks() -> (ClockSample, StepHistory) {
 pub struct ReceiveClock {
     /// `StepHistory::step_count` at the previous read.
     step_count: u64,
-    /// `Context::get_receive_time_ns` for the latest read.
-    pub receive_time_ns: u64,
+    /// `Context::get_receive_time_ns` and `Context::get_end_receive_time_ns` for the latest read.
+    pub receive_times_ns: [u64; 2],
 }
 
 impl ReceiveClock {
     pub fn new() -> Self {
-        Self { step_count: read_clocks().1.step_count, receive_time_ns: 0 }
+        Self { step_count: read_clocks().1.step_count, receive_times_ns: [0; 2] }
     }
 
     /// `poll_time` is a time at which the socket was not readable.
-    pub fn record_timestamp(&mut self, timestamp_ns: Option<u64>, poll_time: Instant) {
-        let (sample, history) = read_clocks();
-        self.receive_time_ns =
-            timestamp_ns.map_or(0, |time_ns| self.convert_timestamp(time_ns as i64, poll_time, sample, history));
+    pub fn record_timestamps(&mut self, timestamps_ns: [Option<u64>; 2], poll_time: Instant) {
+        let ((sample, history), step_count) = (read_clocks(), self.step_count);
+        self.receive_times_ns = timestamps_ns.map(|timestamp_ns| {
+            // A step since the previous read makes both timestamps ambiguous.
+            timestamp_ns.map_or(0, |time_ns| {
+                self.step_count = step_count;
+                self.convert_timestamp(time_ns as i64, poll_time, sample, history)
+            })
+        });
     }
 
     fn convert_timestamp(
@@ -112,7 +117,7 @@ mod tests {
     fn never_invert_two_timestamps_across_a_backward_step() {
         const START_MS: i64 = 1_800_000_000_000;
         let mut history = StepHistory::new();
-        let mut clocks = [(); 3].map(|()| ReceiveClock { step_count: 0, receive_time_ns: 0 });
+        let mut clocks = [(); 3].map(|()| ReceiveClock { step_count: 0, receive_times_ns: [0; 2] });
         // The wall clock steps back by 300 ms after 1,000 ms.
         let get_unix_time_ns = |time_ms: i64| (START_MS + time_ms - if time_ms > 1000 { 300 } else { 0 }) * 1_000_000;
         let mut read_socket = |index: usize, arrival_ms: i64, read_ms: u64| {

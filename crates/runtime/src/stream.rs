@@ -137,14 +137,23 @@ impl Stream {
 
     /// Returns the Unix time at which the kernel has received the first unread segment.
     pub fn peek_receive_time_ns(&self) -> Option<u64> {
-        let (mut byte, mut control) = ([0], nix::cmsg_space!(TimeSpec));
-        let mut buffers = [IoSliceMut::new(&mut byte)];
-        let message =
-            recvmsg::<()>(self.socket.as_raw_fd(), &mut buffers, Some(&mut control), MsgFlags::MSG_PEEK).ok()?;
-        message.cmsgs().ok()?.find_map(|message| match message {
-            ControlMessageOwned::ScmTimestampns(time) => time.num_nanoseconds().try_into().ok(),
-            _ => None,
-        })
+        receive_with_timestamp(&self.socket, &mut [0], MsgFlags::MSG_PEEK).ok()?.0
+    }
+
+    /// Like `read_input`, but returns the Unix time at which the kernel has received the last segment that was read.
+    /// `buffer` is scratch space, because `recvmsg` requires initialized memory.
+    pub fn read_timestamped_input(&mut self, input: &mut Vec<u8>, buffer: &mut Vec<u8>) -> io::Result<Option<u64>> {
+        let max_length = if self.tls.is_some() { MAX_TLS_READ_BYTES } else { usize::MAX };
+        let max_length = input.spare_capacity_mut().len().min(max_length);
+        buffer.resize(buffer.len().max(max_length), 0);
+        let result = receive_with_timestamp(&self.socket, &mut buffer[..max_length], MsgFlags::empty());
+        let length = result.map_or(0, |(_, length)| length);
+        let time_ns = get_received_data(result)?.flatten();
+        match &mut self.tls {
+            None => input.extend_from_slice(&buffer[..length]),
+            Some(tls) => decrypt_input(tls, &buffer[..length], input)?,
+        }
+        Ok(time_ns)
     }
 
     /// Returns an upper bound of the plaintext that reads yield without further input from the peer.
@@ -205,6 +214,22 @@ fn send_data(mut socket: &TcpStream, tls: Option<&mut rustls::Connection>, data:
     }
 }
 
+/// Returns the timestamp of the last segment in `buffer`, and the number of bytes received.
+fn receive_with_timestamp(
+    socket: &TcpStream,
+    buffer: &mut [u8],
+    flags: MsgFlags,
+) -> Result<(Option<u64>, usize), Errno> {
+    let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
+    let message = recvmsg::<()>(socket.as_raw_fd(), &mut buffers, Some(&mut control), flags)
+        .map_err(|error| Errno::from_raw_os_error(error as i32))?;
+    let time_ns = message.cmsgs().into_iter().flatten().find_map(|message| match message {
+        ControlMessageOwned::ScmTimestampns(time) => time.num_nanoseconds().try_into().ok(),
+        _ => None,
+    });
+    Ok((time_ns, message.bytes))
+}
+
 /// Interprets the result of `recv`: `None` if the socket has no input.
 fn get_received_data<T>(result: Result<(T, usize), Errno>) -> io::Result<Option<T>> {
     match result {
@@ -222,7 +247,10 @@ fn read_tls_input(socket: &TcpStream, tls: &mut rustls::Connection, input: &mut 
     let mut buffer = [MaybeUninit::<u8>::uninit(); MAX_TLS_READ_BYTES];
     let length = input.spare_capacity_mut().len().min(MAX_TLS_READ_BYTES);
     let received = get_received_data(recv(socket, &mut buffer[..length], RecvFlags::empty()))?;
-    let mut ciphertext: &[u8] = received.map_or(&[], |(initialized, _)| initialized);
+    decrypt_input(tls, received.map_or(&[], |(initialized, _)| initialized), input)
+}
+
+fn decrypt_input(tls: &mut rustls::Connection, mut ciphertext: &[u8], input: &mut Vec<u8>) -> io::Result<()> {
     loop {
         tls.process_new_packets().map_err(io::Error::other)?;
         let mut reader = tls.reader();

@@ -4,7 +4,7 @@
 //! of a driver that can send several at once waits
 //! 1. until every worker has read from the connections that had input when the request was read,
 //! 2. for its user's earlier messages whose remainder is in the kernel, because their session is still unknown,
-//! 3. for the earlier requests of its session.
+//! 3. for the earlier requests of its session, including one that its connection has read behind writes with `w: 0`.
 //!
 //! # Invariants
 //! - No request is dispatched before an earlier one of its open transaction. If their order is unknown, or the first two
@@ -14,7 +14,8 @@
 use super::connection::Login;
 use super::reply::ClientRequest;
 use super::{FrontWorker, SharedState};
-use crate::command::{SessionId, TransactionRole};
+use crate::command::{SessionId, TransactionRole, find_transaction_role};
+use crate::input_buffer::BufferedMessage;
 use crate::sessions::compute_poll_interval;
 use crate::sharded_map::ShardedMap;
 use crate::wire::HEADER_BYTES;
@@ -126,7 +127,8 @@ impl FrontWorker {
     /// Called whenever the buffered or the unread input of the connection `id` has changed.
     pub(super) fn update_input_ticket(&mut self, context: &mut dyn Context, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let is_reading = connection.request.is_none() && !connection.input.is_empty();
+        let is_reading =
+            (!connection.input.is_empty() || connection.follows_unacknowledged_write) && connection.can_read_message();
         let message_length = connection.input.get_message_length().unwrap_or(HEADER_BYTES);
         let missing_length = message_length.saturating_sub(connection.input.get_length());
         if let Login::Active(user) = &connection.login
@@ -134,9 +136,11 @@ impl FrontWorker {
             && connection.driver.has_concurrent_requests()
             && (1..=context.get_max_unread_length(id)).contains(&missing_length)
         {
-            let create_ticket =
-                || ArrivalTicket::new(&self.shared, (user.id, None), connection.receive_time_ns, self.now);
-            connection.input_ticket.get_or_insert_with(create_ticket);
+            // The ticket of the previous message is dropped only after its successor exists.
+            let time_ns = connection.receive_time_ns;
+            if connection.input_ticket.as_ref().is_none_or(|ticket| ticket.position.receive_time_ns != time_ns) {
+                connection.input_ticket = Some(ArrivalTicket::new(&self.shared, (user.id, None), time_ns, self.now));
+            }
         } else {
             connection.input_ticket = None;
         }
@@ -160,9 +164,23 @@ impl FrontWorker {
         needs_job: bool,
     ) -> Option<RequestArrival> {
         let needs_queue = needs_job || request.driver.has_concurrent_requests();
+        Some(RequestArrival { ticket: self.create_session_ticket(request.connection, role, needs_queue)?, role })
+    }
+
+    /// Returns the ticket that holds the position of `message` while it waits on the connection `id`.
+    pub(super) fn record_queued_arrival(&self, id: ConnectionId, message: &BufferedMessage) -> Option<ArrivalTicket> {
+        self.create_session_ticket(id, find_transaction_role(&message.blocks)?, true)
+    }
+
+    fn create_session_ticket(
+        &self,
+        id: ConnectionId,
+        role: TransactionRole,
+        needs_queue: bool,
+    ) -> Option<ArrivalTicket> {
         let number =
             role.get_transaction().filter(|_| needs_queue || self.shared.arrival_queues.get_entry_count() > 0)?;
-        let connection = self.connections.get(&request.connection)?;
+        let connection = self.connections.get(&id)?;
         let Login::Active(user) = &connection.login else { return None };
         let key = (user.id, Some(number.session));
         let ticket = (needs_queue || get_first_position(&self.shared, key).is_some())
@@ -170,7 +188,7 @@ impl FrontWorker {
         if connection.is_first_unread_message {
             ticket.update_queue(|queue| queue.cleared_position = queue.cleared_position.max(Some(ticket.position)));
         }
-        Some(RequestArrival { ticket, role })
+        Some(ticket)
     }
 
     /// Makes the dispatch of `request`, and of every other request of its open transaction, fail with a retryable error.

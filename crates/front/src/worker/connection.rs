@@ -1,7 +1,9 @@
 //! Client connections: cuts their input into messages, in bounded memory.
 //!
 //! # Invariants
-//! - A connection has at most one request in progress. Pipelined input waits, and pauses the socket.
+//! - A connection has at most one request in progress. Pipelined input waits, and pauses the socket. The exception is
+//!   input behind a write with `w: 0`, which is read ahead because it may be a statement that others must not overtake.
+//! - A complete write with `w: 0` runs although its client has disconnected.
 //! - Buffered input is charged to the connection's user until its request ends. Only a small message that arrives in
 //!   one piece is not. A connection whose incomplete message exceeds the user's share is paused.
 //! - A closed connection keeps its entry and charges until its request ends, so disconnecting frees no capacity
@@ -16,7 +18,7 @@ use super::handshake::Conversation;
 use super::reply_memory::UnsentReply;
 use crate::driver::DriverProperties;
 use crate::fair_pool::{Charge, FairPool};
-use crate::input_buffer::InputBuffer;
+use crate::input_buffer::{BufferedMessage, InputBuffer};
 use crate::quota::Reservation;
 use crate::wire::ReplyFormat;
 use crate::wire::{HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyHeader, read_u32};
@@ -25,12 +27,15 @@ use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::worker::{ConnectionId, Context};
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 const MAX_UNCHARGED_MESSAGE_BYTES: usize = MAX_UNAUTHENTICATED_MESSAGE_BYTES;
 /// Bounds the replies that pipelined requests can queue for a client that does not read.
 const MAX_PIPELINED_REPLY_BYTES: usize = 4 << 20;
+/// Bounds the writes with `w: 0` that one connection reads ahead.
+const MAX_QUEUED_WRITE_BYTES: usize = 64 << 10;
 
 pub enum Login {
     None,
@@ -47,6 +52,15 @@ pub struct ActiveRequest {
     pub job: Option<RequestJob>,
     /// The request's `afterClusterTime`.
     pub session_time: Option<bson::Timestamp>,
+}
+
+/// A message that was read behind a write with `w: 0`.
+struct QueuedMessage {
+    message: BufferedMessage,
+    length: usize,
+    is_unacknowledged: bool,
+    /// Holds the position in the session's queue until the request has its own ticket.
+    _ticket: Option<ArrivalTicket>,
 }
 
 pub struct Connection {
@@ -71,6 +85,13 @@ pub struct Connection {
     pub input: InputBuffer,
     /// `Context::get_receive_time_ns` for the first bytes of the latest message.
     pub receive_time_ns: u64,
+    /// `Context::get_end_receive_time_ns` for the latest bytes in `input`.
+    end_receive_time_ns: u64,
+    /// The messages between `request` and `input`. Only the last one can expect a reply.
+    queued_messages: VecDeque<QueuedMessage>,
+    queued_bytes: usize,
+    /// The message before `input` was a write with `w: 0`, from a driver that can send concurrent statements.
+    pub follows_unacknowledged_write: bool,
     /// Set while the kernel holds the remainder of the message in `input`.
     pub input_ticket: Option<ArrivalTicket>,
     /// Every message of the user that had arrived before the start of the one in `input` has been read.
@@ -106,6 +127,22 @@ impl Connection {
         users.filter(|user| user.id == updated_user.id).for_each(|user| *user = updated_user.clone());
     }
 
+    fn is_idle(&self) -> bool {
+        self.request.is_none() && self.queued_messages.is_empty()
+    }
+
+    /// Returns whether the first message in `input`, or the next one to arrive, may be read and removed from `input`.
+    pub fn can_read_message(&self) -> bool {
+        let can_queue = |length| {
+            self.check_message_length(length).is_ok()
+                && (self.queued_bytes + length <= MAX_QUEUED_WRITE_BYTES
+                    || !is_unacknowledged(self.input.get_first_block()))
+        };
+        !self.is_closed
+            && (self.is_idle()
+                || (self.follows_unacknowledged_write && self.input.get_message_length().is_none_or(can_queue)))
+    }
+
     /// Returns false if the connection must be closed, because its user is a large consumer of an exhausted `pool`.
     fn charge_input(&mut self, pool: &Arc<FairPool>) -> bool {
         self.input.update_charge(pool, if let Login::Active(user) = &self.login { Some(user.id) } else { None })
@@ -124,6 +161,12 @@ impl Connection {
         let message = format!("message length {length} is outside the range of {HEADER_BYTES} to {limit} bytes{scope}");
         Err(CommandError::new(code, message))
     }
+}
+
+/// Returns whether the message that starts with `prefix` is known to expect no reply.
+fn is_unacknowledged(prefix: &[u8]) -> bool {
+    prefix.len() >= HEADER_BYTES
+        && ReplyHeader::from_request(prefix).is_some_and(|header| header.format == ReplyFormat::Suppressed)
 }
 
 impl FrontWorker {
@@ -147,6 +190,10 @@ impl FrontWorker {
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
             receive_time_ns: 0,
+            end_receive_time_ns: 0,
+            queued_messages: VecDeque::new(),
+            queued_bytes: 0,
+            follows_unacknowledged_write: false,
             input_ticket: None,
             is_first_unread_message: false,
             is_waiting_for_memory: false,
@@ -171,17 +218,19 @@ impl FrontWorker {
             Some(_) => context.abort_client(id),
             None => context.close_client(id),
         }
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.queued_messages.clear();
+        }
         self.release_connection(id);
     }
 
     pub(super) fn release_connection(&mut self, id: ConnectionId) {
         self.report_disconnect(id);
-        match self.connections.get_mut(&id) {
-            Some(connection) if connection.request.is_some() => {
-                connection.is_closed = true;
-                connection.input = InputBuffer::default();
-            }
-            _ => drop(self.connections.remove(&id)),
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.queued_messages.retain(|queued| queued.is_unacknowledged);
+        (connection.is_closed, connection.input, connection.input_ticket) = (true, InputBuffer::default(), None);
+        if connection.is_idle() {
+            self.connections.remove(&id);
         }
     }
 
@@ -201,11 +250,19 @@ impl FrontWorker {
             }
             let is_one_small_message = (HEADER_BYTES..=MAX_UNCHARGED_MESSAGE_BYTES).contains(&data.len())
                 && read_u32(data) == Some(data.len() as u32);
-            if is_one_small_message && connection.request.is_none() {
-                return self.start_request(context, id, data);
+            if is_one_small_message && connection.is_idle() {
+                connection.follows_unacknowledged_write =
+                    connection.driver.has_concurrent_requests() && is_unacknowledged(data);
+                let affects_ticket = connection.follows_unacknowledged_write || connection.input_ticket.is_some();
+                self.start_request(context, id, data);
+                if affects_ticket {
+                    self.update_input_ticket(context, id);
+                }
+                return;
             }
             connection.last_progress_time = self.now;
         }
+        connection.end_receive_time_ns = context.get_end_receive_time_ns(id);
         connection.input.append_data(data);
         self.process_buffered_input(context, id);
     }
@@ -217,26 +274,82 @@ impl FrontWorker {
     }
 
     fn start_next_request(&mut self, context: &mut dyn Context, id: ConnectionId) {
-        let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_closed) else { return };
-        let length = connection.input.get_message_length().filter(|_| connection.request.is_none());
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let mut may_start = true;
+        if connection.request.is_none()
+            && let Some(queued) = connection.queued_messages.pop_front()
+        {
+            connection.queued_bytes -= queued.length;
+            self.start_buffered_request(context, id, queued.message);
+            may_start = false;
+        }
+        while let Some((message, length)) = self.take_next_message(context, id, may_start) {
+            self.accept_message(context, id, message, length, std::mem::take(&mut may_start));
+        }
+    }
+
+    /// Starts `message` if `may_start` and the connection is idle, and otherwise queues it.
+    fn accept_message(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        message: BufferedMessage,
+        length: usize,
+        may_start: bool,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_unacknowledged = connection.driver.has_concurrent_requests() && is_unacknowledged(&message.blocks[0]);
+        connection.follows_unacknowledged_write = is_unacknowledged;
+        if may_start && connection.is_idle() {
+            self.start_buffered_request(context, id, message);
+        } else {
+            let _ticket = if is_unacknowledged { None } else { self.record_queued_arrival(id, &message) };
+            let Some(connection) = self.connections.get_mut(&id) else { return };
+            connection.queued_bytes += length;
+            connection.queued_messages.push_back(QueuedMessage { message, length, is_unacknowledged, _ticket });
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.is_first_unread_message = false;
+        if is_unacknowledged {
+            // The next message starts within the latest read, or after it.
+            connection.receive_time_ns = connection.end_receive_time_ns;
+        }
+    }
+
+    /// Removes the first message from the connection's input if it is complete and can be started or queued. Returns it
+    /// with its length. Otherwise pauses or resumes the socket.
+    fn take_next_message(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        may_start: bool,
+    ) -> Option<(BufferedMessage, usize)> {
+        let connection = self.connections.get_mut(&id).filter(|connection| !connection.is_closed)?;
+        let can_read = connection.can_read_message() && (may_start || connection.follows_unacknowledged_write);
+        let length = connection.input.get_message_length().filter(|_| can_read);
         if let Some(Err(error)) = length.map(|length| connection.check_message_length(length)) {
-            return self.reject_input(context, id, &error, "message_length");
+            self.reject_input(context, id, &error, "message_length");
+            return None;
         }
         if !connection.charge_input(&self.shared.request_memory) {
             let message =
                 format!("the front has reached max_request_memory_bytes of {}", self.shared.request_memory.get_limit());
-            return self.reject_input(
+            self.reject_input(
                 context,
                 id,
                 &CommandError::new(ErrorCode::ExceededMemoryLimit, message),
                 "request_memory",
             );
+            return None;
         }
         let Some(length) = length else {
-            return context.set_client_paused(id, connection.request.is_some() && !connection.input.is_empty());
+            connection.is_waiting_for_memory = false;
+            context.set_client_paused(id, !can_read && !connection.input.is_empty());
+            return None;
         };
         if connection.recent_reply_bytes > MAX_PIPELINED_REPLY_BYTES {
-            return self.close_connection(context, id, "pipelined_replies");
+            self.close_connection(context, id, "pipelined_replies");
+            return None;
         }
         if connection.input.get_length() < length {
             let is_paused = !connection.input.can_grow_to(self.now, length);
@@ -245,16 +358,13 @@ impl FrontWorker {
                 (true, false) => connection.last_resume_time = self.now,
                 _ => {}
             }
-            return context.set_client_paused(id, is_paused);
+            context.set_client_paused(id, is_paused);
+            return None;
         }
         let message = connection.input.take_message(length);
         connection.charge_input(&self.shared.request_memory);
         connection.is_waiting_for_memory = false;
-        context.set_client_paused(id, !connection.input.is_empty());
-        self.start_buffered_request(context, id, message);
-        if let Some(connection) = self.connections.get_mut(&id) {
-            (connection.input_ticket, connection.is_first_unread_message) = (None, false);
-        }
+        Some((message, length))
     }
 
     /// Closes the connection, after answering its next message with `error` if that is possible.
@@ -305,9 +415,9 @@ impl FrontWorker {
             request.job.into_iter().for_each(|job| self.continuations.cancel_job(job));
         }
         connection.last_progress_time = self.now;
-        if connection.is_closed {
+        if connection.is_closed && connection.is_idle() {
             self.connections.remove(&id);
-        } else if !connection.input.is_empty() {
+        } else if !connection.input.is_empty() || !connection.is_idle() {
             self.resumable_connections.push(id);
         }
     }
