@@ -3,7 +3,7 @@
 //! Their connections may belong to different workers, and a large request takes several reads and a job. So a request
 //! of a driver that can send several at once waits
 //! 1. until every worker has read from the connections that had input when the request was read,
-//! 2. for its user's earlier messages whose remainder is in the kernel, because their session is still unknown,
+//! 2. for its user's earlier messages whose remainder is in the kernel, unless their start shows no transaction,
 //! 3. for the earlier requests of its session, including one that its connection has read behind writes with `w: 0`.
 //!
 //! # Invariants
@@ -11,14 +11,14 @@
 //!   waits time out, the transaction is aborted first.
 //! - The second wait does not depend on a client: a user's first unread message may exceed its share of the memory.
 
-use super::connection::Login;
+use super::connection::{Login, is_unacknowledged};
 use super::reply::ClientRequest;
 use super::{FrontWorker, SharedState};
 use crate::command::{SessionId, TransactionRole, find_transaction_role};
 use crate::input_buffer::BufferedMessage;
 use crate::sessions::compute_poll_interval;
 use crate::sharded_map::ShardedMap;
-use crate::wire::HEADER_BYTES;
+use crate::wire::{HEADER_BYTES, split_length_prefixed};
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::{ConnectionId, Context, UNKNOWN_RECEIVE_TIME_NS};
@@ -123,6 +123,15 @@ fn get_first_position(shared: &SharedState, key: QueueKey) -> Option<ArrivalPosi
     shared.arrival_queues.update_partition(&key, |queues| queues.get(&key)?.positions.first().copied())
 }
 
+/// Returns whether the input that starts with `prefix` may include a statement of a transaction. Most drivers send a write's
+/// command before its documents. Any message can follow one that expects no reply.
+fn may_include_statement(prefix: &[u8]) -> bool {
+    let Some([0, body @ ..]) = prefix.get(HEADER_BYTES + size_of::<u32>()..) else { return true };
+    is_unacknowledged(prefix)
+        || split_length_prefixed(body).is_err()
+        || find_transaction_role(&[prefix]).is_none_or(|role| role.get_transaction().is_some())
+}
+
 impl FrontWorker {
     /// Called whenever the buffered or the unread input of the connection `id` has changed.
     pub(super) fn update_input_ticket(&mut self, context: &mut dyn Context, id: ConnectionId) {
@@ -135,6 +144,7 @@ impl FrontWorker {
             && is_reading
             && connection.driver.has_concurrent_requests()
             && (1..=context.get_max_unread_length(id)).contains(&missing_length)
+            && may_include_statement(connection.input.get_first_block())
         {
             // The ticket of the previous message is dropped only after its successor exists.
             let time_ns = connection.receive_time_ns;

@@ -164,7 +164,7 @@ impl Connection {
 }
 
 /// Returns whether the message that starts with `prefix` is known to expect no reply.
-fn is_unacknowledged(prefix: &[u8]) -> bool {
+pub fn is_unacknowledged(prefix: &[u8]) -> bool {
     prefix.len() >= HEADER_BYTES
         && ReplyHeader::from_request(prefix).is_some_and(|header| header.format == ReplyFormat::Suppressed)
 }

@@ -199,3 +199,30 @@ fn abort_only_concurrent_statements_after_a_backward_clock_step() {
         assert_failure(&front.poll_reply(connection).unwrap(), 251, &["TransientTransactionError"]);
     }
 }
+
+#[test]
+fn wait_for_an_unread_message_only_if_it_may_be_or_precede_a_statement() {
+    let write = add_fields(build_insert_into("large"), doc! { "ordered": true });
+    let statement = continue_transaction(write.clone(), 1);
+    for (body, flags, prefix_length, should_wait) in
+        [(&write, 0, 1000, false), (&write, 0, 60, true), (&write, 2, 1000, true), (&statement, 0, 1000, true)]
+    {
+        let (mut front, first) = start_front();
+        let second = front.connect_user("alice");
+        front.forward_command(first, begin_transaction(build_insert(), 1), build_open(true));
+        let message =
+            encode_message(2013, &[vec![flags, 0, 0, 0, 0], body.to_vec().unwrap(), vec![1; 100_000]].concat());
+        front.context.unread_lengths.insert(first, message.len() - prefix_length);
+        front.context.receive_time_ns += 10;
+        front.deliver_event(Event::ClientData { connection: first, data: &message[..prefix_length] });
+        front.context.receive_time_ns += 10;
+        front.send_command(second, continue_transaction(build_insert_into("small"), 1));
+        if should_wait {
+            front.advance_time(15_100);
+            assert_failure(&front.poll_reply(second).unwrap(), 251, &["TransientTransactionError"]);
+        } else {
+            front.advance_time(100);
+            assert_eq!(answer_only_statement(&mut front), (1, "small".into()));
+        }
+    }
+}
