@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -113,6 +114,30 @@ def test_new_ttl_applies_only_if_the_restored_database_adopts_its_version(
     assert database.entries.count_documents({}) == (len(titles) if has_duplicate else 0)
     assert ("by_title" in database.entries.index_information()) != has_duplicate
     assert ("until it can adopt its schema" in warnings) == has_duplicate
+
+
+@pytest.mark.parametrize("can_adopt", [True, False])
+def test_own_ttl_waits_for_the_adoption_that_follows_the_documents(
+    cluster: Cluster, tmp_path: Path, can_adopt: bool
+) -> None:
+    client, schema, lifetime_s = cluster.connect_client(), generate_name("schema"), 6
+    client.admin.command("applySchema", schema, collections={})
+    database = cluster.create_database(schema=schema)
+    database.tokens.insert_many({"title": title} for title in (0, int(can_adopt)))
+    database.entries.insert_many({"text": "x" * 200_000} for _ in range(20))
+    for name in ("entries", "sessions"):
+        database.command("createIndexes", name, indexes=[build_ttl_index(HOUR_S)])
+    database.entries.update_many({}, {"$set": build_entry(HOUR_S - lifetime_s)})
+    database.sessions.insert_one(build_entry(HOUR_S - lifetime_s))
+    expiry_time, path = time.monotonic() + lifetime_s, write_backup(cluster, tmp_path, database)
+    indexes = {"entries": [build_ttl_index(YEAR_S)], "tokens": [build_ttl_index(HOUR_S), UNIQUE_TITLE]}
+    client.admin.command("applySchema", schema, collections={name: {"indexes": indexes[name]} for name in indexes})
+    time.sleep(max(0, expiry_time - time.monotonic()))
+    assert database.entries.count_documents({}) == 20
+    restore_backup(cluster, path, "--drop")
+    wait_until(lambda: not database.sessions.find_one(), "the TTL that the schema does not declare applies")
+    assert database.entries.count_documents({}) == 20
+    assert database.entries.index_information()["retention"]["expireAfterSeconds"] == YEAR_S
 
 
 def test_shorter_ttl_waits_for_the_adoption_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
@@ -302,6 +327,45 @@ def test_database_without_its_schema_gets_the_longer_ttl(cluster: Cluster, targe
     restore_backup(target, write_backup(cluster, tmp_path, database))
     assert client.admin.command("describeDatabase", database.name).get("schema") is None
     assert client[database.name].entries.index_information()["retention"]["expireAfterSeconds"] == YEAR_S
+
+
+@pytest.mark.parametrize(
+    ("declared_index", "expected_seconds"),
+    [
+        ({"key": {"created_at": 1}, "expireAfterSeconds": YEAR_S}, YEAR_S),
+        ({"key": {"created_at": 1}, "name": "created_at_1"}, None),
+        (build_ttl_index(YEAR_S), HOUR_S),
+    ],
+    ids=["raised", "removed", "other_name"],
+)
+def test_database_without_its_schema_gets_the_declared_ttl_of_an_own_index(
+    cluster: Cluster, target: Cluster, tmp_path: Path, declared_index: Document, expected_seconds: int | None
+) -> None:
+    schema, client = generate_name("schema"), target.connect_client()
+    collections = {"entries": {"indexes": [declared_index]}, "notes": {"indexes": [build_ttl_index(HOUR_S)]}}
+    client.admin.command("applySchema", schema, collections=collections)
+    apply_indexes(cluster.connect_client(), schema)
+    database = cluster.create_database(schema=schema)
+    database.entries.create_index("created_at", expireAfterSeconds=HOUR_S)
+    database.notes.insert_one(build_entry(2 * HOUR_S))
+    restore_backup(target, write_backup(cluster, tmp_path, database))
+    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+    index = client[database.name].entries.index_information()["created_at_1"]
+    assert index.get("expireAfterSeconds") == expected_seconds
+
+
+def test_own_ttl_needs_a_current_version_after_a_failed_first_adoption(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema, lifetime_s = cluster.connect_client(), generate_name("schema"), 4
+    client.admin.command("applySchema", schema, collections={})
+    database = cluster.create_database(schema=schema)
+    database.command("createIndexes", "entries", indexes=[build_ttl_index(HOUR_S)])
+    database.tokens.insert_many({"title": "same"} for _ in range(2))
+    client.admin.command("applySchema", schema, collections={"tokens": {"indexes": [UNIQUE_TITLE]}})
+    restore_backup(cluster, write_backup(cluster, tmp_path, database), "--drop")
+    database.entries.insert_one(build_entry(HOUR_S - lifetime_s))
+    apply_indexes(client, schema, build_ttl_index(YEAR_S))
+    time.sleep(lifetime_s + 8)
+    assert database.entries.count_documents({}) == 1
 
 
 def test_dropped_collection_gets_its_collation_back(cluster: Cluster) -> None:
