@@ -116,14 +116,24 @@ def check_transactions_beside_remote_uploads_control(cluster: Cluster) -> Verdic
     return run_remote_uploads(cluster, writer_count=100)
 
 
-@define_case("order_limits", region_count=3)
-def check_node_transactions_beside_remote_uploads(cluster: Cluster) -> Verdict:
-    """Local transactions of Node.js take under 1.5 s while 250 writers of their user send 1.5 MB each to another region."""
+def run_node_remote_uploads(cluster: Cluster) -> Verdict:
     cluster.create_database().items.insert_one({})
     cluster.create_database("user_b", REGIONS[2]).items.insert_one({})
     time.sleep(STORE_WARMUP_S)
     result = run_node_script("order_uploads.js", cluster.get_uri(), writerCount=250)
     return result["maxDurationMs"] < 1500, f"transactions: {result}"
+
+
+@define_case("order_limits", region_count=3)
+def check_node_transactions_beside_remote_uploads(cluster: Cluster) -> Verdict:
+    """The same with 250 writers of Node.js, which sends a write's session fields after its documents."""
+    return run_node_remote_uploads(cluster)
+
+
+@define_case("order_limits", region_count=3, cluster_arguments=["--tls"])
+def check_node_transactions_beside_remote_tls_uploads(cluster: Cluster) -> Verdict:
+    """The same with TLS."""
+    return run_node_remote_uploads(cluster)
 
 
 if __name__ == "__main__":

@@ -42,6 +42,10 @@ impl InputBuffer {
         self.blocks.first().unwrap_or(&self.tail)
     }
 
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &[u8]> {
+        self.blocks.iter().chain([&self.tail]).map(|block| &block[..])
+    }
+
     /// Returns the length that the first message declares.
     pub fn get_message_length(&self) -> Option<usize> {
         read_u32(self.get_first_block()).map(|length| length as usize)

@@ -150,6 +150,11 @@ pub trait Context: Environment {
         self.get_receive_time_ns(connection)
     }
 
+    /// Returns a copy of the next `length` bytes of unread input. Returns `None` if fewer have arrived, or with TLS.
+    fn peek_client_input(&self, _connection: ConnectionId, _length: usize) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Returns an upper bound of the input that has arrived and awaits a `ClientData` event.
     fn get_max_unread_length(&self, _connection: ConnectionId) -> usize {
         0

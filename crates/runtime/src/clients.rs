@@ -243,6 +243,10 @@ impl Clients {
         Some(self.clients[self.find_open_client(id)?].receive_clock.as_ref()?.receive_times_ns)
     }
 
+    pub fn peek_input(&self, id: ConnectionId, length: usize) -> Option<Vec<u8>> {
+        self.clients[self.find_open_client(id)?].stream.peek_input(length)
+    }
+
     pub fn get_max_unread_length(&self, id: ConnectionId) -> usize {
         let client = self.find_open_client(id).map(|index| &self.clients[index]);
         client
@@ -356,6 +360,7 @@ mod tests {
             assert_eq!(run_iteration(&mut clients, 10), Some((0, unread_length)));
             assert!((0..2).any(|_| run_iteration(&mut clients, 0).is_none()));
         }
+        assert_eq!([4, 7].map(|length| clients.peek_input(id, length)), [Some(b"abca".to_vec()), None]);
         clients.set_paused(id, false);
         assert_eq!(run_iteration(&mut clients, 10), Some((6, 0)));
     }

@@ -125,6 +125,10 @@ impl Context for LoopContext {
         self.clients.get_receive_times_ns(connection).map_or(0, |[_, end_time_ns]| end_time_ns)
     }
 
+    fn peek_client_input(&self, connection: ConnectionId, length: usize) -> Option<Vec<u8>> {
+        self.clients.peek_input(connection, length)
+    }
+
     fn get_max_unread_length(&self, connection: ConnectionId) -> usize {
         self.clients.get_max_unread_length(connection)
     }

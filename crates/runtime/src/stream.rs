@@ -156,6 +156,14 @@ impl Stream {
         Ok(time_ns)
     }
 
+    /// Implements `Context::peek_client_input`. `length` must not be zero.
+    pub fn peek_input(&self, length: usize) -> Option<Vec<u8>> {
+        let mut input = self.tls.is_none().then(|| Vec::with_capacity(length))?;
+        recv(&self.socket, spare_capacity(&mut input), RecvFlags::PEEK).ok()?;
+        input.truncate(length);
+        (input.len() == length).then_some(input)
+    }
+
     /// Returns an upper bound of the plaintext that reads yield without further input from the peer.
     pub fn get_max_unread_length(&self) -> usize {
         match rustix::io::ioctl_fionread(&self.socket) {

@@ -3,7 +3,7 @@
 //! Their connections may belong to different workers, and a large request takes several reads and a job. So a request
 //! of a driver that can send several at once waits
 //! 1. until every worker has read from the connections that had input when the request was read,
-//! 2. for its user's earlier messages whose remainder is in the kernel, unless their start shows no transaction,
+//! 2. for its user's earlier messages whose remainder is in the kernel, unless they are known to be no statements,
 //! 3. for the earlier requests of its session, including one that its connection has read behind writes with `w: 0`.
 //!
 //! # Invariants
@@ -28,6 +28,8 @@ use std::time::Duration;
 
 /// Bounds the first two waits. It exceeds the 10 s after which stalled uploads lose their memory.
 const EARLIER_INPUT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The header and the flags precede a message's first section.
+const FIRST_SECTION_OFFSET: usize = HEADER_BYTES + size_of::<u32>();
 
 /// The session is `None` for the messages that have been read only in part.
 type QueueKey = (UserId, Option<SessionId>);
@@ -126,10 +128,12 @@ fn get_first_position(shared: &SharedState, key: QueueKey) -> Option<ArrivalPosi
 /// Returns whether the input that starts with `prefix` may include a statement of a transaction. Most drivers send a write's
 /// command before its documents. Any message can follow one that expects no reply.
 fn may_include_statement(prefix: &[u8]) -> bool {
-    let Some([0, body @ ..]) = prefix.get(HEADER_BYTES + size_of::<u32>()..) else { return true };
-    is_unacknowledged(prefix)
-        || split_length_prefixed(body).is_err()
-        || find_transaction_role(&[prefix]).is_none_or(|role| role.get_transaction().is_some())
+    let Some([0, body @ ..]) = prefix.get(FIRST_SECTION_OFFSET..) else { return true };
+    is_unacknowledged(prefix) || split_length_prefixed(body).is_err() || !has_no_transaction(&[prefix])
+}
+
+fn has_no_transaction(blocks: &[&[u8]]) -> bool {
+    find_transaction_role(blocks).is_some_and(|role| role.get_transaction().is_none())
 }
 
 impl FrontWorker {
@@ -142,6 +146,7 @@ impl FrontWorker {
         let missing_length = message_length.saturating_sub(connection.input.get_length());
         if let Login::Active(user) = &connection.login
             && is_reading
+            && connection.is_outside_transaction != Some(true)
             && connection.driver.has_concurrent_requests()
             && (1..=context.get_max_unread_length(id)).contains(&missing_length)
             && may_include_statement(connection.input.get_first_block())
@@ -154,6 +159,24 @@ impl FrontWorker {
         } else {
             connection.input_ticket = None;
         }
+    }
+
+    /// Drops the ticket of a message that waits for memory, if a temporary copy of its remainder shows that it belongs to no
+    /// transaction. Node.js sends the session's fields last. Returns the number of copied bytes.
+    pub(super) fn inspect_unread_message(&mut self, context: &mut dyn Context, id: ConnectionId) -> usize {
+        let Some(connection) = self.connections.get_mut(&id) else { return 0 };
+        let input = &connection.input;
+        let missing_length = input.get_message_length().unwrap_or(0).saturating_sub(input.get_length());
+        if connection.input_ticket.is_none() || connection.is_outside_transaction.is_some() || missing_length == 0 {
+            return 0;
+        }
+        connection.is_outside_transaction = Some(false);
+        let Some(remainder) = context.peek_client_input(id, missing_length) else { return 0 };
+        let blocks = Vec::from_iter(input.iter_blocks().chain([&remainder[..]]));
+        if blocks[0].len() >= FIRST_SECTION_OFFSET && !is_unacknowledged(blocks[0]) && has_no_transaction(&blocks) {
+            (connection.is_outside_transaction, connection.input_ticket) = (Some(true), None);
+        }
+        missing_length
     }
 
     /// Called for a connection that waits for memory, which stalled uploads or the requests behind it may hold.

@@ -36,6 +36,8 @@ const MAX_UNCHARGED_MESSAGE_BYTES: usize = MAX_UNAUTHENTICATED_MESSAGE_BYTES;
 const MAX_PIPELINED_REPLY_BYTES: usize = 4 << 20;
 /// Bounds the writes with `w: 0` that one connection reads ahead.
 const MAX_QUEUED_WRITE_BYTES: usize = 64 << 10;
+/// `poll_memory_waiters` inspects no further message once it has copied this many unread bytes.
+const MAX_PEEKED_BYTES_PER_POLL: usize = 8 << 20;
 
 pub enum Login {
     None,
@@ -96,6 +98,8 @@ pub struct Connection {
     pub input_ticket: Option<ArrivalTicket>,
     /// Every message of the user that had arrived before the start of the one in `input` has been read.
     pub is_first_unread_message: bool,
+    /// Whether the message in `input` is known to belong to no transaction. `None` before `inspect_unread_message`.
+    pub is_outside_transaction: Option<bool>,
     /// Whether the connection is in `FrontWorker::memory_waiters`.
     pub is_waiting_for_memory: bool,
     pub unsent_reply: Option<UnsentReply>,
@@ -196,6 +200,7 @@ impl FrontWorker {
             follows_unacknowledged_write: false,
             input_ticket: None,
             is_first_unread_message: false,
+            is_outside_transaction: None,
             is_waiting_for_memory: false,
             unsent_reply: None,
             login_charge: None,
@@ -309,7 +314,7 @@ impl FrontWorker {
             connection.queued_messages.push_back(QueuedMessage { message, length, is_unacknowledged, _ticket });
         }
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        connection.is_first_unread_message = false;
+        (connection.is_first_unread_message, connection.is_outside_transaction) = (false, None);
         if is_unacknowledged {
             // The next message starts within the latest read, or after it.
             connection.receive_time_ns = connection.end_receive_time_ns;
@@ -391,8 +396,12 @@ impl FrontWorker {
                 .get(&id)
                 .is_some_and(|connection| connection.is_waiting_for_memory && !connection.is_closed)
         };
+        let mut peeked_bytes = 0;
         for id in std::mem::take(&mut self.memory_waiters) {
             if is_waiting(self, id) {
+                if peeked_bytes < MAX_PEEKED_BYTES_PER_POLL {
+                    peeked_bytes += self.inspect_unread_message(context, id);
+                }
                 self.prioritize_first_unread_message(context, id);
                 // The unread length of a paused connection changes only with a `ClientData` event.
                 self.start_next_request(context, id);

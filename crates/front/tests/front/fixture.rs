@@ -41,6 +41,8 @@ pub struct MockContext {
     pub queue_delay: Duration,
     /// The input of each connection that the kernel holds.
     pub unread_lengths: BTreeMap<ConnectionId, usize>,
+    /// That input itself, for the connections without TLS.
+    pub unread_inputs: BTreeMap<ConnectionId, Vec<u8>>,
     pub receive_time_ns: u64,
 }
 
@@ -100,6 +102,10 @@ impl Context for MockContext {
 
     fn get_receive_time_ns(&self, _connection: ConnectionId) -> u64 {
         self.receive_time_ns
+    }
+
+    fn peek_client_input(&self, connection: ConnectionId, length: usize) -> Option<Vec<u8>> {
+        Some(self.unread_inputs.get(&connection)?.get(..length)?.to_vec())
     }
 
     fn get_max_unread_length(&self, connection: ConnectionId) -> usize {
@@ -228,6 +234,7 @@ impl Fixture {
             pending_disconnects: BTreeSet::new(),
             queue_delay: Duration::ZERO,
             unread_lengths: BTreeMap::new(),
+            unread_inputs: BTreeMap::new(),
             receive_time_ns: 0,
         };
         let mut fixture = Self {

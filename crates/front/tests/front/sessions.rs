@@ -226,3 +226,34 @@ fn wait_for_an_unread_message_only_if_it_may_be_or_precede_a_statement() {
         }
     }
 }
+
+#[test]
+fn wait_for_a_message_at_the_memory_limit_only_if_its_remainder_may_name_a_transaction() {
+    let write = add_fields(build_insert_into("large"), doc! { "documents": [{ "text": "x".repeat(1_500_000) }] });
+    let statement = continue_transaction(write.clone(), 1);
+    for (command, can_peek, should_wait) in [(&write, true, false), (&write, false, true), (&statement, true, true)] {
+        let mut front = Fixture::new(FrontOptions { max_request_memory_bytes: 0, ..FrontOptions::default() });
+        let [first, second] = [(); 2].map(|()| front.connect_user("alice"));
+        front.forward_command(first, begin_transaction(build_insert(), 1), build_open(true));
+        let upload = encode_message(2013, &vec![0; 1_500_000]);
+        while front.context.paused_connections.is_empty() {
+            let connection = front.connect_user("alice");
+            front.deliver_event(Event::ClientData { connection, data: &upload[..1_499_000] });
+        }
+        let mut message = encode_command(command);
+        let remainder = message.split_off(1000);
+        front.context.unread_lengths.insert(first, remainder.len());
+        front.context.unread_inputs.extend(can_peek.then_some((first, remainder)));
+        front.context.receive_time_ns += 10;
+        front.deliver_event(Event::ClientData { connection: first, data: &message });
+        front.context.receive_time_ns += 10;
+        front.send_command(second, continue_transaction(build_insert_into("small"), 1));
+        if should_wait {
+            front.advance_time(15_100);
+            assert_failure(&front.poll_reply(second).unwrap(), 251, &["TransientTransactionError"]);
+        } else {
+            front.advance_time(100);
+            assert_eq!(answer_only_statement(&mut front), (1, "small".into()));
+        }
+    }
+}
