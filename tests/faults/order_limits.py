@@ -130,9 +130,18 @@ def check_node_transactions_beside_remote_uploads(cluster: Cluster) -> Verdict:
     return run_node_remote_uploads(cluster)
 
 
-@define_case("order_limits", region_count=3, cluster_arguments=["--tls"])
+SMALL_REQUEST_MEMORY = ["--set", "front.max_request_memory_bytes=96000000"]
+
+
+@define_case("order_limits", region_count=3, cluster_arguments=["--tls", *SMALL_REQUEST_MEMORY])
 def check_node_transactions_beside_remote_tls_uploads(cluster: Cluster) -> Verdict:
-    """The same with TLS."""
+    """The same with TLS, and 96 MB of request memory, so that the slower client fills its share."""
+    return run_node_remote_uploads(cluster)
+
+
+@define_case("order_limits", region_count=3, cluster_arguments=SMALL_REQUEST_MEMORY)
+def check_node_transactions_beside_remote_tls_uploads_control(cluster: Cluster) -> Verdict:
+    """The same without TLS."""
     return run_node_remote_uploads(cluster)
 
 
