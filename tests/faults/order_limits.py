@@ -12,10 +12,11 @@ from drivers import build_uri, run_node_script, start_proxy, start_second_front
 from harness import REGIONS, Cluster, Verdict, capture_status, define_case, is_refusal, require_condition, run_cases
 
 
-def run_logged_transactions(cluster: Cluster, replica_count: int) -> Verdict:
+def run_logged_transactions(cluster: Cluster, replica_count: int, backlog_count: int = 0) -> Verdict:
     cluster.create_database().items.insert_one({})
     time.sleep(STORE_WARMUP_S)
-    counts = run_node_script("order_limits.js", cluster.get_uri(), writeConcern={"w": replica_count})
+    options = {"writeConcern": {"w": replica_count}, "backlogCount": backlog_count}
+    counts = run_node_script("order_limits.js", cluster.get_uri(), **options)
     return not counts["reversed"], f"transactions: {counts}"
 
 
@@ -29,6 +30,12 @@ def check_order_behind_unacknowledged_write(cluster: Cluster) -> Verdict:
 def check_order_behind_unacknowledged_write_control(cluster: Cluster) -> Verdict:
     """The same after a write with `w: 1`."""
     return run_logged_transactions(cluster, replica_count=1)
+
+
+@define_case("order_limits")
+def check_order_behind_unacknowledged_backlog(cluster: Cluster) -> Verdict:
+    """The same after 20 further writes of 20 KB with `w: 0`."""
+    return run_logged_transactions(cluster, replica_count=0, backlog_count=20)
 
 
 def run_refused_statement(cluster: Cluster, reuses_sessions: bool) -> Verdict:
@@ -107,6 +114,35 @@ def check_transactions_beside_remote_uploads(cluster: Cluster) -> Verdict:
 def check_transactions_beside_remote_uploads_control(cluster: Cluster) -> Verdict:
     """The same with 100 writers, whose requests fit in the user's share of the request memory."""
     return run_remote_uploads(cluster, writer_count=100)
+
+
+def run_node_remote_uploads(cluster: Cluster) -> Verdict:
+    cluster.create_database().items.insert_one({})
+    cluster.create_database("user_b", REGIONS[2]).items.insert_one({})
+    time.sleep(STORE_WARMUP_S)
+    result = run_node_script("order_uploads.js", cluster.get_uri(), writerCount=250)
+    return result["maxDurationMs"] < 1500, f"transactions: {result}"
+
+
+@define_case("order_limits", region_count=3)
+def check_node_transactions_beside_remote_uploads(cluster: Cluster) -> Verdict:
+    """The same with 250 writers of Node.js, which sends a write's session fields after its documents."""
+    return run_node_remote_uploads(cluster)
+
+
+SMALL_REQUEST_MEMORY = ["--set", "front.max_request_memory_bytes=96000000"]
+
+
+@define_case("order_limits", region_count=3, cluster_arguments=["--tls", *SMALL_REQUEST_MEMORY])
+def check_node_transactions_beside_remote_tls_uploads(cluster: Cluster) -> Verdict:
+    """The same with TLS, and 96 MB of request memory, so that the slower client fills its share."""
+    return run_node_remote_uploads(cluster)
+
+
+@define_case("order_limits", region_count=3, cluster_arguments=SMALL_REQUEST_MEMORY)
+def check_node_transactions_beside_remote_tls_uploads_control(cluster: Cluster) -> Verdict:
+    """The same without TLS."""
+    return run_node_remote_uploads(cluster)
 
 
 if __name__ == "__main__":

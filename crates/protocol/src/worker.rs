@@ -145,6 +145,16 @@ pub trait Context: Environment {
         0
     }
 
+    /// Like `get_receive_time_ns`, for the end of the latest `ClientData`.
+    fn get_end_receive_time_ns(&self, connection: ConnectionId) -> u64 {
+        self.get_receive_time_ns(connection)
+    }
+
+    /// Returns a copy of the next `length` bytes of unread input. Returns `None` if fewer have arrived, or with TLS.
+    fn peek_client_input(&self, _connection: ConnectionId, _length: usize) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Returns an upper bound of the input that has arrived and awaits a `ClientData` event.
     fn get_max_unread_length(&self, _connection: ConnectionId) -> usize {
         0

@@ -118,7 +118,15 @@ impl Context for LoopContext {
     }
 
     fn get_receive_time_ns(&self, connection: ConnectionId) -> u64 {
-        self.clients.get_receive_time_ns(connection).unwrap_or(0)
+        self.clients.get_receive_times_ns(connection).map_or(0, |[start_time_ns, _]| start_time_ns)
+    }
+
+    fn get_end_receive_time_ns(&self, connection: ConnectionId) -> u64 {
+        self.clients.get_receive_times_ns(connection).map_or(0, |[_, end_time_ns]| end_time_ns)
+    }
+
+    fn peek_client_input(&self, connection: ConnectionId, length: usize) -> Option<Vec<u8>> {
+        self.clients.peek_input(connection, length)
     }
 
     fn get_max_unread_length(&self, connection: ConnectionId) -> usize {

@@ -3,21 +3,22 @@
 //! Their connections may belong to different workers, and a large request takes several reads and a job. So a request
 //! of a driver that can send several at once waits
 //! 1. until every worker has read from the connections that had input when the request was read,
-//! 2. for its user's earlier messages whose remainder is in the kernel, because their session is still unknown,
-//! 3. for the earlier requests of its session.
+//! 2. for its user's earlier messages whose remainder is in the kernel, unless they are known to be no statements,
+//! 3. for the earlier requests of its session, including one that its connection has read behind writes with `w: 0`.
 //!
 //! # Invariants
 //! - No request is dispatched before an earlier one of its open transaction. If their order is unknown, or the first two
 //!   waits time out, the transaction is aborted first.
 //! - The second wait does not depend on a client: a user's first unread message may exceed its share of the memory.
 
-use super::connection::Login;
+use super::connection::{Login, is_unacknowledged};
 use super::reply::ClientRequest;
 use super::{FrontWorker, SharedState};
-use crate::command::{SessionId, TransactionRole};
+use crate::command::{SessionId, TransactionRole, find_transaction_role};
+use crate::input_buffer::BufferedMessage;
 use crate::sessions::compute_poll_interval;
 use crate::sharded_map::ShardedMap;
-use crate::wire::HEADER_BYTES;
+use crate::wire::{HEADER_BYTES, split_length_prefixed};
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::{ConnectionId, Context, UNKNOWN_RECEIVE_TIME_NS};
@@ -27,6 +28,8 @@ use std::time::Duration;
 
 /// Bounds the first two waits. It exceeds the 10 s after which stalled uploads lose their memory.
 const EARLIER_INPUT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The header and the flags precede a message's first section.
+const FIRST_SECTION_OFFSET: usize = HEADER_BYTES + size_of::<u32>();
 
 /// The session is `None` for the messages that have been read only in part.
 type QueueKey = (UserId, Option<SessionId>);
@@ -122,24 +125,58 @@ fn get_first_position(shared: &SharedState, key: QueueKey) -> Option<ArrivalPosi
     shared.arrival_queues.update_partition(&key, |queues| queues.get(&key)?.positions.first().copied())
 }
 
+/// Returns whether the input that starts with `prefix` may include a statement of a transaction. Most drivers send a write's
+/// command before its documents. Any message can follow one that expects no reply.
+fn may_include_statement(prefix: &[u8]) -> bool {
+    let Some([0, body @ ..]) = prefix.get(FIRST_SECTION_OFFSET..) else { return true };
+    is_unacknowledged(prefix) || split_length_prefixed(body).is_err() || !has_no_transaction(&[prefix])
+}
+
+fn has_no_transaction(blocks: &[&[u8]]) -> bool {
+    find_transaction_role(blocks).is_some_and(|role| role.get_transaction().is_none())
+}
+
 impl FrontWorker {
     /// Called whenever the buffered or the unread input of the connection `id` has changed.
     pub(super) fn update_input_ticket(&mut self, context: &mut dyn Context, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let is_reading = connection.request.is_none() && !connection.input.is_empty();
+        let is_reading =
+            (!connection.input.is_empty() || connection.follows_unacknowledged_write) && connection.can_read_message();
         let message_length = connection.input.get_message_length().unwrap_or(HEADER_BYTES);
         let missing_length = message_length.saturating_sub(connection.input.get_length());
         if let Login::Active(user) = &connection.login
             && is_reading
+            && connection.is_outside_transaction != Some(true)
             && connection.driver.has_concurrent_requests()
             && (1..=context.get_max_unread_length(id)).contains(&missing_length)
+            && may_include_statement(connection.input.get_first_block())
         {
-            let create_ticket =
-                || ArrivalTicket::new(&self.shared, (user.id, None), connection.receive_time_ns, self.now);
-            connection.input_ticket.get_or_insert_with(create_ticket);
+            // The ticket of the previous message is dropped only after its successor exists.
+            let time_ns = connection.receive_time_ns;
+            if connection.input_ticket.as_ref().is_none_or(|ticket| ticket.position.receive_time_ns != time_ns) {
+                connection.input_ticket = Some(ArrivalTicket::new(&self.shared, (user.id, None), time_ns, self.now));
+            }
         } else {
             connection.input_ticket = None;
         }
+    }
+
+    /// Drops the ticket of a message that waits for memory, if a temporary copy of its remainder shows that it belongs to no
+    /// transaction. Node.js sends the session's fields last. Returns the number of copied bytes.
+    pub(super) fn inspect_unread_message(&mut self, context: &mut dyn Context, id: ConnectionId) -> usize {
+        let Some(connection) = self.connections.get_mut(&id) else { return 0 };
+        let input = &connection.input;
+        let missing_length = input.get_message_length().unwrap_or(0).saturating_sub(input.get_length());
+        if connection.input_ticket.is_none() || connection.is_outside_transaction.is_some() || missing_length == 0 {
+            return 0;
+        }
+        connection.is_outside_transaction = Some(false);
+        let Some(remainder) = context.peek_client_input(id, missing_length) else { return 0 };
+        let blocks = Vec::from_iter(input.iter_blocks().chain([&remainder[..]]));
+        if blocks[0].len() >= FIRST_SECTION_OFFSET && !is_unacknowledged(blocks[0]) && has_no_transaction(&blocks) {
+            (connection.is_outside_transaction, connection.input_ticket) = (Some(true), None);
+        }
+        missing_length
     }
 
     /// Called for a connection that waits for memory, which stalled uploads or the requests behind it may hold.
@@ -160,9 +197,23 @@ impl FrontWorker {
         needs_job: bool,
     ) -> Option<RequestArrival> {
         let needs_queue = needs_job || request.driver.has_concurrent_requests();
+        Some(RequestArrival { ticket: self.create_session_ticket(request.connection, role, needs_queue)?, role })
+    }
+
+    /// Returns the ticket that holds the position of `message` while it waits on the connection `id`.
+    pub(super) fn record_queued_arrival(&self, id: ConnectionId, message: &BufferedMessage) -> Option<ArrivalTicket> {
+        self.create_session_ticket(id, find_transaction_role(&message.blocks)?, true)
+    }
+
+    fn create_session_ticket(
+        &self,
+        id: ConnectionId,
+        role: TransactionRole,
+        needs_queue: bool,
+    ) -> Option<ArrivalTicket> {
         let number =
             role.get_transaction().filter(|_| needs_queue || self.shared.arrival_queues.get_entry_count() > 0)?;
-        let connection = self.connections.get(&request.connection)?;
+        let connection = self.connections.get(&id)?;
         let Login::Active(user) = &connection.login else { return None };
         let key = (user.id, Some(number.session));
         let ticket = (needs_queue || get_first_position(&self.shared, key).is_some())
@@ -170,7 +221,7 @@ impl FrontWorker {
         if connection.is_first_unread_message {
             ticket.update_queue(|queue| queue.cleared_position = queue.cleared_position.max(Some(ticket.position)));
         }
-        Some(RequestArrival { ticket, role })
+        Some(ticket)
     }
 
     /// Makes the dispatch of `request`, and of every other request of its open transaction, fail with a retryable error.
