@@ -110,6 +110,12 @@ pub trait Engine: Send {
     /// Returns the latest measurement. One starts every second, and may take any time.
     fn get_space_measurement(&self) -> SpaceMeasurement;
 
+    /// Starts an additional measurement, after the running one if there is one.
+    fn request_space_measurement(&mut self);
+
+    /// Returns whether a measurement is due or running.
+    fn is_measuring_space(&self) -> bool;
+
     /// Sets the value by which the caller can tell what it has logged since a measurement began.
     fn set_appended_log_bytes(&mut self, appended_bytes: u64);
 

@@ -216,6 +216,14 @@ impl Engine for Host {
         self.health.get_space_measurement()
     }
 
+    fn request_space_measurement(&mut self) {
+        (self.health.is_measurement_due, self.should_schedule) = (true, true);
+    }
+
+    fn is_measuring_space(&self) -> bool {
+        self.health.is_measurement_due || self.health.is_measurement_running
+    }
+
     fn set_appended_log_bytes(&mut self, appended_bytes: u64) {
         self.health.appended_log_bytes = appended_bytes;
     }

@@ -29,6 +29,8 @@ use std::time::Duration;
 
 /// Checkpoints count as stalled once they have blocked writes for this long without freeing any memory.
 const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the rate of measurements on a full disk if `min_free_disk_bytes` is very small.
+const MIN_UNMEASURED_LOG_BYTES: u64 = 256 << 10;
 
 /// Identifies one run of a shard's service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +83,8 @@ pub(crate) struct Host {
     /// This worker's part of `StoreSettings::unwritten_bytes`.
     shared_unwritten_bytes: u64,
     shared_progress_bytes: u64,
+    /// The log's appended bytes at the last request for a measurement of free space.
+    requested_log_bytes: u64,
     checkpoint_progress_time: Instant,
     pub are_checkpoints_stalled: bool,
 }
@@ -134,6 +138,7 @@ impl Host {
             failure: None,
             shared_unwritten_bytes: 0,
             shared_progress_bytes: 0,
+            requested_log_bytes: 0,
             checkpoint_progress_time: context.get_time(),
             are_checkpoints_stalled: false,
             empty_map: RegionMap::default(),
@@ -225,11 +230,37 @@ impl Host {
 
     pub fn get_write_pressure(&self, shard: ShardId) -> WritePressure {
         self.replication.get_write_pressure(shard).max(match self.engine.get_pressure() {
+            Pressure::None | Pressure::Elevated if self.is_measurement_overdue() => WritePressure::Overloaded,
             Pressure::None => WritePressure::None,
             Pressure::Elevated => WritePressure::Elevated,
             Pressure::Overloaded => WritePressure::Overloaded,
             Pressure::DiskFull => WritePressure::DiskFull,
         })
+    }
+
+    /// Returns how much entry data may follow a measurement of free space. An entry occupies the log and a table, so all
+    /// workers together use at most a quarter of the measured spare space and of `min_free_disk_bytes`.
+    fn get_max_unmeasured_log_bytes(&self) -> u64 {
+        let spare_bytes = self.engine.get_space_measurement().spare_bytes;
+        let free_bytes = spare_bytes.saturating_add(self.settings.storage.min_free_disk_bytes);
+        (free_bytes / (8 * u64::from(self.settings.worker_count))).max(MIN_UNMEASURED_LOG_BYTES)
+    }
+
+    /// Writes then wait and are not refused, because entries in recycled log segments have used no additional space.
+    fn is_measurement_overdue(&self) -> bool {
+        self.engine.is_measuring_space()
+            && self.replication.get_appended_bytes() - self.engine.get_space_measurement().appended_log_bytes
+                >= self.get_max_unmeasured_log_bytes()
+    }
+
+    /// Requests a measurement at half of `get_max_unmeasured_log_bytes`, so that writes wait only if it is slow.
+    pub fn measure_space_if_due(&mut self, now: Instant) {
+        let appended_bytes = self.replication.get_appended_bytes();
+        if appended_bytes - self.requested_log_bytes >= self.get_max_unmeasured_log_bytes() / 2 {
+            self.requested_log_bytes = appended_bytes;
+            self.update_disk_health(now);
+            self.engine.request_space_measurement();
+        }
     }
 
     pub fn is_disk_full(&self) -> bool {

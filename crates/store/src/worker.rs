@@ -454,6 +454,7 @@ impl Worker for StoreWorker {
             self.handover.get_deadline(),
             self.leaders.get_earliest_timer(),
         ];
+        host.measure_space_if_due(now);
         while let Some(job) = host.engine.poll_job(now) {
             host.spawn_job(context, job, JobOwner::Engine);
         }

@@ -28,9 +28,12 @@ struct WriteTotals {
     appended_log_bytes: u64,
 }
 
-pub(super) struct HealthOutput {
+pub(super) struct MeasurementOutput {
     available_bytes: Option<u64>,
     write_totals: WriteTotals,
+}
+
+pub(super) struct HealthOutput {
     scrub_position: Option<ScrubPosition>,
     generation_without_manifest: Option<u64>,
 }
@@ -48,6 +51,8 @@ pub(super) struct Health {
     ticks_until_scrub_pass: u32,
     is_due: bool,
     is_running: bool,
+    pub is_measurement_due: bool,
+    pub is_measurement_running: bool,
 }
 
 impl Health {
@@ -64,6 +69,8 @@ impl Health {
             ticks_until_scrub_pass,
             is_due,
             is_running,
+            is_measurement_due: false,
+            is_measurement_running: false,
         }
     }
 
@@ -74,7 +81,7 @@ impl Health {
     }
 
     pub fn handle_tick(&mut self, unwritten_bytes: usize, disk_bytes: u64) {
-        self.is_due = true;
+        (self.is_due, self.is_measurement_due) = (true, true);
         self.ticks_until_scrub_pass = self.ticks_until_scrub_pass.saturating_sub(1);
         let labels = [("directory", self.resources.options.directory.clone())];
         metrics::gauge!("hearthdb_storage_unwritten_bytes", &labels).set(unwritten_bytes as f64);
@@ -84,7 +91,28 @@ impl Health {
         metrics::counter!("hearthdb_storage_applied_bytes_total").increment(std::mem::take(&mut self.applied_bytes));
     }
 
-    pub fn start_job(&mut self, replicas: &BTreeMap<ShardId, Replica>, unwritten_bytes: u64) -> Option<Job> {
+    /// Writes may wait for the result, so the job must not queue behind checkpoints or a scrub.
+    pub fn start_measurement(&mut self, unwritten_bytes: u64) -> Option<Job> {
+        if !self.is_measurement_due || self.is_measurement_running {
+            return None;
+        }
+        (self.is_measurement_due, self.is_measurement_running) = (false, true);
+        let file_system = self.resources.options.file_system.clone();
+        let write_totals = WriteTotals { unwritten_bytes, appended_log_bytes: self.appended_log_bytes };
+        Some(Job::new(JobClass::Read, move || {
+            let available_bytes = file_system.get_available_bytes().ok();
+            FinishedJob::Measurement(MeasurementOutput { available_bytes, write_totals })
+        }))
+    }
+
+    pub fn finish_measurement(&mut self, output: MeasurementOutput) {
+        self.is_measurement_running = false;
+        if let Some(available_bytes) = output.available_bytes {
+            (self.available_bytes, self.write_totals) = (available_bytes, output.write_totals);
+        }
+    }
+
+    pub fn start_job(&mut self, replicas: &BTreeMap<ShardId, Replica>) -> Option<Job> {
         if !self.is_due || self.is_running {
             return None;
         }
@@ -94,16 +122,9 @@ impl Health {
             (self.scrub_position, self.ticks_until_scrub_pass) = (Some(Default::default()), MIN_TICKS_PER_SCRUB_PASS);
         }
         let scrub = self.scrub_position.take().and_then(|position| prepare_scrub(replicas, position, scrub_bytes));
-        let file_system = self.resources.options.file_system.clone();
-        let write_totals = WriteTotals { unwritten_bytes, appended_log_bytes: self.appended_log_bytes };
         Some(Job::new(JobClass::Background, move || {
             let (scrub_position, generation) = scrub.map(|scrub| scrub()).unzip();
-            FinishedJob::Health(HealthOutput {
-                available_bytes: file_system.get_available_bytes().ok(),
-                write_totals,
-                scrub_position,
-                generation_without_manifest: generation.flatten(),
-            })
+            FinishedJob::Health(HealthOutput { scrub_position, generation_without_manifest: generation.flatten() })
         }))
     }
 
@@ -115,9 +136,6 @@ impl Health {
             replica.needs_maintenance = true;
         }
         self.is_running = false;
-        if let Some(available_bytes) = output.available_bytes {
-            (self.available_bytes, self.write_totals) = (available_bytes, output.write_totals);
-        }
         self.scrub_position = output.scrub_position;
     }
 }

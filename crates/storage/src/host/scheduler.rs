@@ -2,7 +2,7 @@
 
 use super::Host;
 use super::cleanup::CleanupOutput;
-use super::health::HealthOutput;
+use super::health::{HealthOutput, MeasurementOutput};
 use super::replica::{FinishedWrite, Replica, Role};
 use crate::error::{Result, StorageError};
 use crate::image::erasure::PassUrgency;
@@ -21,6 +21,7 @@ pub(super) enum FinishedJob {
     Write { directory: Arc<ShardDirectory>, reason: WriteReason, result: Result<FinishedWrite> },
     Cleanup(CleanupOutput),
     Health(HealthOutput),
+    Measurement(MeasurementOutput),
 }
 
 /// In ascending order of priority.
@@ -58,7 +59,9 @@ impl Host {
     pub(super) fn start_next_job(&mut self) -> Option<Job> {
         let job = self.cleanup.start_job(&self.resources, &self.writing_generations, self.clock.now);
         let unwritten_bytes = self.get_unwritten_bytes() + self.other_unwritten_bytes;
-        job.or_else(|| self.start_write_job()).or_else(|| self.health.start_job(&self.replicas, unwritten_bytes))
+        job.or_else(|| self.start_write_job())
+            .or_else(|| self.health.start_measurement(unwritten_bytes))
+            .or_else(|| self.health.start_job(&self.replicas))
     }
 
     fn can_write(&self, replica: &Replica) -> bool {
@@ -144,8 +147,9 @@ impl Host {
         match job {
             FinishedJob::Write { directory, reason, result } => self.finish_write(&directory, reason, result),
             FinishedJob::Cleanup(output) => self.cleanup.finish_job(output, &mut self.events),
-            FinishedJob::Health(output) => {
-                self.health.finish_job(output, &mut self.replicas);
+            FinishedJob::Health(output) => self.health.finish_job(output, &mut self.replicas),
+            FinishedJob::Measurement(output) => {
+                self.health.finish_measurement(output);
                 self.measured_progress_bytes = self.sum_progress_bytes();
             }
         }
