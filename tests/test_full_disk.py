@@ -19,10 +19,10 @@ UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
 
 
 @contextlib.contextmanager
-def mount_small_disk(tmp_path: Path) -> Iterator[Path]:
+def mount_small_disk(tmp_path: Path, size_mib: int = 128) -> Iterator[Path]:
     """A tmpfs in the mount namespace of a child process. A user namespace lets any user mount it."""
-    script = 'mount -t tmpfs -o size=128m tmpfs "$0" && dd if=/dev/null of="$0/probe" oflag=direct && echo && read line'
-    command = [*UNSHARE_COMMAND, "sh", "-c", script, str(tmp_path)]
+    script = 'mount -t tmpfs -o size=$1m tmpfs "$0" && dd if=/dev/null of="$0/probe" oflag=direct && echo && read line'
+    command = [*UNSHARE_COMMAND, "sh", "-c", script, str(tmp_path), str(size_mib)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
         if not (child.stdout and child.stdout.readline()):
             pytest.skip("needs user namespaces, and a tmpfs with O_DIRECT (Linux 6.6)")

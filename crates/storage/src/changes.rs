@@ -145,6 +145,23 @@ pub(crate) struct ChangeSet {
 }
 
 impl ChangeSet {
+    /// Returns the combined effect of the frozen `sets`, which are ordered oldest first, for one checkpoint to write.
+    pub fn merge_frozen<'a>(sets: impl Iterator<Item = &'a Self>) -> Self {
+        let mut merged = Self::default();
+        for (keyspace, changes) in sets.flat_map(|set| &set.keyspaces) {
+            let target = merged.keyspaces.entry(*keyspace).or_default();
+            if changes.is_dropped {
+                *target = KeyspaceChanges { is_dropped: true, ..KeyspaceChanges::default() };
+            }
+            let rows = changes.collect_rows();
+            target.older_layers.extend(changes.older_layers.iter().cloned());
+            target.older_layers.extend((!rows.is_empty()).then_some(Layer::Rows(rows)));
+            target.ingested_tables.extend(changes.ingested_tables.iter().cloned());
+            target.is_purge_requested |= changes.is_purge_requested;
+        }
+        merged
+    }
+
     /// Applies all of `batch` to this and to `staged` or, if it is malformed, nothing.
     pub fn apply_batch(
         &mut self,

@@ -124,6 +124,9 @@ pub trait Engine: Send {
 
     fn get_unwritten_bytes(&self) -> u64;
 
+    /// Returns the share of the memory budget that unwritten changes may use.
+    fn get_max_unwritten_bytes(&self) -> u64;
+
     /// Returns the part of `get_unwritten_bytes` that running checkpoints have already added to the disk.
     fn get_checkpoint_progress_bytes(&self) -> u64;
 

@@ -236,6 +236,10 @@ impl Engine for Host {
         self.unwritten_bytes as u64
     }
 
+    fn get_max_unwritten_bytes(&self) -> u64 {
+        self.resources.sizes.max_unwritten_bytes as u64
+    }
+
     fn get_checkpoint_progress_bytes(&self) -> u64 {
         self.iterate_replicas().map(Replica::get_checkpoint_progress_bytes).sum()
     }

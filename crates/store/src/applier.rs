@@ -46,6 +46,13 @@ impl Budget {
     }
 }
 
+/// Small checkpoints need little free space and release the log in steps. Once checkpoints fail, only a later drop can
+/// free space, so the follower must continue beyond whatever was unwritten when the disk filled.
+fn can_apply_on_full_disk(host: &Host) -> bool {
+    let base_bytes = if host.engine.has_exhausted_disk() { host.engine.get_max_unwritten_bytes() } else { 0 };
+    host.engine.get_unwritten_bytes() < base_bytes + MAX_FULL_DISK_BYTES
+}
+
 pub(crate) struct Applier {
     /// Shards that may have committed entries. Duplicates are harmless.
     pending_shards: VecDeque<ShardId>,
@@ -82,9 +89,7 @@ impl Applier {
         let max_bytes = match (role, pressure) {
             (Role::Leader, _) => LEADER_BUDGET_BYTES,
             (Role::Follower, Pressure::Overloaded) => return false,
-            (Role::Follower, Pressure::DiskFull) if host.engine.get_unwritten_bytes() >= MAX_FULL_DISK_BYTES => {
-                return false;
-            }
+            (Role::Follower, Pressure::DiskFull) if !can_apply_on_full_disk(host) => return false,
             (Role::Follower, _) => FOLLOWER_BUDGET_BYTES,
         };
         let deadline = context.get_time() + BUDGET_DURATION;

@@ -29,6 +29,8 @@ use std::sync::atomic::Ordering;
 const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
 /// Each staged commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
 const MAX_LAYER_COUNT: usize = 16;
+/// How much a checkpoint on a full disk may grow in order to include a drop, which comes with a few other rows.
+const MAX_DROP_OVERHEAD_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -59,8 +61,10 @@ pub(super) struct Replica {
     pub written: Checkpoint,
     /// The keyspaces of `stored` that snapshots have used.
     pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<CachedKeyspace>>,
-    /// Oldest first. Only an export adds a second element.
+    /// Oldest first. Only an export, or a drop on a full disk, adds a second element.
     frozen: VecDeque<Arc<FrozenChanges>>,
+    /// The number of elements of `frozen` that the last write job received.
+    writing_set_count: usize,
     active: ChangeSet,
     pub staged_parts: StagedParts,
     applied: Checkpoint,
@@ -94,6 +98,7 @@ impl Replica {
             written: checkpoint.clone(),
             resident_keyspaces: FxHashMap::default(),
             frozen: VecDeque::new(),
+            writing_set_count: 0,
             active: ChangeSet::default(),
             staged_parts: StagedParts::default(),
             applied: checkpoint,
@@ -217,6 +222,35 @@ impl Replica {
         self.frozen.push_back(Arc::new(FrozenChanges { changes, checkpoint, needs_manifest }));
     }
 
+    /// Returns how many change sets, oldest first and including the active one, the next checkpoint writes together.
+    /// If the oldest does not fit on the disk, a later drop must not wait for it: the drop may discard most of it.
+    fn count_sets_to_write(&self) -> usize {
+        if !self.has_exhausted_disk || self.role != Role::Serving {
+            return 1;
+        }
+        let mut keyspace_bytes = FxHashMap::<KeyspaceId, u64>::default();
+        let (mut set_count, mut total_bytes, mut min_bytes) = (1, 0, u64::MAX);
+        for (index, set) in self.frozen.iter().map(|frozen| &frozen.changes).chain([&self.active]).enumerate() {
+            for (keyspace, changes) in &set.keyspaces {
+                let bytes = keyspace_bytes.entry(*keyspace).or_default();
+                if changes.is_dropped {
+                    total_bytes -= mem::take(bytes);
+                }
+                let ingested_bytes: u64 = changes.ingested_tables.iter().map(|table| table.summary.stored_bytes).sum();
+                let added_bytes = changes.estimate_row_bytes() + ingested_bytes;
+                *bytes += added_bytes;
+                total_bytes += added_bytes;
+            }
+            min_bytes = min_bytes.min(total_bytes);
+            if total_bytes - min_bytes <= MAX_DROP_OVERHEAD_BYTES
+                && set.keyspaces.values().any(|changes| changes.is_dropped)
+            {
+                set_count = index + 1;
+            }
+        }
+        set_count
+    }
+
     /// Returns the body of a job that writes the oldest frozen changes, after freezing the active ones if none are.
     pub fn start_write(
         &mut self,
@@ -224,19 +258,24 @@ impl Replica {
         clock: Clock,
         should_advance_pass: bool,
     ) -> impl FnOnce() -> Result<FinishedWrite> + Send + use<> {
+        self.writing_set_count = self.count_sets_to_write();
         if is_maintenance {
             assert!(self.frozen.is_empty(), "a write without changes would follow frozen ones");
             self.push_frozen(ChangeSet::default(), self.written.clone());
-        } else if self.frozen.is_empty() {
+        } else if self.frozen.len() < self.writing_set_count {
             self.freeze_changes();
         }
-        let (directory, stored, frozen) = (self.directory.clone(), self.stored.clone(), self.frozen[0].clone());
+        let sets = Vec::from_iter(self.frozen.range(..self.writing_set_count).cloned());
+        let (directory, stored) = (self.directory.clone(), self.stored.clone());
         let (has_directory, is_installing) = (self.has_directory, self.role == Role::Installing);
         move || {
             if !has_directory {
                 directory.create_durably()?;
             }
-            let output = write_checkpoint(&stored, &frozen.changes, clock, should_advance_pass)?;
+            let frozen = sets.last().expect("a write has frozen changes");
+            let merged = (sets.len() > 1).then(|| ChangeSet::merge_frozen(sets.iter().map(|set| &set.changes)));
+            let changes = merged.as_ref().unwrap_or(&frozen.changes);
+            let output = write_checkpoint(&stored, changes, clock, should_advance_pass)?;
             let write_manifest = || {
                 let staged_parts = is_installing.then(|| StagedParts::load(&output.stored)).transpose()?;
                 let root = output.stored.encode_root();
@@ -253,13 +292,14 @@ impl Replica {
 
     /// Adopts the result of `start_write`. Returns whether it has a manifest, and the memory that it makes obsolete.
     pub fn finish_write(&mut self, stored: Arc<ImageShard>) -> (bool, impl Send + use<>) {
-        let frozen = self.frozen.pop_front().expect("a write has frozen changes");
+        let sets = Vec::from_iter(self.frozen.drain(..self.writing_set_count));
+        let frozen = sets.last().expect("a write has frozen changes");
         self.written = frozen.checkpoint.clone();
         self.needs_maintenance = stored.needs_maintenance();
         (self.has_directory, self.has_failed_write, self.has_exhausted_disk) = (true, false, false);
         let evicted_keyspaces = self.evict_resident_keyspaces();
         self.stored = stored;
-        (frozen.needs_manifest, (frozen, evicted_keyspaces))
+        (frozen.needs_manifest, (sets, evicted_keyspaces))
     }
 
     /// A job must drop the result.

@@ -65,6 +65,43 @@ fn running_checkpoint_of_another_engine_needs_its_disk_space_only_once() {
 }
 
 #[test]
+fn drop_discards_the_rows_of_a_checkpoint_that_does_not_fit() {
+    let disk = MemoryFileSystem::new(0);
+    let mut driver = open_with_unwritten_changes(&disk);
+    driver.apply_batch(|batch| [b"a", b"b", b"c"].into_iter().for_each(|key| batch.put(KeyspaceId(2), key, b"old")));
+    disk.set_capacity_bytes(CAPACITY_BYTES / 3);
+    driver.write_checkpoint();
+    assert!(driver.engine.has_exhausted_disk());
+    driver.apply_batch(|batch| batch.put(KeyspaceId(2), b"b", b"new"));
+    let export = driver.engine.export_shard(SHARD);
+    driver.apply_batch(|batch| batch.delete(KeyspaceId(2), b"c"));
+    driver.apply_batch(|batch| batch.drop_keyspace(KeyspaceId(1)));
+    driver.advance_time(2);
+    assert_eq!((driver.engine.list_shards()[0].1.applied_index, driver.engine.get_pressure()), (5, Pressure::None));
+    assert_eq!((driver.engine.get_unwritten_bytes(), export.list_keyspaces().unwrap().len()), (0, 2));
+
+    drop(export);
+    disk.crash_with_survival(0.0);
+    driver.restart_engine(get_options(&disk, BUDGET_BYTES));
+    assert_eq!(driver.read_keyspace(1).unwrap(), []);
+    assert_eq!(driver.read_keyspace(2).unwrap(), [("a".into(), "old".into()), ("b".into(), "new".into())]);
+}
+
+#[test]
+fn later_rows_do_not_enlarge_a_checkpoint_on_a_full_disk() {
+    let disk = MemoryFileSystem::new(0);
+    let mut driver = open_with_unwritten_changes(&disk);
+    disk.set_capacity_bytes(CAPACITY_BYTES / 3);
+    driver.write_checkpoint();
+    let value = generate_bytes(&mut SmallRng::seed_from_u64(1), 2 << 20);
+    driver.apply_batch(|batch| batch.put(KeyspaceId(2), b"key", &value));
+    driver.apply_batch(|batch| batch.drop_keyspace(KeyspaceId(3)));
+    disk.set_capacity_bytes(CAPACITY_BYTES);
+    driver.advance_time(2);
+    assert_eq!(driver.engine.list_shards()[0].1.applied_index, 1);
+}
+
+#[test]
 fn scrub_restores_a_missing_manifest() {
     let disk = MemoryFileSystem::new(0);
     let mut driver = Driver::open(get_options(&disk, BUDGET_BYTES));
