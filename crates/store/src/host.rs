@@ -52,7 +52,6 @@ pub(crate) enum JobOwner {
     ViewCache,
     LossDeclaration,
     StoreRegistry,
-    HomeRegionScan,
     FoundingGuard,
 }
 
