@@ -5,7 +5,6 @@
 
 use hearthdb_base::file_system::is_disk_full_error;
 use rustix::fs::FallocateFlags;
-use rustix::io::Errno;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,11 +14,16 @@ use std::{fs, io};
 const RELEASE_OVERHEAD_BYTES: u64 = 8 << 10;
 /// The size of an empty store's reserve.
 const BASE_SIZE_BYTES: u64 = 2 << 20;
+/// The reserve grows only while this multiple of its `max_bytes` stays free for the rest of the machine.
+const MIN_FREE_SPACE_FACTOR: u64 = 3;
+/// It grows in this many steps, because other nodes on the disk may take the same free space at the same time.
+const GROWTH_STEP_COUNT: u64 = 16;
 
 #[derive(Default)]
 struct Sizes {
     allocated_bytes: u64,
-    target_bytes: u64,
+    /// The highest value that `allocated_bytes` has had.
+    peak_bytes: u64,
 }
 
 /// The default has no space.
@@ -73,27 +77,40 @@ impl SpaceReserve {
     /// Grows the reserve, and returns its size plus the free space of the disk that holds `directory`.
     pub fn measure_available_bytes(&self, directory: &fs::File) -> io::Result<u64> {
         let mut sizes = self.lock_sizes();
-        sizes.target_bytes = self.max_bytes.min(BASE_SIZE_BYTES + self.max_stored_bytes.load(Ordering::Relaxed));
-        self.allocate_space(&mut sizes);
+        self.restore_released_space(&mut sizes);
+        let target_bytes = self.max_bytes.min(BASE_SIZE_BYTES + self.max_stored_bytes.load(Ordering::Relaxed));
+        loop {
+            let step_end_bytes = target_bytes.min(sizes.allocated_bytes + self.max_bytes.div_ceil(GROWTH_STEP_COUNT));
+            if !self.allocate_space(&mut sizes, step_end_bytes, self.max_bytes.saturating_mul(MIN_FREE_SPACE_FACTOR)) {
+                break;
+            }
+        }
         Ok(measure_free_bytes(directory)? + sizes.allocated_bytes)
     }
 
     /// Call it after freeing space, before another program takes that.
     pub fn reclaim_space(&self) {
         if let Ok(mut sizes) = self.sizes.try_lock() {
-            self.allocate_space(&mut sizes);
+            self.restore_released_space(&mut sizes);
         }
     }
 
-    fn allocate_space(&self, sizes: &mut Sizes) {
-        let Some(file) = self.file.as_ref().filter(|_| sizes.allocated_bytes < sizes.target_bytes) else { return };
-        let length = (sizes.target_bytes - sizes.allocated_bytes).min(measure_free_bytes(file).unwrap_or(0));
-        if rustix::fs::fallocate(file, FallocateFlags::empty(), sizes.allocated_bytes, length) == Err(Errno::OPNOTSUPP)
-        {
-            sizes.target_bytes = 0;
-        }
+    /// Takes back what `release_space` has given up, even if no free space remains.
+    fn restore_released_space(&self, sizes: &mut Sizes) {
+        self.allocate_space(sizes, sizes.peak_bytes, 0);
+    }
+
+    /// Allocates up to `target_bytes` in total, and leaves `min_free_bytes` free. Returns whether the reserve has grown.
+    fn allocate_space(&self, sizes: &mut Sizes, target_bytes: u64, min_free_bytes: u64) -> bool {
+        let initial_bytes = sizes.allocated_bytes;
+        let Some(file) = self.file.as_ref().filter(|_| initial_bytes < target_bytes) else { return false };
+        let usable_bytes = measure_free_bytes(file).unwrap_or(0).saturating_sub(min_free_bytes);
+        let length = (target_bytes - initial_bytes).min(usable_bytes);
         // A failed call may have allocated a part.
-        sizes.allocated_bytes = file.metadata().map_or(sizes.allocated_bytes, |metadata| metadata.len());
+        _ = rustix::fs::fallocate(file, FallocateFlags::empty(), initial_bytes, length);
+        sizes.allocated_bytes = file.metadata().map_or(initial_bytes, |metadata| metadata.len());
+        sizes.peak_bytes = sizes.peak_bytes.max(sizes.allocated_bytes);
+        sizes.allocated_bytes > initial_bytes
     }
 
     /// Repeats the idempotent `operation`, which writes `size_bytes`, while the disk is full and the reserve has space.
@@ -119,5 +136,24 @@ impl SpaceReserve {
             sizes.allocated_bytes = length;
         }
         has_shrunk
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn measure_reserve_size(max_bytes: u64) -> u64 {
+        let directory = tempfile::tempdir().unwrap();
+        let reserve = SpaceReserve::create(directory.path(), max_bytes).unwrap();
+        reserve.measure_available_bytes(&fs::File::open(directory.path()).unwrap()).unwrap();
+        reserve.reclaim_space();
+        reserve.file.unwrap().metadata().unwrap().len()
+    }
+
+    #[test]
+    fn reserve_grows_only_while_the_disk_has_ample_free_space() {
+        assert_eq!(measure_reserve_size(1 << 20), 1 << 20);
+        assert_eq!(measure_reserve_size(u64::MAX / 4), 0);
     }
 }
