@@ -65,10 +65,11 @@ def test_burst_of_inserts_leaves_free_space(tmp_path: Path) -> None:
 
 def test_drop_frees_disks_on_which_checkpoints_of_its_documents_fail(tmp_path: Path) -> None:
     with run_on_separate_disks(tmp_path, 384) as (cluster, disks):
-        database, stores = cluster.create_database(), list_stores(cluster)
+        # Every store follows some of their shards, and has more unwritten changes than a follower normally applies.
+        databases, stores = [cluster.create_database() for _ in range(6)], list_stores(cluster)
         # Larger writes are staged, which causes early checkpoints.
-        for id in range(800):
-            database.documents.insert_one(generate_document(id))
+        for id in range(1200):
+            databases[id % len(databases)].documents.insert_one(generate_document(id))
         for disk in disks:
             with contextlib.suppress(OSError):
                 (disk / "ballast").write_bytes(bytes(384 << 20))
@@ -81,5 +82,6 @@ def test_drop_frees_disks_on_which_checkpoints_of_its_documents_fail(tmp_path: P
             ),
             "a checkpoint has failed on every store",
         )
-        database.client.drop_database(database.name)
+        for database in databases:
+            database.client.drop_database(database.name)
         wait_until_writable(cluster)
