@@ -45,6 +45,12 @@ def test_deletes_leave_room_for_a_drop(tmp_path: Path) -> None:
         move_to_disk(cluster, list_stores(cluster), disk)
         database = cluster.create_database()
         database.documents.insert_many({"_id": id} for id in range(2000))
+        # A reserve would let checkpoints recycle the log. Stores that start on a nearly full disk allocate none.
+        cluster.kill_nodes(*list_stores(cluster))
+        (disk / "initial_ballast").write_bytes(bytes(shutil.disk_usage(disk).free - (6 << 20)))
+        cluster.restart_nodes(*list_stores(cluster))
+        cluster.wait_for_replicas(REGION)
+        assert database.documents.count_documents({}) == 2000
         with contextlib.suppress(OSError):
             (disk / "ballast").write_bytes(bytes(128 << 20))
         with pytest.raises(OperationFailure) as failure, pymongo.timeout(30):
