@@ -216,6 +216,14 @@ impl Engine for Host {
         self.health.get_space_measurement()
     }
 
+    fn request_space_measurement(&mut self) {
+        (self.health.is_measurement_due, self.should_schedule) = (true, true);
+    }
+
+    fn is_measuring_space(&self) -> bool {
+        self.health.is_measurement_due || self.health.is_measurement_running
+    }
+
     fn set_appended_log_bytes(&mut self, appended_bytes: u64) {
         self.health.appended_log_bytes = appended_bytes;
     }
@@ -226,6 +234,10 @@ impl Engine for Host {
 
     fn get_unwritten_bytes(&self) -> u64 {
         self.unwritten_bytes as u64
+    }
+
+    fn get_max_unwritten_bytes(&self) -> u64 {
+        self.resources.sizes.max_unwritten_bytes as u64
     }
 
     fn get_checkpoint_progress_bytes(&self) -> u64 {
