@@ -1,6 +1,7 @@
 """Shards that have no survivor after `--lost-nodes`."""
 
 import contextlib
+import time
 from pathlib import Path
 
 import pytest
@@ -169,3 +170,21 @@ def test_region_creates_databases_after_its_directory_had_no_survivor(
             return [replica["state"] for replica in shards[0]["replicas"]] == ["healthy"] * 3
 
         wait_for_layout(cluster, has_three_replicas, "the directory has three healthy replicas")
+
+
+def choose_survivor_without_directory(cluster: Cluster) -> str:
+    nodes = map_replica_nodes(cluster)
+    if nodes[PLACEMENT] == nodes[DIRECTORY]:
+        pytest.skip("the placement shard would have no survivor either")
+    return min(nodes[PLACEMENT] - nodes[DIRECTORY])
+
+
+def test_directory_is_created_again_after_a_second_start_with_the_same_lost_nodes() -> None:
+    with run_cluster([REGION], [*ARGUMENTS, "--set=placement.dead_store_timeout_ms=8000"]) as cluster:
+        survivor = choose_survivor_without_directory(cluster)
+        lost_stores = declare_other_stores_lost(cluster, survivor)
+        time.sleep(2)
+        assert "creating it again" not in read_log(cluster, survivor)
+        cluster.kill_nodes(survivor)
+        run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_stores))
+        wait_until(lambda: "creating it again" in read_log(cluster, survivor), "the directory is created again")

@@ -94,6 +94,22 @@ def check_former_directory_starts_first_control(cluster: Cluster) -> Verdict:
     return run_power_loss(cluster, starts_catalog_first=True)
 
 
+@define_case(GROUP, cluster_arguments=FOUR_STORES)
+def check_restart_without_placement(cluster: Cluster) -> Verdict:
+    """After a power loss, transactions continue although the placement shard lacks a store and so a leader."""
+    layout = choose_layout_without_directory(cluster)
+    cluster.client[layout.name].entries.insert_one({"_id": "earlier"})
+    names = [node["name"] for node in cluster.list_nodes() if node["name"] != layout.survivor]
+    cluster.kill_nodes()
+    restart_nodes(cluster, names)
+    entries = cluster.create_client(timeoutMS=5000)[layout.name].entries
+    wait_until(lambda: capture_outcome(entries.distinct, "_id") == ["earlier"], 30, 0.5)
+    # Exceeds the lifetime of a revocation proof.
+    time.sleep(10)
+    status = capture_status(entries.insert_one, {"_id": "later"})
+    return status == "ok", f"insert: {status}"
+
+
 def run_declaration(cluster: Cluster, start_count: int) -> Verdict:
     layout = choose_layout_without_directory(cluster)
     cluster.kill_nodes(*layout.lost_stores)

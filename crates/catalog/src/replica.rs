@@ -109,8 +109,9 @@ impl Replica {
         PerFeed::from_fn(|feed| self.feeds[feed].get_highest_sequence())
     }
 
-    pub fn build_position(&self, receiver_number: u64) -> DirectoryPosition {
+    pub fn build_position(&self, receiver_number: u64, is_unconfirmed: bool) -> DirectoryPosition {
         DirectoryPosition {
+            is_unconfirmed,
             history: HistoryTag::new(&self.history, receiver_number),
             sequences: self.get_sequences(),
             highest_sequences: self.get_highest_sequences(),

@@ -68,7 +68,7 @@ pub struct WorkerReport {
     pub spare_disk_bytes: u64,
     /// The nodes in the sender's `--lost-nodes`.
     pub lost_nodes: Vec<NodeId>,
-    /// The sender's uptime, if this is its first start with these `lost_nodes`.
+    /// The time since the sender's first start with these `lost_nodes`, if it is known.
     pub declaration_age: Option<std::time::Duration>,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,

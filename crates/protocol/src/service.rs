@@ -75,6 +75,11 @@ pub trait LeaderContext: Environment {
         &[]
     }
 
+    /// Returns whether placement has answered this worker since its start, and knows no later term of the shard.
+    fn is_confirmed_by_placement(&self) -> bool {
+        true
+    }
+
     /// Returns `None` where work takes no real time.
     fn get_work_clock(&self) -> Option<WorkClock> {
         None

@@ -3,7 +3,8 @@
 //! - `identity.0` and `identity.1` are equal and say whose data this is. Peers cannot restore them, hence two copies.
 //! - `cluster-view` caches the topology and the region's map, so that a restarted region finds stores that no
 //!   configuration lists. If it is damaged, it is fetched again.
-//! - `lost-nodes` records the `--lost-nodes` of the last start, and how far it has been carried out.
+//! - `lost-nodes` records the `--lost-nodes` of the last start, and how far it has been carried out. `lost-nodes.time`
+//!   records when those nodes were first named.
 //! - `founding-id` says to which creation of the region the replicas belong, and `founding-id.marker` that it has existed.
 //! - `store-reports`, on a catalog node, holds what the stores have reported that their own disks may lose.
 //!

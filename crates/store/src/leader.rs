@@ -29,6 +29,8 @@ pub(crate) struct LeaderState {
     pub timer: Option<Instant>,
     /// Constant during a term, because only a term's first entry can add one.
     pub overrides: Vec<QuorumOverride>,
+    /// Placement has answered this worker since its start, so the map is not merely the cached one.
+    pub has_placement_response: bool,
     last_proposal: ProposalId,
     /// The entry of `last_proposal`, until it is handed to the log.
     open_batch: Option<WriteBatch>,
@@ -37,11 +39,12 @@ pub(crate) struct LeaderState {
 }
 
 impl LeaderState {
-    pub fn new(id: ServiceId, overrides: Vec<QuorumOverride>) -> Self {
+    pub fn new(id: ServiceId, overrides: Vec<QuorumOverride>, has_placement_response: bool) -> Self {
         Self {
             id,
             timer: None,
             overrides,
+            has_placement_response,
             last_proposal: ProposalId(0),
             open_batch: None,
             unapplied_proposals: VecDeque::new(),
@@ -145,6 +148,12 @@ impl LeaderContext for ServiceContext<'_> {
 
     fn list_quorum_overrides(&self) -> &[QuorumOverride] {
         &self.state.overrides
+    }
+
+    fn is_confirmed_by_placement(&self) -> bool {
+        let ServiceId { shard, term } = self.state.id;
+        self.state.has_placement_response
+            && self.host.get_map().get_shard(shard).is_some_and(|record| record.membership_position.term <= term)
     }
 
     fn get_work_clock(&self) -> Option<WorkClock> {

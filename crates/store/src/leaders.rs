@@ -29,6 +29,7 @@ pub(crate) struct Leaders {
     /// Requests that arrived between winning an election and applying the term's first entry.
     held_requests: Vec<(ShardId, Caller, Request)>,
     transaction_resources: WorkerResources,
+    has_placement_response: bool,
 }
 
 impl Leaders {
@@ -39,7 +40,14 @@ impl Leaders {
             leaders: BTreeMap::new(),
             pending_work: PendingWork::default(),
             held_requests: Vec::new(),
+            has_placement_response: false,
             transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone()),
+        }
+    }
+
+    pub fn record_placement_response(&mut self) {
+        if !std::mem::replace(&mut self.has_placement_response, true) {
+            self.leaders.values_mut().for_each(|leader| leader.state.has_placement_response = true);
         }
     }
 
@@ -83,7 +91,7 @@ impl Leaders {
             // The replica has been discarded since the event, and `LeadershipEnded` follows.
             return;
         };
-        let state = LeaderState::new(id, metadata.membership.overrides);
+        let state = LeaderState::new(id, metadata.membership.overrides, self.has_placement_response);
         let service: Box<dyn ShardService> = if shard.is_data() && state.overrides.is_empty() {
             Box::new(DataService::new(self.transaction_resources.clone()))
         } else if shard.is_data() {

@@ -13,8 +13,11 @@ use hearthdb_replication::GroupStatus;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 const FILE_NAME: &str = "lost-nodes";
+/// Holds the names of the last declaration, and the Unix time in milliseconds of the first start with them.
+const TIME_FILE_NAME: &str = "lost-nodes.time";
 const REPETITION_NOTICE: &str = "--lost-nodes is ignored for shards to which an earlier start may have applied it; to \
                                  declare the nodes lost now, first start once without the flag";
 
@@ -30,14 +33,23 @@ pub(crate) struct LossDeclaration {
     pub file: BackgroundFile,
     current: StoredDeclaration,
     is_repeated: bool,
-    /// The previous start is known to have had other names.
-    pub is_new: bool,
+    age: DeclarationAge,
+}
+
+enum DeclarationAge {
+    Unknown,
+    /// The previous start had other names, and this start has yet to record its time in the file.
+    New(BackgroundFile),
+    /// An earlier start has recorded this Unix time in milliseconds.
+    Stored(i64),
+    /// The age at the start of this process. From then on it follows the monotonic clock.
+    AtStart(Duration),
 }
 
 impl LossDeclaration {
     /// Blocks.
     pub fn load(host: &Host, directory: WorkerDirectory) -> io::Result<Self> {
-        let mut file = BackgroundFile::new(directory, FILE_NAME);
+        let mut file = BackgroundFile::new(directory.clone(), FILE_NAME);
         let stored: Option<StoredDeclaration> = file.read_value()?;
         let node_names = BTreeSet::from_iter(host.settings.lost_nodes.iter().cloned());
         let find_position = |shard: ShardId| match &stored {
@@ -53,12 +65,38 @@ impl LossDeclaration {
         if is_repeated {
             tracing::warn!("{REPETITION_NOTICE}");
         }
-        let is_new = stored.as_ref().is_some_and(|stored| stored.node_names != node_names);
+        let time_file = BackgroundFile::new(directory, TIME_FILE_NAME);
+        let age = match stored.as_ref().filter(|_| !node_names.is_empty()) {
+            Some(stored) if stored.node_names != node_names => DeclarationAge::New(time_file),
+            Some(_) => match time_file.read_value::<(BTreeSet<String>, i64)>()? {
+                Some((names, time_ms)) if names == node_names => DeclarationAge::Stored(time_ms),
+                _ => DeclarationAge::Unknown,
+            },
+            None => DeclarationAge::Unknown,
+        };
         let current = StoredDeclaration { node_names, pending_indexes };
         if stored.as_ref() != Some(&current) {
             file.write_value(&current);
         }
-        Ok(Self { file, current, is_repeated, is_new })
+        Ok(Self { file, current, is_repeated, age })
+    }
+
+    /// Returns the time since the first start with these names, if it is known. The first call of that start blocks.
+    pub fn measure_age(&mut self, unix_time_ms: i64, uptime: Duration) -> Option<Duration> {
+        let age_at_start = match &mut self.age {
+            DeclarationAge::Unknown => None,
+            DeclarationAge::New(file) => {
+                // After a failure, a later start finds an earlier time or none, and so no recent declaration.
+                file.write_value(&(&self.current.node_names, unix_time_ms));
+                Some(Duration::ZERO)
+            }
+            DeclarationAge::Stored(time_ms) => {
+                u64::try_from(unix_time_ms.saturating_sub(*time_ms)).ok().map(Duration::from_millis)
+            }
+            DeclarationAge::AtStart(age) => Some(*age),
+        };
+        self.age = age_at_start.map_or(DeclarationAge::Unknown, DeclarationAge::AtStart);
+        Some(age_at_start? + uptime)
     }
 
     pub fn iterate_pending_shards(&self, host: &Host) -> impl Iterator<Item = ShardId> {

@@ -74,6 +74,9 @@ impl PlacementClient {
         declaration_age: Option<Duration>,
     ) {
         let now = context.get_time();
+        if self.is_placement_reachable() {
+            leaders.record_placement_response();
+        }
         for shard in leaders.list_shards() {
             if let Some(target) = self.get_target(host, shard, now) {
                 self.is_heartbeat_urgent |= advance_membership(host, shard, &target);

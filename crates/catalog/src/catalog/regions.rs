@@ -38,6 +38,7 @@ struct RegionLink {
     sequences: FeedSequences,
     is_in_current_history: bool,
     is_in_other_cluster: bool,
+    is_unconfirmed: bool,
     /// Set while the directory holds changes that the catalog has lost.
     salvage: Option<Salvage>,
     /// Counts the pushes, so that the answer to an earlier one does not replace that to a later one.
@@ -57,7 +58,8 @@ impl RegionLink {
     }
 
     fn record_position(&mut self, applied: &Metadata, region: RegionId, position: DirectoryPosition) {
-        let DirectoryPosition { history: tag, sequences, highest_sequences } = position;
+        let DirectoryPosition { history: tag, sequences, highest_sequences, is_unconfirmed } = position;
+        self.is_unconfirmed = is_unconfirmed;
         self.is_in_current_history = tag.number == applied.history.get_number();
         self.sequences = if self.is_in_current_history { sequences } else { FeedSequences::default() };
         let is_diverged = |history: &Arc<History>| {
@@ -235,7 +237,10 @@ impl Regions {
     /// means that without faults a new password or schema is in effect everywhere when its command returns.
     pub fn acknowledge_control_changes(&mut self, applied: &Metadata, now: Instant) -> Option<Instant> {
         let regions = &applied.topology.regions;
-        let find_sequence = |regions| find_majority_value(regions, |region| self.get_sequences(region).control);
+        let get_sequence = |region| {
+            self.links.get(&region).filter(|link| !link.is_unconfirmed).map_or(0, |link| link.sequences.control)
+        };
+        let find_sequence = |regions| find_majority_value(regions, get_sequence);
         let previous_regions = &regions[..regions.len().saturating_sub(1)];
         if find_sequence(previous_regions).unwrap_or(0) >= applied.region_addition_sequence {
             let responsive_links = self

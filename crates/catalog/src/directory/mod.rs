@@ -6,6 +6,9 @@
 //! - A proof counts the regions of the topology at the directory's own position in the control feed.
 //! - Every change that the directory holds is one of its history. It enters a newer history only if that continues its
 //!   changes, or by discarding them after the catalog has merged them.
+//! - A group that placement has replaced can elect a leader again once all its stores restart. So until placement has
+//!   confirmed the leader, the directory acknowledges no revocation, and supports no proof before it has caught up with
+//!   the catalog.
 
 mod peers;
 mod replicator;
@@ -90,6 +93,8 @@ struct Directory {
     recent_control_bytes: usize,
     clock: CatalogClock,
     clock_expiry_time: Instant,
+    /// The catalog's history number and control sequence in its first push to this leader in that history.
+    first_catalog_position: Option<(u64, u64)>,
     next_tick_time: Instant,
 }
 
@@ -127,8 +132,16 @@ impl Directory {
         self.applied_state.verified_override_term < get_last_override_term(context)
     }
 
+    /// Returns whether the directory may lack revocations that only its replacement has acknowledged.
+    fn may_be_outdated(&self, context: &dyn LeaderContext) -> bool {
+        let state = &self.applied_state;
+        let is_reached =
+            |(number, sequence)| number == state.history.get_number() && sequence <= state.get_sequences().control;
+        !context.is_confirmed_by_placement() && !self.first_catalog_position.is_some_and(is_reached)
+    }
+
     fn get_proof_age(&self, context: &dyn LeaderContext) -> Option<Duration> {
-        if self.is_unverified(context) {
+        if self.is_unverified(context) || self.may_be_outdated(context) {
             return None;
         }
         let topology = self.applied_state.topology.as_ref().filter(|_| self.applied_state.is_exact(Feed::Control))?;
@@ -161,7 +174,8 @@ impl Directory {
     fn build_report(&self, context: &dyn LeaderContext, report: Report) -> Response {
         Response::Directory(match report {
             Report::Position { receiver_number } => {
-                DirectoryResponse::Position(self.applied_state.build_position(receiver_number))
+                let is_unconfirmed = !context.is_confirmed_by_placement();
+                DirectoryResponse::Position(self.applied_state.build_position(receiver_number, is_unconfirmed))
             }
             Report::Claim => {
                 DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report(self.is_unverified(context))))
@@ -243,6 +257,9 @@ impl Directory {
                     Ok(())
                 });
             }
+            if self.first_catalog_position.is_none_or(|(number, _)| number != push.history.number) {
+                self.first_catalog_position = Some((push.history.number, push.sequences.control));
+            }
             if push.clock >= self.clock {
                 (self.clock, self.clock_expiry_time) = (push.clock, now + MAX_CLOCK_AGE);
             }
@@ -265,12 +282,13 @@ impl Directory {
     ) {
         let position = position.filter(|position| !self.proposed_state.history.conflicts_with(&position.history));
         let start = self.applied_state.history.start;
-        let control_sequence =
-            position.as_ref().and_then(|position| match position.history.number.cmp(&start.number) {
+        let control_sequence = position.as_ref().filter(|position| !position.is_unconfirmed).and_then(|position| {
+            match position.history.number.cmp(&start.number) {
                 Ordering::Less => Some(position.highest_sequences.control.min(start.sequences.control)),
                 Ordering::Equal => Some(position.highest_sequences.control),
                 Ordering::Greater => None,
-            });
+            }
+        });
         let region = self.peers.finish_read(call, control_sequence);
         self.peers.record_applied_sequence(self.applied_state.get_sequences().control);
         let Some((region, position)) = region.zip(position) else { return };
@@ -361,8 +379,8 @@ impl ShardService for Directory {
             }
             DirectoryRequest::GetPosition { .. } if self.is_unverified(context) => {}
             DirectoryRequest::GetPosition { history_number } => {
-                let response = self.build_report(context, Report::Position { receiver_number: history_number });
-                context.send_unconfirmed_response(caller, response);
+                let position = self.applied_state.build_position(history_number, self.may_be_outdated(context));
+                context.send_unconfirmed_response(caller, Response::Directory(DirectoryResponse::Position(position)));
             }
             DirectoryRequest::Push(push) => self.handle_push(context, caller, *push),
             DirectoryRequest::ClaimHistory(claim) => self.handle_claim(context, caller, claim),

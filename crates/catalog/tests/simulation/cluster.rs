@@ -56,6 +56,10 @@ pub struct Cluster {
     pub copy_completion_probability: f64,
     /// The number of shards that each region's placement lists.
     pub listed_shard_count: u32,
+    /// The index of a shard that each region's placement lists without a leader.
+    pub leaderless_shard_index: Option<u32>,
+    /// This region's placement lists only its system shards.
+    pub region_without_data_shards: Option<u16>,
     /// Sees every delivered request, and drops it by returning false.
     pub filter_request: Box<RequestFilter>,
     shards: BTreeMap<ShardId, (Shard, Option<Box<dyn ShardService>>)>,
@@ -86,6 +90,8 @@ impl Cluster {
             fault_probability: 0.0,
             copy_completion_probability: 0.6,
             listed_shard_count: 5,
+            leaderless_shard_index: None,
+            region_without_data_shards: None,
             filter_request: Box::new(|_, _| true),
             shards: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -141,6 +147,10 @@ impl Cluster {
         self.replace_log(id, self.copy_log(id)[..index as usize].to_vec());
     }
 
+    pub fn set_placement_confirmation(&mut self, id: ShardId, is_confirmed: bool) {
+        self.shards.get_mut(&id).unwrap().0.is_confirmed_by_placement = is_confirmed;
+    }
+
     pub fn copy_log(&self, id: ShardId) -> Vec<Bytes> {
         self.shards[&id].0.applied_batches.clone()
     }
@@ -148,6 +158,15 @@ impl Cluster {
     pub fn replace_log(&mut self, id: ShardId, batches: Vec<Bytes>) {
         self.stop_leader(id);
         self.shards.get_mut(&id).unwrap().0.replace_log(batches);
+        self.elect_leader(id);
+    }
+
+    /// Unlike `replace_log`, records no quorum override, so the shard cannot tell that it lacks commits.
+    pub fn restore_former_group(&mut self, id: ShardId, batches: Vec<Bytes>) {
+        self.stop_leader(id);
+        let shard = &mut self.shards.get_mut(&id).unwrap().0;
+        shard.replace_log(batches);
+        shard.quorum_overrides.clear();
         self.elect_leader(id);
     }
 
@@ -268,9 +287,10 @@ impl Cluster {
                 // A store may answer `Describe` with only its own shards.
                 let shard_count =
                     if matches!(request, PlacementRequest::Describe) { 3 } else { self.listed_shard_count };
+                let shard_count = if self.region_without_data_shards == Some(shard.region.0) { 2 } else { shard_count };
                 let describe_shard = |index| ShardStatus {
                     id: ShardId { index, ..shard },
-                    leader: Some("store".to_owned()),
+                    leader: (self.leaderless_shard_index != Some(index)).then(|| "store".to_owned()),
                     replicas: Vec::new(),
                     size_bytes: 0,
                     requests_per_second: 0,

@@ -287,6 +287,89 @@ fn no_front_uses_an_unlisted_shard_from_a_drop_until_the_shard_has_executed_it()
 }
 
 #[test]
+fn a_drop_waits_for_a_listed_shard_without_a_leader() {
+    let mut cluster = Cluster::new(1, 8);
+    let routes = ["a", "b", "c"].map(|name| (name, get_description(&mut cluster, 1, build_create(name, 1)).route));
+    let (name, route) = routes.into_iter().find(|(_, route)| route.home.shard.index == 4).unwrap();
+    cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+    cluster.leaderless_shard_index = Some(4);
+    assert_eq!(cluster.run_command(1, build_drop(name)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_databases(name, 10).len(), 1);
+    assert_eq!(cluster.get_front(1).fenced_shards, []);
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.leaderless_shard_index = None;
+    cluster.run_for_ms(20_000);
+    assert!(cluster.check_converged().iter().all(|database| database.name != name));
+    assert_eq!(cluster.data_shards.databases[&route.database].get_home(), None);
+}
+
+/// Drops a database during its move from region 1 to region 2, after `lost_region` has given up its data shards.
+fn drop_moving_database(lost_region: Option<u16>, is_decided: bool) {
+    let mut cluster = Cluster::new(2, 8);
+    cluster.copy_completion_probability = f64::from(is_decided);
+    cluster.filter_request = Box::new(|shard, _| !shard.is_data() || shard.region.0 == 1);
+    execute_commands(&mut cluster, 1, [build_create("journal", 1), build_move("journal", 2, false)]);
+    assert!(cluster.data_shards.databases.values().any(|database| database.has_unused_copy()));
+    cluster.filter_request = Box::new(move |shard, _| !shard.is_data() || Some(shard.region.0) != lost_region);
+    cluster.region_without_data_shards = lost_region;
+    cluster.start_command(1, build_drop("journal"));
+    cluster.run_for_ms(120_000);
+    assert!(cluster.list_databases("journal", 10).is_empty(), "the dropped database keeps its name");
+}
+
+#[test]
+fn a_drop_frees_the_name_of_a_moving_database() {
+    for (lost_region, is_decided) in [(None, false), (None, true), (Some(2), false), (Some(1), true)] {
+        drop_moving_database(lost_region, is_decided);
+    }
+}
+
+/// An open bug: see `journal/drop-during-a-move-with-a-lost-shard.md`.
+#[test]
+#[should_panic(expected = "the dropped database keeps its name")]
+fn a_drop_frees_the_name_of_a_database_whose_undecided_move_has_lost_its_source() {
+    drop_moving_database(Some(1), false);
+}
+
+/// An open bug: see `journal/drop-during-a-move-with-a-lost-shard.md`.
+#[test]
+#[should_panic(expected = "the dropped database keeps its name")]
+fn a_drop_frees_the_name_of_a_database_whose_decided_move_has_lost_its_target() {
+    drop_moving_database(Some(2), true);
+}
+
+#[test]
+fn a_directory_that_placement_has_not_confirmed_proves_only_what_the_catalog_has_sent() {
+    for region_count in [1, 3] {
+        let mut cluster = Cluster::new(region_count, 8);
+        let directory = ShardId::for_directory(RegionId(1));
+        execute_commands(&mut cluster, 1, [build_create_user("app", 1), build_create_user("other", 1)]);
+        let former_log = cluster.copy_log(directory);
+        cluster.isolated_regions.insert(3);
+        cluster.run_command(1, build_drop_user("app")).unwrap();
+        // Region 3 and the former directory of region 1 are a majority without the revocation.
+        cluster.isolated_regions = [0, 2].into();
+        cluster.set_placement_confirmation(directory, false);
+        cluster.restore_former_group(directory, former_log);
+        cluster.restart_front(1, region_count);
+        cluster.run_for_ms(12_000);
+        assert_eq!(cluster.list_serving_regions(), [], "{region_count} regions");
+
+        cluster.isolated_regions = [2].into();
+        cluster.run_for_ms(5000);
+        assert!(cluster.resolve_user(1, "app").unwrap().is_none());
+        assert!(cluster.list_serving_regions().contains(&1));
+        cluster.start_command(1, build_drop_user("other"));
+        cluster.run_for_ms(3000);
+        assert_eq!(cluster.get_front(1).commands.len(), 1, "the replacement may lack the change");
+        cluster.set_placement_confirmation(directory, true);
+        cluster.run_for_ms(3000);
+        assert!(cluster.get_front(1).commands.is_empty());
+    }
+}
+
+#[test]
 fn a_returned_shard_executes_more_deferred_drops_than_one_batch_holds() {
     let mut cluster = Cluster::new(1, 8);
     let names = Vec::from_iter((0..3600).map(|index| format!("user_{index}")));

@@ -54,7 +54,8 @@ pub struct Shard {
     random: StdRng,
     topology: Topology,
     pub applied_batches: Vec<Bytes>,
-    quorum_overrides: Vec<QuorumOverride>,
+    pub is_confirmed_by_placement: bool,
+    pub quorum_overrides: Vec<QuorumOverride>,
     last_id: u64,
     last_proposal: u64,
     open_batch: WriteBatch,
@@ -85,6 +86,7 @@ impl Shard {
             random: StdRng::seed_from_u64(seed),
             topology,
             applied_batches: Vec::new(),
+            is_confirmed_by_placement: true,
             quorum_overrides: Vec::new(),
             last_id: seed >> 1,
             last_proposal: 0,
@@ -164,6 +166,10 @@ impl LeaderContext for Shard {
 
     fn list_quorum_overrides(&self) -> &[QuorumOverride] {
         &self.quorum_overrides
+    }
+
+    fn is_confirmed_by_placement(&self) -> bool {
+        self.is_confirmed_by_placement
     }
 
     fn get_write_pressure(&self) -> WritePressure {

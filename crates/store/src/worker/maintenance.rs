@@ -64,13 +64,14 @@ impl StoreWorker {
         if host.settings.node.role == NodeRole::Store {
             let shortage = self.snapshot_receiver.iterate_shortages(host).next();
             let disk_problem = host.find_disk_problem().or(shortage.map(|_| DiskProblem::Full));
+            let declaration_age = self.declaration.measure_age(context.get_unix_time_ms(), now - self.start_time);
             self.placement_client.handle_tick(
                 context,
                 host,
                 &mut self.leaders,
                 condition == Condition::Stopping,
                 disk_problem,
-                self.declaration.is_new.then_some(now - self.start_time),
+                declaration_age,
             );
         }
         self.leaders.retry_held_requests(context, host);
