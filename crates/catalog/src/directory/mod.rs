@@ -7,8 +7,8 @@
 //! - Every change that the directory holds is one of its history. It enters a newer history only if that continues its
 //!   changes, or by discarding them after the catalog has merged them.
 //! - A group that placement has replaced can elect a leader again once all its stores restart. So until placement has
-//!   confirmed the leader, the directory acknowledges no revocation, and supports no proof before it has caught up with
-//!   the catalog.
+//!   confirmed the leader, the directory acknowledges no revocation, and answers no lookup and supports no proof before
+//!   it has caught up with the catalog.
 
 mod peers;
 mod replicator;
@@ -38,6 +38,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A front that is further behind in the control feed reads its users again.
 const MAX_RECENT_CONTROL_BYTES: usize = 4 << 20;
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(5);
+/// Beyond this the oldest lookup is discarded, and its caller times out.
+const MAX_HELD_LOOKUP_COUNT: usize = 1024;
 
 pub type DirectoryService = LoadingService<DirectoryLoader>;
 
@@ -95,6 +97,8 @@ struct Directory {
     clock_expiry_time: Instant,
     /// The catalog's history number and control sequence in its first push to this leader in that history.
     first_catalog_position: Option<(u64, u64)>,
+    /// The callers, history numbers and keys of the lookups that wait while the directory may be outdated.
+    held_lookups: VecDeque<(Caller, u64, Vec<EntryKey>)>,
     next_tick_time: Instant,
 }
 
@@ -119,6 +123,12 @@ impl Directory {
         history_number: u64,
         keys: Vec<EntryKey>,
     ) {
+        if self.may_be_outdated(context) {
+            if self.held_lookups.len() >= MAX_HELD_LOOKUP_COUNT {
+                self.held_lookups.pop_front();
+            }
+            return self.held_lookups.push_back((caller, history_number, keys));
+        }
         let state = self.applied_state.clone();
         let snapshots = PerFeed::from_fn(|feed| context.get_snapshot(state.get_entries_keyspace(feed)));
         self.reader.answer_point_reads(context, caller, move |mode| {
@@ -441,6 +451,9 @@ impl ShardService for Directory {
                 self.replicators[feed].handle_tick();
                 self.advance_feed(context, feed);
             }
+            for (caller, history_number, keys) in std::mem::take(&mut self.held_lookups) {
+                self.answer_lookup(context, caller, history_number, keys);
+            }
             self.record_metrics(context);
         }
         context.set_timer(self.next_tick_time);
@@ -452,6 +465,7 @@ impl ShardService for Directory {
             .flat_map(|proposal| proposal.callers)
             .map(|(caller, _)| caller)
             .chain(self.reader.into_callers())
+            .chain(self.held_lookups.into_iter().map(|(caller, ..)| caller))
             .collect()
     }
 }

@@ -354,7 +354,8 @@ fn a_directory_that_placement_has_not_confirmed_proves_only_what_the_catalog_has
         cluster.restore_former_group(directory, former_log);
         cluster.restart_front(1, region_count);
         cluster.run_for_ms(12_000);
-        assert_eq!(cluster.list_serving_regions(), [], "{region_count} regions");
+        assert!(cluster.list_serving_regions().is_empty(), "{region_count} regions");
+        assert!(region_count > 1 || cluster.resolve_user(1, "app").is_err());
 
         cluster.isolated_regions = [2].into();
         cluster.run_for_ms(5000);
