@@ -236,11 +236,21 @@ def test_refuse_another_write_with_the_same_number(database: Database) -> None:
 
 
 @pytest.mark.parametrize("regions", [("us-east", "eu-west"), ("eu-west", "us-east"), ("eu-west", "ap-south")])
-@pytest.mark.parametrize(("numbers", "is_retry"), [([1, 2], True), ([1, 3], False), ([2, 3], False), ([2, 3], True)])
+@pytest.mark.parametrize(
+    ("driver_name", "numbers", "is_retry"),
+    [
+        ("nodejs", [1, 2], True),
+        *(
+            (driver_name, numbers, is_retry)
+            for driver_name in ("nodejs", "PyMongo|c|async")
+            for numbers, is_retry in [([1, 3], False), ([2, 3], False), ([2, 3], True)]
+        ),
+    ],
+)
 def test_equal_write_through_another_region_is_acknowledged_only_as_a_retry(
-    cluster: Cluster, database: Database, regions: tuple[str, str], numbers: list[int], is_retry: bool
+    cluster: Cluster, database: Database, regions: tuple[str, str], driver_name: str, numbers: list[int], is_retry: bool
 ) -> None:
-    first, second = (connect_named_driver(cluster, "nodejs", region)[database.name] for region in regions)
+    first, second = (connect_named_driver(cluster, driver_name, region)[database.name] for region in regions)
     second.command("ping")
     write = INCREMENT | generate_write_fields()
     # Two concurrent writes each increment the number before either is sent, so one number stays unused.
