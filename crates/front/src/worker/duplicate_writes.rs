@@ -23,7 +23,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-/// A write counts as answered if its connection stays open for this long.
+/// A write counts as answered if its connection stays open for this long. A crash within this time may have lost the reply.
+const ANSWER_DELAY: Duration = Duration::from_millis(500);
+/// The `Answered` of a slower write may come after a later attempt has taken its front for failed.
+const SLOW_WRITE_DURATION: Duration = Duration::from_secs(1);
+/// A running front registers the end of an attempt within this time.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A front that has registered nothing this long after `DISCONNECT_TIMEOUT` has failed.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(300);
@@ -181,13 +185,17 @@ impl FrontWorker {
         registration
     }
 
-    /// Called when the connection's latest request is answered with an error.
+    /// Called when the connection's latest request is answered with an error, or can no longer be answered.
     pub(super) fn report_failed_write(&mut self, connection: ConnectionId) {
         self.report_write_end(connection, |attempt| SessionFact::Rejected { attempt });
     }
 
     pub(super) fn report_disconnect(&mut self, connection: ConnectionId) {
-        self.report_write_end(connection, |attempt| SessionFact::Failed { attempt });
+        // A disconnect before the reply is no idle timeout, so it counts however late it is registered.
+        match self.connections.get(&connection).is_some_and(|connection| connection.request.is_some()) {
+            true => self.report_failed_write(connection),
+            false => self.report_write_end(connection, |attempt| SessionFact::Failed { attempt }),
+        }
     }
 
     fn report_write_end(&mut self, connection: ConnectionId, build_fact: fn(u64) -> SessionFact) {
@@ -199,10 +207,13 @@ impl FrontWorker {
     }
 
     fn announce_write_end(&mut self, context: &mut dyn Context, write: WriteAttempt, fact: SessionFact) {
-        self.announce_fact(context, write.id, fact);
-        if let Some(home) = write.remote_home {
+        let local_shard = ShardId::for_directory(self.shared.settings.region);
+        for shard in std::iter::once(local_shard).chain(write.remote_home) {
             let record = SessionRecord { id: write.id, facts: vec![fact] };
-            self.register_in_region(context, home, record, self.now + DISCONNECT_TIMEOUT, |_, _, _| {});
+            self.pending_write_end_count += 1;
+            self.register_in_region(context, shard, record, self.now + DISCONNECT_TIMEOUT, |worker, _, _| {
+                worker.pending_write_end_count -= 1;
+            });
         }
     }
 
@@ -214,8 +225,11 @@ impl FrontWorker {
         DuplicateCheck { write, local_record, home_registration, former_homes }: DuplicateCheck,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
-        let (connection, answer_time) = (operation.request.connection, self.now + DISCONNECT_TIMEOUT);
+        let connection = operation.request.connection;
+        let answer_time = if self.shutdown.is_some() { self.now } else { self.now + ANSWER_DELAY };
+        self.pending_write_end_count += 1;
         self.continuations.await_time(answer_time, move |worker, context| {
+            worker.pending_write_end_count -= 1;
             // A closed connection has either carried a later request, or registered `Failed`, which takes precedence.
             if worker.connections.get(&connection).is_none_or(|connection| connection.is_closed)
                 || !context.has_pending_disconnect(connection)
@@ -271,7 +285,7 @@ impl FrontWorker {
         resume: Continuation<Box<Operation>>,
     ) {
         let Some(FormerHome { shard, registration }) = former_homes.pop() else {
-            return resume(self, context, operation);
+            return self.check_slow_write(context, operation, write, known_record, resume);
         };
         let judge_records = move |worker: &mut Self, context: &mut dyn Context, records: HomeRecords| {
             let (record, numbering) = write.split_home_records(records);
@@ -290,6 +304,40 @@ impl FrontWorker {
         self.continuations.await_time(self.now + FORMER_HOME_TIMEOUT, move |worker, context| {
             if let HomeRegistration::Awaited(resume) = registration.take() {
                 resume(worker, context, HomeRecords::new());
+            }
+        });
+    }
+
+    /// Judges `write` against the attempts that have arrived since `known_record`, if they may have stopped waiting for it.
+    fn check_slow_write(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        write: WriteAttempt,
+        known_record: SessionRecord,
+        resume: Continuation<Box<Operation>>,
+    ) {
+        let request = operation.request;
+        let duration = self.now - request.arrival_time;
+        // After a pause, the store's reply can be handled before the client's disconnect.
+        if duration > MAX_FAILURE_DELAY
+            && self.find_connection(&request).is_some()
+            && context.has_pending_disconnect(request.connection)
+        {
+            self.report_failed_write(request.connection);
+            return resume(self, context, operation);
+        }
+        if duration <= SLOW_WRITE_DURATION {
+            return resume(self, context, operation);
+        }
+        let shard = write.remote_home.unwrap_or(ShardId::for_directory(self.shared.settings.region));
+        let deadline = self.get_deadline(&operation).min(self.now + DISCONNECT_TIMEOUT);
+        self.register_in_region(context, shard, known_record.clone(), deadline, move |worker, context, record| {
+            match record
+                .is_some_and(|record| record.id == write.id && write.has_attempt_outside(&record, &known_record))
+            {
+                true => worker.judge_later_attempt(context, operation, write, None, resume),
+                false => resume(worker, context, operation),
             }
         });
     }
@@ -360,7 +408,9 @@ impl FrontWorker {
             let record = record.filter(|record| record.id == write.id);
             // After a timeout, the retry can overtake the disconnect of an attempt that has `Answered`.
             let is_refused = |record: &SessionRecord| {
-                is_late && (write.has_other_answer(record) || write.have_others_failed(record))
+                is_late
+                    && write.has_other_attempt(record)
+                    && (write.has_other_answer(record) || write.have_others_failed(record))
             };
             match record.filter(|record| !is_refused(record)) {
                 None => worker.fail_operation(context, &operation, build_reused_number_failure(write.id)),

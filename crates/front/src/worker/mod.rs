@@ -143,6 +143,8 @@ pub struct FrontWorker {
     next_control_time: Instant,
     next_maintenance_time: Instant,
     shutdown: Option<Shutdown>,
+    /// The scheduled or running registrations of a write's end. Without them, an equal write would count as a retry.
+    pending_write_end_count: usize,
     reply_encoder: ReplyEncoder,
     metrics: FrontMetrics,
 }
@@ -172,6 +174,7 @@ impl FrontWorker {
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
+            pending_write_end_count: 0,
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
             metrics: FrontMetrics::new(),
             shared,

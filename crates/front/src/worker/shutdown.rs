@@ -59,6 +59,7 @@ impl FrontWorker {
             .values()
             .any(|connection| connection.origin.continues_bulk_command(connection.request_count + 1));
         let is_drained = !awaits_repetition
+            && self.pending_write_end_count == 0
             && request_count == shutdown.deferred_requests.len()
             && self.sessions.count_transactions_in_progress() == 0;
         let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION
