@@ -2,7 +2,7 @@
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pymongo.driver_info import DriverInfo
@@ -63,19 +63,28 @@ def pause_front_before_reply(cluster: Cluster, database: Database) -> None:
 
 def test_paused_write_is_refused_after_an_equal_write_was_acknowledged(private_cluster: Cluster) -> None:
     database, write = private_cluster.create_database(), INCREMENT | generate_write_fields()
-    first, second = (connect_single_front(private_cluster, database, region) for region in ("ap-south", "us-east"))
+    first, second = (
+        connect_named_driver(private_cluster, ASYNC_PYMONGO, front_index=index)[database.name] for index in range(2)
+    )
     send_increments(first, [1])
+    admin, front_name = second.client.admin, get_front_name(private_cluster, "us-east")
+    shard_id = admin.command("describeDatabase", database.name)["shard"]
+    shards = admin.command("describeRegion", "us-east")["shards"]
+    leader_name = next(shard["leader"] for shard in shards if shard["id"] == shard_id)
+    # The paused leader delays the reply until the front has paused, and the other stores register the attempt.
+    private_cluster.pause_node(leader_name)
     with ThreadPoolExecutor(1) as executor:
         first_reply = executor.submit(send_command, first, write)
-        pause_front_before_reply(private_cluster, database)
+        time.sleep(0.15)
+        private_cluster.pause_node(front_name)
+        private_cluster.resume_node(leader_name)
         try:
-            if wait([first_reply], timeout=0.5).done:
-                pytest.skip("the reply has preceded the pause")
             send_command(second, write)
         finally:
-            private_cluster.resume_node(get_front_name(private_cluster, "ap-south"))
+            private_cluster.resume_node(front_name)
         with expect_error(6, "another write"):
             first_reply.result()
+    assert database.entries.distinct("count") == [2]
 
 
 def test_retry_succeeds_if_the_paused_front_resumes_during_it(private_cluster: Cluster) -> None:
