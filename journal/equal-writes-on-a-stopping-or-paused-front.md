@@ -7,7 +7,7 @@
   A front that paused before its reply also acknowledged its write afterwards, without looking for later attempts.
 - **Fix.** `Answered` follows after 500 ms, and a shutdown's drain waits for it. A write that has taken over 1 s reads the
   registry again, and is judged like a second attempt if another has arrived.
-- **Cost.** For Node.js and asynchronous Python: a drain can take 500 ms and a round trip longer, and such a slow write takes
+- **Cost.** For Node.js and asynchronous Python: a drain can take 500 ms and a round trip longer (2 s if a home is unreachable), and such a slow write takes
   one more round trip to its home. A retry gets 6 if the reply is lost and the front fails over 500 ms later, before it
   sees a disconnect. That bound was 2 s.
 - **Test.** `tests/test_slow_first_attempts.py`, and the cases `slow_first_attempts.equal_writes_with_*`.
