@@ -285,10 +285,17 @@ impl<T> Router<T> {
         self.adopt_topology(context, topology, true);
     }
 
-    /// Like `update_topology`, for one that this node adopted before its restart. It checks no store name, because the
-    /// map that shows the store as registered is restored afterwards.
-    pub fn restore_topology(&mut self, context: &mut dyn Context, topology: &Topology) {
-        self.adopt_topology(context, topology, false);
+    /// Adopts the topology and the map of `region` that this store had before its restart. It fails if another region has
+    /// the store's name, unless the map shows that `region` still uses the store.
+    pub fn restore_view(&mut self, context: &mut dyn Context, topology: &Topology, region: RegionId, map: RegionMap) {
+        let is_used = self.own_store_name.as_deref().map(NodeId::from_name).is_some_and(|node| {
+            map.get_store(node).is_some_and(|store| !store.is_decommissioned)
+                || map.shards.values().any(|shard| shard.record.list_nodes().contains(&node))
+        });
+        self.adopt_topology(context, topology, !is_used);
+        if self.failure.is_none() {
+            self.update_region_map(context, region, RegionMapDelta { base_version: 0, changes: map });
+        }
     }
 
     fn adopt_topology(&mut self, context: &mut dyn Context, topology: &Topology, checks_store_name: bool) {

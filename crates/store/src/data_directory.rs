@@ -19,7 +19,7 @@ use crate::host::{Host, JobOwner};
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::{FileSystem, OpenOptions};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
-use hearthdb_protocol::region_map::{DiskId, RegionMapDelta};
+use hearthdb_protocol::region_map::DiskId;
 use hearthdb_protocol::worker::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -175,11 +175,10 @@ impl ViewCache {
     pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
         if let Ok((topology, changes)) = directory.read_value(VIEW_FILE_NAME).map(StoredView::into_view) {
             host.check_stored_region(changes.shards.keys().copied())?;
-            host.router.restore_topology(context, &topology);
+            host.router.restore_view(context, &topology, host.region, changes);
             if let Some(reason) = host.router.get_failure() {
                 return Err(io::Error::new(ErrorKind::InvalidInput, reason));
             }
-            host.router.update_region_map(context, host.region, RegionMapDelta { base_version: 0, changes });
         }
         Ok(Self { directory, stored_versions: get_versions(host), next_write_time: Some(context.get_time()) })
     }
