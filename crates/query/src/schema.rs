@@ -10,8 +10,8 @@ use hearthdb_document::{
 use crate::StatementOutput;
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS, check_index_options,
-    merge_options, normalize_index_specification,
+    CollationOrigin, Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS,
+    check_index_options, merge_options, normalize_index_specification,
 };
 use crate::statement::Statement;
 
@@ -186,7 +186,11 @@ fn parse_declared_indexes(record: &CollectionRecord, declaration: Document<'_>) 
     for (position, specification) in specifications.require_array("indexes")?.iter_values().enumerate() {
         let specification = specification.require_document("indexes")?;
         if let Some(normalized) = normalize_index_specification(specification, Document::new(&record.options), false)? {
-            declared.indexes.push(IndexRecord::new(normalized, true));
+            let collation_origin = match specification.get("collation").is_missing() {
+                true => CollationOrigin::Collection,
+                false => CollationOrigin::Declaration,
+            };
+            declared.indexes.push(IndexRecord { collation_origin, ..IndexRecord::new(normalized, true) });
             positions.push(position);
             check_index_count(&declared)?;
         }
@@ -240,7 +244,7 @@ fn apply_declaration(
         let is_changed =
             |other: &IndexRecord| other.get_name() == index.get_name() && !other.has_same_specification(index);
         index.is_from_command &= !declared.iter().any(|(_, other)| is_changed(other));
-        index.is_from_schema = false;
+        (index.is_from_schema, index.collation_origin) = (false, CollationOrigin::Unknown);
     }
     for (_, index) in declared {
         let is_kept = |other: &IndexRecord| other.is_from_schema || other.is_from_command;
@@ -259,6 +263,7 @@ fn apply_declaration(
             Some(position) => {
                 let existing = &mut record.indexes[position];
                 (existing.specification, existing.is_from_schema) = (index.specification, true);
+                existing.collation_origin = index.collation_origin;
             }
             None => record.indexes.push(index),
         }

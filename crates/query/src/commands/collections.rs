@@ -1,6 +1,6 @@
 //! `create`, `collMod`, `drop`, `renameCollection` and `listCollections`.
 
-use hearthdb_document::{Collation, Document, ExpiryScope, Filter, Result, Value, Writer, compare_values};
+use hearthdb_document::{Collation, Document, Filter, Result, Value, Writer, compare_values};
 use sha2::{Digest, Sha256};
 
 use super::read::open_list_cursor;
@@ -8,8 +8,8 @@ use super::{check_option_names, get_option, iter_options, parse_collection_name,
 use crate::StatementOutput;
 use crate::definition::check_new_collection_name;
 use crate::metadata::{
-    Collection, CollectionRecord, IndexRecord, VALIDATION_OPTIONS, check_validation_options, merge_options,
-    normalize_index_specification,
+    CollationOrigin, Collection, CollectionRecord, IndexRecord, VALIDATION_OPTIONS, check_validation_options,
+    merge_options, normalize_index_specification,
 };
 use crate::statement::Statement;
 
@@ -26,21 +26,19 @@ fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord) -> Res
         && !statement.keyspace.has_rows(record.id)?)
 }
 
-/// A unique index that has no collation would inherit that of `options` only at the next adoption, which could then fail.
-/// An index that has it shows that the collection had it before `drop`. The filter of a TTL index could then match other
-/// documents, also if the index has inherited another collation.
-fn accepts_collation(collection: &Collection<'_>, options: &[u8]) -> bool {
-    let (collation, indexes) = (Document::new(options).get("collation"), collection.get_secondary_indexes());
-    let changes_expiry_scope = |index: &IndexRecord| {
-        let scope = ExpiryScope::from_index(Document::new(&index.specification));
-        let mut inherited_scope = scope;
-        inherited_scope.collation = collation;
-        index.get_ttl_seconds().is_some() && inherited_scope != scope
+/// A new collation must not change which values a unique index treats as equal, unless the index has a collation or had one
+/// before `drop`. Nor may it make the filter of a TTL index match other documents than it does, or did before `drop`.
+fn accepts_collation(record: &CollectionRecord, options: &[u8]) -> bool {
+    let collation = Document::new(options).get("collation");
+    let is_compatible = |index: &IndexRecord| {
+        let previous_collation = match &index.collation_origin {
+            CollationOrigin::DroppedCollection(dropped) => Document::new(dropped).into(),
+            _ => index.get_collation(),
+        };
+        let is_unique = Document::new(&index.specification).get("unique").is_truthy();
+        !(is_unique && previous_collation.is_missing()) && !index.has_different_expiry([previous_collation, collation])
     };
-    indexes
-        .iter()
-        .all(|index| !index.is_unique || index.collation.is_some() || index.get_collation_specification() == collation)
-        && (collation.is_missing() || !collection.record.indexes.iter().any(changes_expiry_scope))
+    collation.is_missing() || record.indexes.iter().all(is_compatible)
 }
 
 pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
@@ -73,7 +71,7 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
         // A dump's collation is always accepted: the documents were written under it, and the dump's indexes follow.
         Some(existing)
             if is_only_declared(statement, existing.record)?
-                && (is_from_dump || accepts_collation(existing, &options)) =>
+                && (is_from_dump || accepts_collation(existing.record, &options)) =>
         {
             // A dump's validator is one of the schema's versions, so it must not outlast the schema's.
             let collation = build_document! { "collation" => Document::new(&options).get("collation") };
@@ -81,7 +79,10 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
                 true => merge_options(Document::EMPTY, collation.as_document())?,
                 false => options,
             };
-            statement.define_collection(CollectionRecord { options, ..existing.record.clone() })?
+            let mut record = CollectionRecord { options, ..existing.record.clone() };
+            let collation = collation.as_document().get("collation");
+            record.indexes.iter_mut().try_for_each(|index| index.inherit_collation(collation))?;
+            statement.define_collection(record)?
         }
         Some(existing) => {
             let (namespace, options) = (statement.format_namespace(name), existing.build_options()?);

@@ -10,7 +10,7 @@ use hearthdb_document::{
     Writer, compare_values, to_text,
 };
 
-use super::IndexRecord;
+use super::{CollationOrigin, IndexRecord, UNASSIGNED_ID};
 use crate::keyspace::encode_prefix;
 
 /// `{_id: 1}`.
@@ -148,6 +148,35 @@ impl IndexRecord {
             self.specification = normalized;
         }
         Ok(())
+    }
+
+    pub fn get_collation(&self) -> Value<'_> {
+        Document::new(&self.specification).get("collation")
+    }
+
+    /// Follows a change of the collation of an empty collection, if the index is known to inherit it.
+    pub fn inherit_collation(&mut self, collation: Value<'_>) -> Result<()> {
+        let is_inherited =
+            matches!(self.collation_origin, CollationOrigin::Collection | CollationOrigin::DroppedCollection(_));
+        if !is_inherited || self.get_collation() == collation {
+            return Ok(());
+        }
+        self.collation_origin = match self.get_collation().as_document().filter(|_| collation.is_missing()) {
+            Some(dropped) => CollationOrigin::DroppedCollection(Bytes::copy_from_slice(dropped.as_bytes())),
+            None => CollationOrigin::Collection,
+        };
+        (self.id, self.multikey_fields) = (UNASSIGNED_ID, 0);
+        self.set_field("collation", collation)
+    }
+
+    /// Returns whether the index has a TTL whose filter can match other documents under one collation than the other.
+    pub fn has_different_expiry(&self, collations: [Value<'_>; 2]) -> bool {
+        let [left, right] = collations.map(|collation| {
+            let mut scope = self.get_expiry_scope();
+            scope.collation = collation;
+            scope
+        });
+        self.get_ttl_seconds().is_some() && left != right
     }
 
     fn has_equal_fields(&self, other: &Self, names: &[&str]) -> bool {

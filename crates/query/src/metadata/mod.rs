@@ -2,7 +2,8 @@
 //!
 //! The stored form is a format version, the postcard encoding of the records, sorted by name, and that of the `Progress`
 //! unless it is empty. Nothing else is specific to one database, so those with equal definitions share one cache entry.
-//! Version 2 is written only for `mongorestore`: it has every field of `Definitions`.
+//! Version 2 is written only for `mongorestore` or a schema's indexes: it has every field of `Definitions`, and then the
+//! `CollationOrigin` of each index.
 
 mod collection;
 mod index;
@@ -53,6 +54,21 @@ pub(crate) struct IndexRecord {
     pub multikey_fields: u32,
     pub is_from_schema: bool,
     pub is_from_command: bool,
+    /// Stored after the other fields of `Definitions`, because format version 1 lacks it.
+    #[serde(skip)]
+    pub collation_origin: CollationOrigin,
+}
+
+/// Tells whether an index of the schema follows the collation of its collection.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum CollationOrigin {
+    /// The index is not the schema's, or no adoption has followed an upgrade or a restore.
+    #[default]
+    Unknown,
+    Declaration,
+    Collection,
+    /// Like `Collection`, after `drop` has removed this BSON collation.
+    DroppedCollection(Bytes),
 }
 
 impl CollectionRecord {
@@ -69,7 +85,14 @@ impl CollectionRecord {
 
 impl IndexRecord {
     pub fn new(specification: Bytes, is_from_schema: bool) -> Self {
-        Self { id: UNASSIGNED_ID, specification, multikey_fields: 0, is_from_schema, is_from_command: !is_from_schema }
+        Self {
+            id: UNASSIGNED_ID,
+            specification,
+            multikey_fields: 0,
+            is_from_schema,
+            is_from_command: !is_from_schema,
+            collation_origin: CollationOrigin::Unknown,
+        }
     }
 }
 
@@ -95,14 +118,18 @@ impl Definitions {
     pub fn encode(&self) -> Result<Vec<u8>> {
         let has_restore_state =
             !self.expiry_holds.is_empty() || !self.restored_versions.is_empty() || !self.timed_out_holds.is_empty();
+        let indexes = self.collections.iter().flat_map(|record| &record.indexes);
+        let origins: Vec<_> = indexes.map(|index| &index.collation_origin).collect();
+        let has_origin = origins.iter().any(|origin| **origin != CollationOrigin::Unknown);
         let encoded = match self.progress == Progress::default() {
-            _ if has_restore_state => postcard::to_stdvec(&(
+            _ if has_restore_state || has_origin => postcard::to_stdvec(&(
                 HOLD_FORMAT_VERSION,
                 &self.collections,
                 &self.progress,
                 &self.expiry_holds,
                 &self.restored_versions,
                 &self.timed_out_holds,
+                &origins,
             )),
             true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
             false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, &self.progress)),
@@ -128,24 +155,38 @@ impl Definitions {
                 ..Self::default()
             })
         };
+        let decode_all_fields = |fields| -> postcard::Result<Self> {
+            let ((collections, progress, expiry_holds, restored_versions, timed_out_holds), rest) =
+                postcard::take_from_bytes(fields)?;
+            let mut definitions = Self { collections, progress, expiry_holds, restored_versions, timed_out_holds };
+            let origins: Vec<CollationOrigin> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+            let indexes = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes);
+            indexes.zip(origins).for_each(|(index, origin)| index.collation_origin = origin);
+            Ok(definitions)
+        };
         let result = match encoded {
             [] => Ok(Self::default()),
             [FORMAT_VERSION, fields @ ..] => decode_fields(fields),
-            [HOLD_FORMAT_VERSION, fields @ ..] => postcard::from_bytes(fields).map(
-                |(collections, progress, expiry_holds, restored_versions, timed_out_holds)| Self {
-                    collections,
-                    progress,
-                    expiry_holds,
-                    restored_versions,
-                    timed_out_holds,
-                },
-            ),
+            [HOLD_FORMAT_VERSION, fields @ ..] => decode_all_fields(fields),
             [version, ..] => {
                 fail!(InternalError, "the collection definitions have format version {version}, not 1 or 2")
             }
         };
         result.map_err(|error| build_error!(InternalError, "cannot decode the collection definitions: {error}"))
     }
+}
+
+/// Returns whether the stored definitions have an index of the schema that may or may not have inherited a collation.
+/// Adopting the current version again records that, and corrects the collation.
+pub fn has_unknown_collation_origin(encoded: &[u8]) -> bool {
+    let has_collation = |fields: &[u8]| !Document::new(fields).get("collation").is_missing();
+    Definitions::decode(encoded).unwrap_or_default().collections.iter().any(|record| {
+        record.indexes.iter().any(|index| {
+            index.is_from_schema
+                && index.collation_origin == CollationOrigin::Unknown
+                && (has_collation(&index.specification) || has_collation(&record.options))
+        })
+    })
 }
 
 type Collections<'a> = Vec<Collection<'a>>;
