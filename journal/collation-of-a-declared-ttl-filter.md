@@ -6,6 +6,6 @@
 - **Cause:** [`create` accepted the collation](create-on-declared-collection.md), but the index inherited it only at the next adoption.
 - **Fix:** `create` fails with 48, as in release 6d89d5c, if the filter of a TTL index contains a string and the index has another collation.
 - **Test:** `test_restore_definitions.py::test_create_changes_no_collation_of_a_declared_ttl_filter`.
-- **Cost:** An index does not record whether its collation is inherited. `create`, and so `mongorestore --drop`, therefore also fails if
-  the schema declares such an index with a collation of its own that differs from the collection's.
-- **Not changed,** by reading: After `drop` of a collated collection, its declared indexes keep the inherited collation until the next adoption.
+- **Cost:** `create` also fails if the schema declares such an index with a collation of its own that differs from the collection's,
+  unless it comes [from a dump](dump-of-a-collated-collection.md).
+- **Later:** After `drop`, the declared indexes [kept the inherited collation](inherited-collation-after-drop.md).

@@ -9,6 +9,5 @@
   will inherit, as `NAME_restored` if the two differ.
 - **Tests:** `test_dump_restores_its_collation_beside_a_declared_unique_index`, and the fault cases `admin_tools.dump_with_simple_unique_index`
   and `collated_dump_into_new_database`.
-- **Cost:** In a new database the schema's indexes inherit the collation only at the next adoption, because a stored index does not record
-  whether it inherits. Until then, a TTL index whose filter has a string conflicts with the dump's: the documents are restored, and the
-  tool then fails with 86.
+- **Later:** In a new database the schema's indexes inherited the collation only at the next adoption, which
+  [failed a restore](collated-dump-with-an-inheriting-ttl.md).

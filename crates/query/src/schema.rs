@@ -10,8 +10,8 @@ use hearthdb_document::{
 use crate::StatementOutput;
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    CollationOrigin, Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS,
-    check_index_options, merge_options, normalize_index_specification,
+    CollationOrigin, Collection, CollectionRecord, Definitions, IndexBuild, IndexRecord, UNASSIGNED_ID,
+    VALIDATION_OPTIONS, check_index_options, merge_options, normalize_index_specification,
 };
 use crate::statement::Statement;
 
@@ -85,7 +85,7 @@ fn check_schema(collections: &[u8], is_restored: bool) -> Result<()> {
         let record = indexes
             .filter(|_| !is_restored)
             .try_for_each(check_index_options)
-            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), |_| true))
+            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), &[], |_| true))
             .and_then(|record| {
                 let parse = || Collection::parse(&record, &[], &environment).map(drop);
                 if is_restored { environment.parse_stored_definitions(parse) } else { parse() }.map(|()| record)
@@ -115,7 +115,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
             metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
         let has_ttl_changed = |position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
-        apply_declaration(record, declaration, has_ttl_changed)
+        apply_declaration(record, declaration, &metadata.get_progress().index_builds, has_ttl_changed)
     };
     let mut records = Vec::new();
     for record in metadata.get_records().iter().filter(|record| !declarations.contains_key(record.name.as_str())) {
@@ -215,6 +215,7 @@ fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) 
 fn apply_declaration(
     mut record: CollectionRecord,
     declaration: Option<Document<'_>>,
+    builds: &[IndexBuild],
     has_ttl_changed: impl Fn(usize) -> bool,
 ) -> Result<CollectionRecord> {
     let fields = declaration.unwrap_or_default();
@@ -228,6 +229,15 @@ fn apply_declaration(
     // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.
     for (_, index) in declared.iter_mut().filter(|(position, _)| !has_ttl_changed(*position)) {
         let previous_seconds = index.find_counterpart_ttl(record.indexes.iter().filter(|other| other.is_from_schema));
+        // The first step has removed the TTL of an index with a stale collation, so only its replacement's build has it.
+        let is_stale = |other: &IndexRecord| {
+            other.is_from_schema
+                && other.collation_origin == CollationOrigin::Unknown
+                && other.get_name() == index.get_name()
+        };
+        let replacements = builds.iter().filter(|build| build.collection_id == record.id && build.index.is_from_schema);
+        let built_seconds = index.find_scope_ttl(replacements.map(|build| &build.index));
+        let previous_seconds = previous_seconds.or(built_seconds.filter(|_| record.indexes.iter().any(is_stale)));
         if index.get_ttl_seconds().is_some() && previous_seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(previous_seconds)?;
         }
