@@ -36,7 +36,8 @@ fn accepts_collation(record: &CollectionRecord, options: &[u8]) -> bool {
             _ => index.get_collation(),
         };
         let is_unique = Document::new(&index.specification).get("unique").is_truthy();
-        !(is_unique && previous_collation.is_missing()) && !index.has_different_expiry([previous_collation, collation])
+        let changes_uniqueness = is_unique && previous_collation.is_missing();
+        !changes_uniqueness && !index.has_different_expiry([previous_collation, collation])
     };
     collation.is_missing() || record.indexes.iter().all(is_compatible)
 }
