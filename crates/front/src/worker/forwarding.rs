@@ -13,6 +13,7 @@ use super::continuation::Continuation;
 use super::duplicate_writes::{DuplicateCheck, build_reused_number_failure};
 use super::reply::{ClientRequest, follows_transaction};
 use super::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
+use super::write_deliveries::WriteDeliveries;
 use super::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
 use crate::command::{GenericFields, SessionId};
 use crate::driver::ObjectMapper;
@@ -74,6 +75,7 @@ pub struct Operation {
     pub trace: Option<Box<RequestTrace>>,
     /// Covers a large reply that has arrived or is expected.
     pub reply_charge: Option<Charge>,
+    write_deliveries: WriteDeliveries,
     max_time_ms: u64,
     needs_schema_definition: bool,
     /// Of the current home, over all calls. One machine can lead the old and the new home, so a move resets it.
@@ -116,6 +118,7 @@ impl Operation {
             first_send_time: None,
             trace: None,
             reply_charge: None,
+            write_deliveries: WriteDeliveries::default(),
             max_time_ms: generic.max_time_ms,
             needs_schema_definition: false,
             lost_leader_count: 0,
@@ -389,6 +392,7 @@ impl FrontWorker {
         }
         if let DataOperation::Write { term, .. } = &mut operation.action {
             *term = self.router.get_leader_term(shard);
+            operation.write_deliveries.record_call(&route, *term, self.now);
         }
         // These are normally answered from a log entry.
         let expects_claim =
@@ -494,8 +498,16 @@ impl FrontWorker {
             }
             DataResponse::StaleTerm => self.send_operation(context, operation, route),
             DataResponse::Overloaded => self.shed_operation(context, operation),
-            // A refusal is not recorded, so it says nothing about the write's other deliveries. `Interrupted`
-            // promises nothing about them either, and a driver must not retry a write that `killOp` has ended.
+            DataResponse::Refused { code, .. }
+                if code == ErrorCode::OutOfDiskSpace.get_number()
+                    && operation.write_deliveries.is_rejection_final(self.now) =>
+            {
+                // The reply needs `NoWritesPerformed`, because an earlier request of the client can still run.
+                operation.may_have_applied = false;
+                self.finish_operation(context, operation, route, response);
+            }
+            // Any other refusal is not recorded, so it says nothing about the write's other deliveries.
+            // `Interrupted` promises nothing about them either, and a driver must not retry a write that `killOp` has ended.
             DataResponse::Refused { code, message }
                 if has_other_delivery
                     && matches!(operation.action, DataOperation::Write { .. })

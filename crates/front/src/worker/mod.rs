@@ -25,6 +25,7 @@ mod shard_calls;
 mod shutdown;
 mod stale_routes;
 mod statement;
+mod write_deliveries;
 
 pub(crate) use control::resends_after_reauthentication;
 

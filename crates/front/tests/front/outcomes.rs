@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use bson::doc;
-use hearthdb_protocol::data::{DataOperation, DataResponse, TransactionState};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionState};
 use hearthdb_protocol::worker::{Event, Worker, WorkerStatus};
 
 const TRANSIENT: &[&str] = &["TransientTransactionError"];
@@ -117,6 +117,28 @@ fn report_refusal_as_final_only_for_a_write_that_was_sent_once() {
         let reply = front.poll_reply(connection).unwrap();
         assert_failure(&reply, expected_code, expected_labels);
         assert!(reply.get_str("errmsg").unwrap().ends_with("the disk is full"));
+    }
+}
+
+#[test]
+fn report_a_full_disk_as_final_only_if_every_delivery_went_to_one_home() {
+    let moved = DataResponse::Moved(Home { epoch: 3, ..LOCAL_HOME });
+    for (first_response, refusal_code, expected_code, expected_label) in [
+        (DataResponse::StaleTerm, 14031, 14031, "NoWritesPerformed"),
+        (DataResponse::StaleTerm, 96, 6, "RetryableWriteError"),
+        (moved, 14031, 6, "RetryableWriteError"),
+    ] {
+        let (mut front, connection) = start_front();
+        // A slow read makes the front learn the leader's term, without which no write is executed.
+        front.send_command(connection, build_find());
+        front.advance_time(300);
+        front.answer_call(build_closed());
+        front.poll_reply(connection);
+        front.send_command(connection, add_transaction_number(build_insert(), 1));
+        front.replace_leader();
+        front.answer_call(first_response);
+        front.answer_call(DataResponse::Refused { code: refusal_code, message: "refused".into() });
+        assert_failure(&front.poll_reply(connection).unwrap(), expected_code, &[expected_label]);
     }
 }
 
