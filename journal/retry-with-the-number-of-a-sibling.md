@@ -10,6 +10,8 @@
 - **Test.** `tests/test_equal_writes.py`, `repeated_writes.retry_with_number_of_sibling`.
 - **Cost.** Up to four more facts for each session of these drivers, and a local round trip for a write that equals the previous
   one. A session with concurrent writes to two databases can get 6 for an intended repetition after a disconnect or an error.
+- **Second fix.** The refusal itself counted as a failed write, so in a model-run test a loop of equal writes never succeeded again.
+  It is no longer registered (`false_verdicts.write_pairs_after_idle_timeout`).
 - **Open:** a retry that arrives before the other write. The server has then seen a write, a disconnect, and an equal write with
   the next number. A loop of equal increments sends the same after an idle timeout or a front's restart, so a refusal would fail
   it. MongoDB 7 stores that retry twice too. `repeated_writes.retry_with_number_of_delayed_sibling` is an expected failure.

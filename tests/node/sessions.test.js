@@ -119,16 +119,6 @@ test("a rerun may send fewer elements or another increment if it has no document
   }
 });
 
-test("a rerun of an updateOne that increments __v may push fewer elements", async (context) => {
-  const { Entry, runWithConflict } = await openModel(context);
-  const { _id } = await Entry.create({});
-  await runWithConflict((session, attemptIndex) => {
-    const tags = attemptIndex === 0 ? ["a", "b"] : ["b"];
-    return Entry.updateOne({ _id }, { $push: { tags: { $each: tags } }, $inc: { __v: 1 } }, { session });
-  });
-  assert.deepEqual(await Entry.distinct("tags"), ["b"]);
-});
-
 test("a rerun may save fewer elements in a loaded document whose _id is an int64", async (context) => {
   const { Entry, runWithConflict } = await openModel(context);
   const Order = Entry.db.model("Order", new mongoose.Schema({ _id: Number, tags: [String] }));

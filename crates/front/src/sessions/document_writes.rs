@@ -74,14 +74,6 @@ fn is_array_operator(operator: &[u8]) -> bool {
     matches!(operator, b"$push" | b"$addToSet" | b"$pull" | b"$pullAll")
 }
 
-/// Returns whether `update` increments `__v` as Mongoose's `save` does, which appends that change to the others.
-fn is_versioned_save(update: Document<'_>) -> bool {
-    let Some(paths) = update.get("$inc").as_document() else { return false };
-    let mut later_operators = update.iter().map(|(operator, _)| operator).skip_while(|operator| *operator != b"$inc");
-    paths.iter().last().is_some_and(|(path, _)| path == b"__v")
-        && (paths.get_first_name() != b"__v" || !later_operators.any(is_array_operator))
-}
-
 fn is_array_operator_hash(hash: u64) -> bool {
     hash & ARRAY_OPERATOR_BIT != 0
 }
@@ -206,7 +198,7 @@ impl DocumentWrites {
             .filter(|update| update.starts_with_operator());
         let Some(update) = update else { return true };
         // Only this tells Mongoose's `save` of an array from an `updateOne`, whose elements may rightly differ.
-        let increments_version = is_versioned_save(update);
+        let increments_version = update.get("$inc").as_document().is_some_and(|paths| paths.get("__v").is_number());
         // `connection.transaction()` resets `__v` for the rerun, which turns its `$inc` into a `$set`.
         let sets_version = update.get("$set").as_document().is_some_and(|paths| paths.get("__v").is_number());
         let changes = update.iter().flat_map(|(operator, paths)| {
@@ -224,7 +216,8 @@ impl DocumentWrites {
                 if increments_version {
                     self.element_counts.entry(hash).or_insert(summary);
                 } else if let Some(first_summary) = self.required_counts.get(&hash) {
-                    self.has_doubled_changes |= summary != *first_summary;
+                    self.has_doubled_changes |=
+                        summary != *first_summary && !self.loaded_documents.contains(&document_hash);
                     is_save = true;
                 }
             }

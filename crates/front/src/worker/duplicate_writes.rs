@@ -163,6 +163,10 @@ impl FrontWorker {
                 && operation.request.driver.increments_for_each_write
                 && has_fact(&numbering, SessionFact::FollowsAllNumbers);
             if is_shared && (follows_failure || implies_retry) {
+                // No driver retries this refusal. Registered as a failure, it would refuse the next equal write too.
+                if let Some(connection) = worker.find_connection(&operation.request) {
+                    connection.last_write = None;
+                }
                 worker.fail_operation(context, &operation, build_reused_number_failure(id));
             } else {
                 resume(worker, context, operation);
