@@ -7,10 +7,12 @@
   A front that paused before its reply also acknowledged its write afterwards, without looking for later attempts.
 - **Fix.** `Answered` follows after 500 ms, and a shutdown's drain waits for it. A write that has taken over 1 s reads the
   registry again, and is judged like a second attempt if another has arrived.
-- **Cost.** For Node.js and asynchronous Python: a drain can take 500 ms and a round trip longer (2 s if a home is unreachable), and such a slow write takes
+- **Cost.** For Node.js and asynchronous Python: a drain takes a round trip longer (2 s if a home is unreachable), and such a slow write takes
   one more round trip to its home. A retry gets 6 if the reply is lost and the front fails over 500 ms later, before it
   sees a disconnect. That bound was 2 s.
 - **Test.** `tests/test_slow_first_attempts.py`, and the cases `slow_first_attempts.equal_writes_with_*`.
+- **Second fix.** A model-run test of this change saw a stopping front hold new requests until those 500 ms had passed. It now
+  registers its pending answers at once (`front_drains.short_timeout_during_drain`).
 - **Open:** the first front crashes, or stalls for 2 s, within 500 ms of its reply. The registry then has an attempt and silence.
   It has the same if a crash loses the reply, and `async_retries.retry_after_front_crash` requires that retry to succeed.
   Only the client knows whether the reply has arrived, and its second request is the same in both cases. Registering `Answered`

@@ -120,6 +120,13 @@ impl WriteAttempt {
     }
 }
 
+/// A write whose `Answered` is due at `time`.
+pub struct PendingAnswer {
+    time: Instant,
+    connection: ConnectionId,
+    write: WriteAttempt,
+}
+
 fn has_fact(record: &SessionRecord, fact: SessionFact) -> bool {
     record.facts.binary_search(&fact).is_ok()
 }
@@ -271,6 +278,20 @@ impl FrontWorker {
         }
     }
 
+    /// Registers `Answered` for the writes whose `ANSWER_DELAY` has passed, or for all of them in a stopping front.
+    pub(super) fn announce_answers(&mut self, context: &mut dyn Context) {
+        while let Some(PendingAnswer { connection, write, .. }) =
+            self.pending_answers.pop_front_if(|answer| answer.time <= self.now || self.shutdown.is_some())
+        {
+            // A closed connection has either carried a later request, or registered `Failed`, which takes precedence.
+            if self.connections.get(&connection).is_none_or(|connection| connection.is_closed)
+                || !context.has_pending_disconnect(connection)
+            {
+                self.announce_write_end(context, write, SessionFact::Answered { attempt: write.attempt });
+            }
+        }
+    }
+
     /// Calls `resume` unless the reply that `operation` has received may be that of an equal, concurrent write.
     pub(super) fn finish_duplicate_check(
         &mut self,
@@ -279,18 +300,9 @@ impl FrontWorker {
         DuplicateCheck { write, local_record, home_registration, former_homes }: DuplicateCheck,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
-        let connection = operation.request.connection;
-        let answer_time = if self.shutdown.is_some() { self.now } else { self.now + ANSWER_DELAY };
-        self.pending_write_end_count += 1;
-        self.continuations.await_time(answer_time, move |worker, context| {
-            worker.pending_write_end_count -= 1;
-            // A closed connection has either carried a later request, or registered `Failed`, which takes precedence.
-            if worker.connections.get(&connection).is_none_or(|connection| connection.is_closed)
-                || !context.has_pending_disconnect(connection)
-            {
-                worker.announce_write_end(context, write, SessionFact::Answered { attempt: write.attempt });
-            }
-        });
+        let time = self.now + ANSWER_DELAY;
+        self.pending_answers.push_back(PendingAnswer { time, connection: operation.request.connection, write });
+        self.continuations.await_time(time, Self::announce_answers);
         let bind_record = move |known_record| {
             move |worker: &mut Self, context: &mut dyn Context, operation| {
                 worker.check_former_homes(context, operation, write, known_record, former_homes, Box::new(resume));

@@ -57,6 +57,7 @@ use registry::RegistryClient;
 use reply::ReplyEncoder;
 use rustc_hash::FxHashMap;
 use shutdown::Shutdown;
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicI32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -146,6 +147,8 @@ pub struct FrontWorker {
     shutdown: Option<Shutdown>,
     /// The scheduled or running registrations of a write's end. Without them, an equal write would count as a retry.
     pending_write_end_count: usize,
+    /// In the order of their times.
+    pending_answers: VecDeque<duplicate_writes::PendingAnswer>,
     reply_encoder: ReplyEncoder,
     metrics: FrontMetrics,
 }
@@ -176,6 +179,7 @@ impl FrontWorker {
             next_maintenance_time: now,
             shutdown: None,
             pending_write_end_count: 0,
+            pending_answers: VecDeque::new(),
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
             metrics: FrontMetrics::new(),
             shared,

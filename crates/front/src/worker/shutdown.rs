@@ -52,6 +52,7 @@ impl FrontWorker {
     }
 
     pub(super) fn advance_shutdown(&mut self, context: &mut dyn Context) {
+        self.announce_answers(context);
         let Some(shutdown) = &mut self.shutdown else { return };
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
         let awaits_repetition = self
