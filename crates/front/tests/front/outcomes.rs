@@ -222,6 +222,18 @@ fn finish_open_transactions_before_shutdown() {
 }
 
 #[test]
+fn refuse_new_work_promptly_after_a_retryable_write() {
+    let (mut front, connection) = start_front();
+    let other_connection = front.connect_user("alice");
+    front.run_command(connection, build_handshake("nodejs"));
+    assert_success(&front.forward_command(connection, add_transaction_number(build_insert(), 1), build_closed()));
+    front.deliver_event(Event::ShutdownRequested);
+    front.send_command(other_connection, build_find());
+    front.advance_time(100);
+    assert_failure(&front.poll_reply(other_connection).expect("the drain has ended"), 91, &[]);
+}
+
+#[test]
 fn finish_a_slow_transaction_before_shutdown() {
     let (mut front, connection) = start_front();
     front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
