@@ -8,12 +8,15 @@ import subprocess
 import sys
 from typing import Any
 
+from pymongo.collection import Collection
+
 from admin_tools import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
 from administration import create_deployment
 from harness import Cluster, Verdict, define_case, get_time, require_condition, run_cases, wait_until
 from operations_deployment import Deployment
 
 GROUP = "unknown_collations"
+DAY_S = 86_400
 UNIQUE_INDEX = {"key": {"name": 1}, "name": "name", "unique": True}
 
 
@@ -88,37 +91,111 @@ def check_drop_in_restored_database_with_failed_adoption_control(cluster: Cluste
     return drop_after_failed_adoption(cluster, is_restored=False)
 
 
-def correct_failed_adoption(cluster: Cluster, options: dict[str, Any]) -> Verdict:
-    """Under 6d89d5c, drop a collection with `options` and lengthen its TTL. Then upgrade, and fail one adoption."""
+def create_longer_ttl(
+    cluster: Cluster, collation: dict[str, Any] | None, indexes: list[dict[str, Any]], is_dropped: bool
+) -> tuple[Deployment, Collection]:
+    """Under 6d89d5c, declare `indexes`, and insert 100 documents that only a TTL of a day from collMod keeps."""
     deployment = create_deployment(cluster, os.environ["HEARTHDB_6D89D5C"])
     cluster.client = deployment.create_client()
     apply_schema(cluster)
-    database = cluster.create_database(schema="journal")
-    entries = database.create_collection("entries", **options)
-    apply_schema(cluster, entries=[DRAFT_TTL])
-    entries.drop()
-    database.command("collMod", "entries", index={"name": "ttl", "expireAfterSeconds": 86_400})
+    entries = cluster.create_database(schema="journal").create_collection("entries", collation=collation)
+    apply_schema(cluster, entries=indexes)
+    if is_dropped:
+        entries.drop()
+    entries.database.command("collMod", "entries", index={"name": "ttl", "expireAfterSeconds": DAY_S})
     entries.insert_many({"state": "draft", "at": get_time(-7200)} for _ in range(100))
-    database.tags.insert_many([{"name": "work"}, {"name": "work"}])
+    return deployment, entries
+
+
+def judge_corrected_database(cluster: Cluster, entries: Collection) -> Verdict:
+    def has_adopted() -> bool:
+        entries.find_one()
+        return not cluster.client.admin.command("describeDatabase", entries.database.name).get("schemaError")
+
+    require_condition(wait_until(has_adopted, 15), "the adoption succeeds")
+    document_count, ttl_seconds = count_after_expiry(entries), entries.index_information()["ttl"]["expireAfterSeconds"]
+    return document_count >= 100, f"{document_count=}, {ttl_seconds=}"
+
+
+def upgrade_with_violated_version(cluster: Cluster, collation: dict[str, Any] | None, is_stale: bool) -> Verdict:
+    """Drop the collection before the upgrade if `is_stale`, and otherwise restore its dump after the upgrade."""
+    deployment, entries = create_longer_ttl(cluster, collation, [DRAFT_TTL], is_dropped=is_stale)
+    entries.database.tags.insert_many([{"name": "work"}, {"name": "work"}])
     apply_schema(cluster, entries=[DRAFT_TTL], tags=[UNIQUE_INDEX])
     upgrade_deployment(cluster, deployment)
-    require_condition(count_after_expiry(entries) == 100, "the upgrade keeps the documents")
-    database.tags.delete_one({})
-    require_condition(wait_until(lambda: "name" in database.tags.index_information(), 15), "the adoption succeeds")
-    document_count, ttl_seconds = count_after_expiry(entries), entries.index_information()["ttl"]["expireAfterSeconds"]
-    return document_count == 100, f"{document_count=}, {ttl_seconds=}"
+    if not is_stale:
+        arguments = ["--uri", deployment.get_uri(), "--quiet", f"--archive={deployment.directory / 'dump'}"]
+        subprocess.run(["mongodump", *arguments, "--db", "user_a", "-c", "entries"], check=True, timeout=60)
+        subprocess.run(["mongorestore", *arguments, "--drop"], check=True, timeout=60)
+    require_condition(count_after_expiry(entries) == 100, "the documents remain until the adoption")
+    entries.database.tags.delete_one({})
+    return judge_corrected_database(cluster, entries)
 
 
 @define_case(GROUP)
-def check_longer_ttl_with_stale_collation_after_failed_adoption(cluster: Cluster) -> Verdict:
-    """A TTL that collMod lengthened after the drop of a collated collection keeps its 100 documents."""
-    return correct_failed_adoption(cluster, {"collation": CASE_INSENSITIVE})
+def check_longer_ttl_with_stale_collation(cluster: Cluster) -> Verdict:
+    """A failed adoption keeps a TTL that collMod lengthened after the drop of a collated collection."""
+    return upgrade_with_violated_version(cluster, CASE_INSENSITIVE, is_stale=True)
 
 
 @define_case(GROUP)
-def check_longer_ttl_with_stale_collation_after_failed_adoption_control(cluster: Cluster) -> Verdict:
+def check_longer_ttl_with_stale_collation_control(cluster: Cluster) -> Verdict:
     """The same holds if the dropped collection had no collation."""
-    return correct_failed_adoption(cluster, {})
+    return upgrade_with_violated_version(cluster, None, is_stale=True)
+
+
+@define_case(GROUP)
+def check_longer_ttl_in_collated_dump(cluster: Cluster) -> Verdict:
+    """mongorestore --drop keeps a collated collection's longer TTL in an upgraded database with a schemaError."""
+    return upgrade_with_violated_version(cluster, CASE_INSENSITIVE, is_stale=False)
+
+
+@define_case(GROUP)
+def check_longer_ttl_in_collated_dump_control(cluster: Cluster) -> Verdict:
+    """The same holds without the collation."""
+    return upgrade_with_violated_version(cluster, None, is_stale=False)
+
+
+def upgrade_with_partial_unique_index(cluster: Cluster, states: list[str]) -> Verdict:
+    """The unique index's filter matches "Published" only under the simple collation, and "published" under neither."""
+    unique_index = UNIQUE_INDEX | {"partialFilterExpression": {"state": {"$lt": "b"}}}
+    deployment, entries = create_longer_ttl(cluster, CASE_INSENSITIVE, [DRAFT_TTL, unique_index], is_dropped=True)
+    entries.insert_many({"name": "work", "state": state} for state in states)
+    upgrade_deployment(cluster, deployment)
+    require_condition(count_after_expiry(entries) == 102, "the upgrade keeps the documents")
+    entries.delete_one({"name": "work"})
+    return judge_corrected_database(cluster, entries)
+
+
+@define_case(GROUP)
+def check_longer_ttl_after_failed_readoption(cluster: Cluster) -> Verdict:
+    """A longer TTL survives an upgrade after which the documents violate the rebuilt index of the same version."""
+    return upgrade_with_partial_unique_index(cluster, ["Published", "Published"])
+
+
+@define_case(GROUP)
+def check_longer_ttl_after_failed_readoption_control(cluster: Cluster) -> Verdict:
+    """The same holds if they do not violate it."""
+    return upgrade_with_partial_unique_index(cluster, ["published", "published"])
+
+
+def upgrade_with_added_ttl(cluster: Cluster, collation: dict[str, Any] | None) -> Verdict:
+    deployment, entries = create_longer_ttl(cluster, collation, [{"key": {"at": 1}, "name": "ttl"}], is_dropped=False)
+    upgrade_deployment(cluster, deployment)
+    ttl_seconds = entries.index_information()["ttl"].get("expireAfterSeconds")
+    return ttl_seconds == DAY_S, f"{ttl_seconds=}"
+
+
+@define_case(GROUP)
+def check_added_ttl_after_upgrade(cluster: Cluster) -> Verdict:
+    """An upgrade keeps the TTL that collMod has added to a declared index of a collated collection."""
+    return upgrade_with_added_ttl(cluster, CASE_INSENSITIVE)
+
+
+@define_case(GROUP)
+def check_added_ttl_after_upgrade_control(cluster: Cluster) -> Verdict:
+    """The same holds without the collation."""
+    return upgrade_with_added_ttl(cluster, None)
 
 
 if __name__ == "__main__":
