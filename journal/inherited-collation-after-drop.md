@@ -5,13 +5,14 @@
   collation, but a document with `"Draft"` still expired, and a declared unique index refused `"a"` beside `"A"`.
 - **Cause:** `drop` reset the options and copied the indexes, which did not record whether their collation was inherited.
 - **Fix:** An adoption stores each index's `CollationOrigin`, and `drop` and `create` give the inheriting indexes the collection's
-  new collation. `renameCollection` refuses a declared collection. A database of an earlier release adopts its version again,
-  before a request or an expiry, if a declared index or its collection has a collation. That also corrects an index that is already stale.
-- **Tests:** `test_declared_collations.py`, `crates/query/tests/declared_collations.rs`,
-  `adopt_the_version_again_if_an_index_has_an_unknown_collation_origin`, and the fault case
+  new collation. `renameCollection` refuses a declared collection.
+- **Tests:** `test_declared_collations.py`, `crates/query/tests/declared_collations.rs`, and the fault case
   `recreations.ttl_after_drop_of_collated_collection`. `stale_state.dump_over_collated_collection` shows the same cause: `mongorestore --drop`
   omitted documents that the stale unique index refused.
-- **Cost:** The definitions of every database with a declared index have format version 2. Loading a database with a schema decodes
-  its definitions once more. If a database of an earlier release, or a restored one, cannot adopt the newest version, `drop` cannot tell
-  the origin. It then removes a TTL whose filter depends on the collation until an adoption succeeds, and other indexes keep their collation.
+- **Cost:** The definitions of every database with a declared index have format version 2.
 - **Failed attempt:** The first version lost a TTL that was longer than the schema's if the stale index was rebuilt in several steps.
+- **Second failed attempt:** A database of an earlier release adopted its version again, and until then `drop` removed a TTL whose origin
+  was unknown. A model-run test of upgrades found that both could lose a TTL that `collMod` had lengthened, which deleted all
+  documents, and that the adoption undid an added or shortened one (`tests/faults/unknown_collations.py`). Both are undone.
+- **Open:** A database that has adopted no version since an upgrade or a restore still has the bug. If the adoption that rebuilds a stale index
+  fails, a longer TTL is lost too: `extend_ttls` has removed it, and the next attempt takes the schema's.

@@ -1,9 +1,9 @@
 //! Changes a collection's definition, and brings its rows in line.
 
-use hearthdb_document::{Document, Result, Value};
+use hearthdb_document::{Result, Value};
 
 use crate::keyspace::StepBudget;
-use crate::metadata::{CollationOrigin, CollectionRecord, IndexRecord};
+use crate::metadata::{CollectionRecord, IndexRecord};
 use crate::statement::Statement;
 use crate::writer::{Bypasses, CollectionWriter};
 
@@ -80,18 +80,11 @@ impl Statement<'_> {
         if record.schema_options.is_none() {
             return Ok(());
         }
-        let (collation, mut indexes) = (Document::new(&record.options).get("collation"), Vec::new());
+        let mut indexes = Vec::new();
         for declared in record.indexes.iter().filter(|index| index.is_from_schema) {
             let mut index = IndexRecord::new(declared.specification.clone(), true);
             index.collation_origin = declared.collation_origin.clone();
             index.inherit_collation(Value::Missing)?;
-            // Only the pending adoption can tell which documents this TTL now applies to.
-            if index.collation_origin == CollationOrigin::Unknown
-                && index.get_collation() == collation
-                && index.has_different_expiry([collation, Value::Missing])
-            {
-                index.set_ttl_seconds(None)?;
-            }
             indexes.push(index);
         }
         self.define_collection(CollectionRecord {

@@ -176,19 +176,6 @@ impl Definitions {
     }
 }
 
-/// Returns whether the stored definitions have an index of the schema that may or may not have inherited a collation.
-/// Adopting the current version again records that, and corrects the collation.
-pub fn has_unknown_collation_origin(encoded: &[u8]) -> bool {
-    let has_collation = |fields: &[u8]| !Document::new(fields).get("collation").is_missing();
-    Definitions::decode(encoded).unwrap_or_default().collections.iter().any(|record| {
-        record.indexes.iter().any(|index| {
-            index.is_from_schema
-                && index.collation_origin == CollationOrigin::Unknown
-                && (has_collation(&index.specification) || has_collation(&record.options))
-        })
-    })
-}
-
 type Collections<'a> = Vec<Collection<'a>>;
 
 self_cell::self_cell! {

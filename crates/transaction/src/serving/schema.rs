@@ -24,7 +24,7 @@ use hearthdb_protocol::data::SchemaHint;
 use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::ProposalId;
-use hearthdb_query::{METADATA_KEY, SchemaContext, has_unknown_collation_origin};
+use hearthdb_query::SchemaContext;
 use std::time::Duration;
 
 const SCHEMA_STATE_KEY: &[u8] = &[0, 0];
@@ -120,8 +120,6 @@ pub(super) struct SchemaAdoption {
     newest_version: u64,
     /// The newest version whose longer and removed TTLs the newest state is known to have.
     ttl_version: u64,
-    /// The adopted version must be adopted again, because an earlier release stored its indexes without a `CollationOrigin`.
-    needs_readoption: bool,
     pub lookup: lookup::SchemaLookup,
 }
 
@@ -148,11 +146,6 @@ impl SchemaAdoption {
     /// Returns 0 also until `load_schema_state` has run.
     pub fn get_adopted_version(&self) -> u64 {
         self.state.as_ref().map_or(0, |state| state.version)
-    }
-
-    /// Returns the newest version that needs no adoption.
-    fn get_completed_version(&self) -> u64 {
-        self.get_adopted_version() - u64::from(self.needs_readoption)
     }
 
     /// Like `get_adopted_version`, but a database whose adoptions have all failed has a version too.
@@ -232,7 +225,7 @@ impl ServingCopy {
         let wait_from = |start| if version == 0 { Blocked::Wait } else { Blocked::WaitUntil(start + ADOPTION_TIMEOUT) };
         match (&self.schema.stage, &hint.collections) {
             (Stage::Proposed(_), _) => Err(Blocked::Wait),
-            _ if hint.version <= self.schema.get_completed_version() => Ok(false),
+            _ if hint.version <= version => Ok(false),
             (Stage::Idle, _) if hint.version < failed_version || (has_failed && elapsed < RETRY_INTERVAL) => Ok(false),
             (Stage::Idle, None) => Ok(true),
             (Stage::Idle, Some(collections)) => {
@@ -259,7 +252,7 @@ impl ServingCopy {
         if !matches!(self.schema.stage, Stage::Running) {
             return Ok(());
         }
-        if version <= self.schema.get_completed_version() || version < previous.get_failed_version() {
+        if version <= previous.version || version < previous.get_failed_version() {
             (self.schema.stage, self.should_resume) = (Stage::Idle, true);
             self.request_confirmed_expiry(shard);
             return Ok(());
@@ -312,7 +305,6 @@ impl ServingCopy {
                 (SchemaState { version: previous.version, failure, first_failed_version }, Some((version, reason)))
             }
         };
-        self.schema.needs_readoption &= state.failure.is_some();
         let is_report_due = self.schema.reported_at.is_none_or(|time| shard.now - time >= REPORT_INTERVAL);
         if (state.failure.is_some() || previous.failure.is_some()) && (state != previous || is_report_due) {
             // The first attempt may be that of a staged database, so the next one is reported too.
@@ -332,18 +324,13 @@ impl ServingCopy {
 
     pub(super) fn load_schema_state(&mut self, shard: &mut Shard<'_>) -> Result<&SchemaState, Blocked> {
         if self.schema.state.is_none() {
-            let (state, needs_readoption) = read_or_prefetch(&self.get_applied_view(shard), |view, mode| {
-                let state: SchemaState =
-                    decode_with(view.get(SCHEMA_STATE_KEY, mode)?.as_deref(), SchemaState::decode_state)?;
-                let needs_readoption = state.version > 0
-                    && (state.get_failed_version() == state.version
-                        || view.get(METADATA_KEY, mode)?.is_some_and(|encoded| has_unknown_collation_origin(&encoded)));
-                Ok((state, needs_readoption))
+            let state: SchemaState = read_or_prefetch(&self.get_applied_view(shard), |view, mode| {
+                decode_with(view.get(SCHEMA_STATE_KEY, mode)?.as_deref(), SchemaState::decode_state)
             })?;
             self.executor.validator_error = state.build_validator_error();
-            self.schema.newest_version = self.schema.newest_version.max(state.version).max(state.get_failed_version());
-            (self.schema.state, self.schema.needs_readoption) = (Some(state), needs_readoption);
-            self.schema.ttl_version = self.schema.get_completed_version();
+            self.schema.ttl_version = state.version;
+            self.schema.newest_version = self.schema.newest_version.max(state.get_failed_version());
+            self.schema.state = Some(state);
         }
         Ok(self.schema.state.get_or_insert_default())
     }

@@ -81,33 +81,3 @@ fn retry_a_violated_version_without_a_commit() {
     use_for_six_seconds(shard);
     assert_eq!(describe_schema(shard), (1, false));
 }
-
-#[test]
-fn adopt_the_version_again_if_an_index_has_an_unknown_collation_origin() {
-    for has_duplicates in [false, true] {
-        let (shard, session) = (&mut TestShard::with_database(Limits::default()), &mut Session::new(1));
-        let collections = Some(doc! {}.to_vec().unwrap().into());
-        let schema = SchemaHint { version: 1, collections, ..SchemaHint::default() };
-        shard.run_operation(DataOperation::Read { statement: build_statement(&build_find(doc! {})), schema });
-        // An earlier release left such an index after the `drop` of a collated collection.
-        let collation = doc! {"locale": "en", "strength": 2};
-        let index = doc! {"key": {"title": 1}, "name": "by_title", "unique": !has_duplicates, "collation": collation};
-        let indexes = [doc! {"specification": index, "isFromSchema": true}];
-        let restore = doc! {"restoreCollection": "habits", "options": {}, "indexes": indexes.to_vec()};
-        assert_eq!(get_error_code(&session.run_write(shard, &restore)), None);
-        session.run_write(shard, &build_insert((0..2).map(|id| doc! {"_id": id, "title": "run"})));
-        shard.replace_leader();
-        assert_eq!(write_with_unique_title(shard, session, &build_insert([doc! {"title": "Run"}])), None);
-        assert_eq!(describe_schema(shard), (1, has_duplicates));
-        session.run_write(shard, &build_delete(doc! {"_id": 1}));
-        shard.advance_time(Duration::from_secs(6));
-        assert_eq!(write_with_unique_title(shard, session, &build_increment(0)), None);
-        assert_eq!(describe_schema(shard), (1, false));
-        for _ in 0..2 {
-            let schema = SchemaHint { version: 1, ..SchemaHint::default() };
-            let read = DataOperation::Read { statement: build_statement(&build_find(doc! {})), schema };
-            assert_eq!(decode_documents(&shard.run_operation(read)).len(), 2);
-            shard.replace_leader();
-        }
-    }
-}
