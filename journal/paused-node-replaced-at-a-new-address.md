@@ -12,5 +12,4 @@
 - **Tests.** `close_the_connection_to_a_process_that_is_replaced_at_a_new_address` and
   `keep_a_connection_if_no_other_process_answers_at_the_registered_address` in `runtime`;
   `replacements.paused_store_replaced_at_new_address` and `replacements.paused_catalog_nodes_replaced_at_new_addresses`.
-- **Not covered,** by reading. A replacement under the same host name with another IP address, while the paused process's
-  machine still runs. Killing that process ends it.
+- **Fixed later.** A replacement [under the same host name](paused-node-replaced-under-a-host-name.md).

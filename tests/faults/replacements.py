@@ -1,14 +1,20 @@
-"""Checks paused nodes that are replaced at new addresses, and writes that a front answers for a missing database."""
+"""Checks paused nodes that are replaced at new addresses, and writes that a front answers for a missing database.
+
+The cases with a host name need `unshare` on PATH.
+"""
 
 import os
+import shlex
 import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from pymongo import MongoClient
 
 from administration import assign_new_addresses, create_databases, create_deployment
+from durability_support import UNSHARE_COMMAND
 from harness import PASSWORD, Cluster, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
 from history import start_second_front
 from operations_deployment import Deployment
@@ -31,6 +37,11 @@ def run_replacement(cluster: Cluster, signal_number: int) -> Verdict:
     client, store = deployment.create_client(retryWrites=False), deployment.list_nodes("store")[0]
     names = create_databases(client, 24)
     replace_node(deployment, store, signal_number)
+    return judge_inserts(deployment, client, store, names)
+
+
+def judge_inserts(deployment: Deployment, client: MongoClient, store: str, names: list[str]) -> Verdict:
+    """Insert into each database in `names`, once the replacement of `store` leads its shards."""
     require_condition(deployment.wait_until_ready(store, 60), "the replacement is ready")
     # The replacement gets its leaders back within this time.
     time.sleep(20)
@@ -54,6 +65,53 @@ def check_paused_store_replaced_at_new_address(cluster: Cluster) -> Verdict:
 def check_paused_store_replaced_at_new_address_control(cluster: Cluster) -> Verdict:
     """The same holds if the first process was killed."""
     return run_replacement(cluster, signal.SIGKILL)
+
+
+def create_hosts_wrapper(cluster: Cluster, hosts_path: Path) -> str:
+    """Return an executable that runs the binary in its own mount namespace, where `hosts_path` is /etc/hosts."""
+    script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+    command = shlex.join([*UNSHARE_COMMAND, "sh", "-c", script, str(hosts_path), cluster.options.binary])
+    wrapper_path = cluster.temporary_directory / "hearthdb-with-hosts"
+    wrapper_path.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
+    wrapper_path.chmod(0o700)
+    return str(wrapper_path)
+
+
+def run_host_replacement(cluster: Cluster, signal_number: int) -> Verdict:
+    hosts_path = cluster.temporary_directory / "hosts"
+    hosts_path.write_text("127.0.0.1 store.test\n")
+    deployment = create_deployment(cluster, create_hosts_wrapper(cluster, hosts_path))
+    store = deployment.list_nodes("store")[0]
+    port, configuration = deployment.ports[store], deployment.configuration_path.read_text()
+    deployment.stop_nodes()
+    deployment.erase_disks(deployment.list_nodes("store") + deployment.list_nodes("catalog"))
+    deployment.configuration_path.write_text(configuration.replace(f"127.0.0.1:{port}", f"store.test:{port}"))
+    deployment.start_nodes()
+    require_condition(deployment.wait_until_healthy(), "the deployment with a host name is healthy")
+    client = deployment.create_client(retryWrites=False)
+    names = create_databases(client, 24)
+    deployment.processes[store].send_signal(signal_number)
+    time.sleep(2)
+    # A bind mount follows the inode, and a truncated file would make a lookup fail.
+    with hosts_path.open("r+") as hosts_file:
+        hosts_file.write("127.0.0.2")
+    arguments = deployment.arguments[store]
+    arguments[arguments.index("--data-dir") + 1] = deployment.directory / f"{store}-replacement"
+    deployment.ports[store] = deployment.next_port
+    deployment.start_node(store, "--metrics-listen", f"127.0.0.1:{deployment.next_port + 1}")
+    return judge_inserts(deployment, client, store, names)
+
+
+@define_case(GROUP)
+def check_paused_store_replaced_under_host_name(cluster: Cluster) -> Verdict:
+    """A front reaches the replacement of a paused store under the same host name, with another IP address."""
+    return run_host_replacement(cluster, signal.SIGSTOP)
+
+
+@define_case(GROUP)
+def check_paused_store_replaced_under_host_name_control(cluster: Cluster) -> Verdict:
+    """The same holds if the first process was killed."""
+    return run_host_replacement(cluster, signal.SIGKILL)
 
 
 def run_catalog_replacements(cluster: Cluster, signal_number: int) -> Verdict:

@@ -9,6 +9,7 @@
 //!
 //! A connection to a paused process never fails by itself. It is closed once another process of that node has connected,
 //! or has answered at the node's registered address. A changed address alone closes nothing, because it may be outdated.
+//! A host name can move to another process without a new registration, so it is probed while its connection is silent.
 
 use crate::clock;
 use crate::connector::{Connector, PEER_STALL_TIMEOUT};
@@ -26,6 +27,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
 use std::mem;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +43,8 @@ const SMALL_WINDOW_BYTES: usize = 512 << 10;
 /// The window on other links. It allows 80 MB/s at a round trip of 100 ms.
 const LARGE_WINDOW_BYTES: usize = 8 << 20;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A registered host name is probed once an outbound connection has had no input for this long after a write.
+const HOST_NAME_PROBE_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct LinkKey {
@@ -77,6 +81,9 @@ struct Connection {
     remote: NodeIdentity,
     /// An address at which the remote process listens.
     confirmed_address: String,
+    /// The first write since the latest read or successful probe.
+    unanswered_write_time: Option<Instant>,
+    is_outbound: bool,
     is_front: bool,
     stream: Stream,
     /// The received part of an incomplete frame.
@@ -88,6 +95,17 @@ struct Connection {
     is_pending: bool,
     /// The socket's send buffer is full. Writes resume when epoll reports space.
     is_blocked: bool,
+}
+
+impl Connection {
+    /// Returns whether another process of the remote node may listen at its registered `address`.
+    fn needs_address_probe(&self, now: Instant, address: &str) -> bool {
+        // A cached resolution can still lead to the predecessor of a process that has connected to this one.
+        address != self.confirmed_address
+            || (self.is_outbound
+                && self.unanswered_write_time.is_some_and(|time| now >= time + HOST_NAME_PROBE_DELAY)
+                && address.parse::<SocketAddr>().is_err())
+    }
 }
 
 struct PeerMetrics {
@@ -219,6 +237,8 @@ impl Peers {
             link: key,
             remote: remote.node,
             confirmed_address: address.clone(),
+            unanswered_write_time: None,
+            is_outbound,
             is_front: remote.peer_address.is_empty(),
             stream,
             partial_frame: Vec::new(),
@@ -242,12 +262,12 @@ impl Peers {
         }
     }
 
-    /// Probes the registered address of each node that is connected at another one.
-    fn start_address_probes(&mut self) {
-        for (_, Connection { link, remote, confirmed_address, .. }) in &self.connections {
+    /// Probes the registered address of each node that is connected at another one, or is silent under a host name.
+    fn start_address_probes(&mut self, now: Instant) {
+        for (_, connection @ Connection { link, remote, .. }) in &self.connections {
             let Some(entries) = self.socket_addresses.get(&link.address.node) else { continue };
             let entry = entries.iter().find(|entry| entry.region == remote.region).unwrap_or(&entries[0]);
-            if entry.address != *confirmed_address && self.probed_nodes.insert(link.address.node) {
+            if connection.needs_address_probe(now, &entry.address) && self.probed_nodes.insert(link.address.node) {
                 self.connector.start_address_probe(self.local_address.worker, *link, entry.address.clone());
             }
         }
@@ -259,6 +279,7 @@ impl Peers {
         self.close_outdated_connections(node, start_id);
         for (_, connection) in self.connections.iter_mut().filter(|(_, other)| other.link.address.node == node) {
             address.clone_into(&mut connection.confirmed_address);
+            connection.unanswered_write_time = None;
         }
     }
 
@@ -287,6 +308,7 @@ impl Peers {
     }
 
     fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
+        self.connections[index].unanswered_write_time = None;
         let Connection { link, stream, partial_frame, large_messages, window_bytes, reassembly, .. } =
             &mut self.connections[index];
         // The rest of a long frame is received in place, so that it is not copied for every read.
@@ -338,7 +360,7 @@ impl Peers {
             return;
         }
         self.next_stall_check_time = now + STALL_CHECK_INTERVAL;
-        self.start_address_probes();
+        self.start_address_probes(now);
         let is_stalled =
             |connection: &Connection| connection.large_messages.get_stall_duration(now) > PEER_STALL_TIMEOUT;
         while let Some((index, _)) = self.connections.iter().find(|(_, connection)| is_stalled(connection)) {
@@ -358,7 +380,13 @@ impl Peers {
     /// Writes once to the connection at `index`, if it has new output or has become writable.
     pub fn write_connection(&mut self, index: usize, poller: &OwnedFd) {
         let Some(Connection {
-            stream, is_pending: is_pending @ true, is_blocked, large_messages, window_bytes, ..
+            stream,
+            is_pending: is_pending @ true,
+            is_blocked,
+            large_messages,
+            window_bytes,
+            unanswered_write_time,
+            ..
         }) = self.connections.get_mut(index)
         else {
             return;
@@ -371,6 +399,9 @@ impl Peers {
         }
         let has_more_output = large_messages.can_encode_segments(*window_bytes);
         let unsent_length = stream.get_unsent_length();
+        if unsent_length > 0 {
+            unanswered_write_time.get_or_insert_with(clock::get_time);
+        }
         let result = stream.write_output(RETAINED_OUTPUT_BYTES);
         (*is_pending, *is_blocked) = (false, stream.has_unsent_output());
         self.metrics.writes.increment(1);

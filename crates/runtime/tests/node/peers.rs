@@ -137,6 +137,22 @@ fn keep_a_connection_if_no_other_process_answers_at_the_registered_address() {
 }
 
 #[test]
+fn keep_a_silent_connection_if_its_process_answers_under_the_host_name() {
+    let sender = TestNode::start(build_options("front", NodeRole::Front));
+    let receiver = TestNode::start(build_options("b", NodeRole::Store));
+    let peer_address = format!("localhost:{}", receiver.listen_address.port());
+    sender.send_message(&NodeDescriptor { peer_address, ..receiver.descriptor.clone() }, 0, build_message("payload"));
+    expect_message(&receiver, &sender, "payload");
+    // The first probe confirms the address, and the second one follows the unanswered message.
+    assert!(sender.events.recv_timeout(Duration::from_secs(2)).is_err());
+    let destination = Address { node: receiver.descriptor.get_id(), worker: 0 };
+    sender.run_action(move |context| context.send_message(destination, &build_message("unanswered")));
+    expect_message(&receiver, &sender, "unanswered");
+    assert!(sender.events.recv_timeout(Duration::from_secs(5)).is_err());
+    assert!(receiver.events.try_recv().is_err());
+}
+
+#[test]
 fn reach_a_store_whose_name_was_last_registered_in_another_region() {
     let [sender, receiver, other_node] =
         ["a", "b", "c"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
