@@ -1,6 +1,6 @@
 """Checks the order of a transaction's concurrent statements and the refresh of its registry record, and their costs.
 
-The clock cases need `cc`.
+The clock and login cases need `cc`.
 """
 
 import asyncio
@@ -180,6 +180,53 @@ def check_order_across_clock_step(cluster: Cluster) -> Verdict:
 def check_order_across_clock_step_control(cluster: Cluster) -> Verdict:
     """The read sees the insert if the clock steps forward."""
     return run_clock_step(cluster, offset_ns=1_000_000_000)
+
+
+def run_first_logins(cluster: Cluster, delay_s: float) -> Verdict:
+    items, indexes = cluster.create_database().items, list(range(6))
+    library_path = cluster.temporary_directory / "shim.so"
+    source_path = Path(__file__).with_name("arrival_order_activation_shim.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    with patch.dict(os.environ, LD_PRELOAD=str(library_path)):
+        port = start_second_front(cluster)[1]
+    front = cluster.processes[-1]
+    time.sleep(STORE_WARMUP_S)
+
+    async def run_transaction() -> None:
+        connections = [create_connection(cluster, port) for _ in indexes]
+        fields = build_transaction_fields(create_session_id(), 1)
+        await asyncio.gather(*(connection.log_in() for connection in connections))
+        await asyncio.sleep(delay_s)
+        front.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, front.pid, os.WSTOPPED)
+        for index, connection in enumerate(connections):
+            # Beside five other readable sockets, the first statement takes two reads.
+            change = {"$push": {"indexes": index}, "$set": {"padding": bytes(0 if index else 20_000)}}
+            update = {"update": "items", "updates": [{"q": {}, "u": change, "upsert": True}]}
+            connection.send_request("user_a", {**update, **fields, "startTransaction": True})
+            await wait_for_delivery(connection)
+        front.send_signal(signal.SIGCONT)
+        replies = [await connection.receive_reply() for connection in connections]
+        replies.append(await connections[0].run_command("admin", {"commitTransaction": 1, **fields}))
+        require_condition(not any(map(get_code, replies)), f"the transaction commits, but {replies=}")
+        for connection in connections:
+            connection.close()
+
+    asyncio.run(run_transaction())
+    orders = [item["indexes"] for item in items.find()]
+    return orders == [indexes], f"{orders=}"
+
+
+@define_case("arrival_order")
+def check_order_after_first_logins(cluster: Cluster) -> Verdict:
+    """Statements run in arrival order directly after a front's first logins, if timestamps are activated late."""
+    return run_first_logins(cluster, delay_s=0)
+
+
+@define_case("arrival_order")
+def check_order_after_first_logins_control(cluster: Cluster) -> Verdict:
+    """The same 1.5 s after the logins."""
+    return run_first_logins(cluster, delay_s=1.5)
 
 
 def run_memory_wait(cluster: Cluster, upload_count: int) -> Verdict:
