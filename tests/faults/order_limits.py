@@ -9,7 +9,17 @@ from pymongo import AsyncMongoClient, MongoClient
 
 from arrival_order import LONG_TRANSACTIONS, STORE_WARMUP_S, start_transactions
 from drivers import build_uri, run_node_script, start_proxy, start_second_front
-from harness import REGIONS, Cluster, Verdict, capture_status, define_case, is_refusal, require_condition, run_cases
+from harness import (
+    REGIONS,
+    Cluster,
+    Verdict,
+    capture_status,
+    define_case,
+    is_refusal,
+    require_condition,
+    run_cases,
+    wait_until,
+)
 
 
 def run_logged_transactions(cluster: Cluster, replica_count: int, backlog_count: int = 0) -> Verdict:
@@ -36,6 +46,29 @@ def check_order_behind_unacknowledged_write_control(cluster: Cluster) -> Verdict
 def check_order_behind_unacknowledged_backlog(cluster: Cluster) -> Verdict:
     """The same after 20 further writes of 20 KB with `w: 0`."""
     return run_logged_transactions(cluster, replica_count=0, backlog_count=20)
+
+
+def run_disconnects(cluster: Cluster, flushes_socket: bool) -> Verdict:
+    log, insert_counts = cluster.create_database().log, (5, 50, 1500)
+    discarded_counts = [
+        run_node_script("order_disconnect.js", cluster.get_uri(), insertCount=count, flushesSocket=flushes_socket)
+        for count in insert_counts
+    ]
+    require_condition(not flushes_socket or not any(discarded_counts), f"all are sent, but {discarded_counts=}")
+    is_stored = wait_until(lambda: log.count_documents({}) == sum(insert_counts) - sum(discarded_counts), 30)
+    return is_stored, f"{insert_counts=}, {discarded_counts=}, {log.count_documents({})} stored"
+
+
+@define_case("order_limits", cluster_arguments=["--tls"])
+def check_unacknowledged_writes_before_tls_close(cluster: Cluster) -> Verdict:
+    """Every write with `w: 0` that Node.js has passed to the kernel before it closes its TLS connection is stored."""
+    return run_disconnects(cluster, flushes_socket=False)
+
+
+@define_case("order_limits", cluster_arguments=["--tls"])
+def check_unacknowledged_writes_before_tls_close_control(cluster: Cluster) -> Verdict:
+    """All of them are stored if Node.js flushes its socket first."""
+    return run_disconnects(cluster, flushes_socket=True)
 
 
 def run_refused_statement(cluster: Cluster, reuses_sessions: bool) -> Verdict:

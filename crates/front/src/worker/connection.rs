@@ -3,7 +3,8 @@
 //! # Invariants
 //! - A connection has at most one request in progress. Pipelined input waits, and pauses the socket. The exception is
 //!   input behind a write with `w: 0`, which is read ahead because it may be a statement that others must not overtake.
-//! - A complete write with `w: 0` runs although its client has disconnected.
+//! - A complete write with `w: 0` runs although its client has closed the connection. A TCP reset discards the input that
+//!   is neither running nor in `queued_messages`.
 //! - Buffered input is charged to the connection's user until its request ends. Only a small message that arrives in
 //!   one piece is not. A connection whose incomplete message exceeds the user's share is paused.
 //! - A closed connection keeps its entry and charges until its request ends, so disconnecting frees no capacity
