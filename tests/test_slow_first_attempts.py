@@ -109,3 +109,22 @@ def test_retry_succeeds_if_the_paused_front_resumes_during_it(private_cluster: C
             private_cluster.resume_node(get_front_name(private_cluster, "ap-south"))
         retry.result()
     assert database.entries.distinct("count") == [2]
+
+
+def test_equal_write_is_refused_after_a_crash_that_follows_a_held_reply(private_cluster: Cluster) -> None:
+    database, write = private_cluster.create_database(), INCREMENT | generate_write_fields()
+    first = connect_single_front(private_cluster, database, "ap-south")
+    second, third = (
+        connect_named_driver(private_cluster, ASYNC_PYMONGO, front_index=index)[database.name] for index in range(2)
+    )
+    send_increments(first, [1])
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(send_command, first, write)
+        pause_front_before_reply(private_cluster, database)
+        private_cluster.kill_nodes(get_front_name(private_cluster, "ap-south"))
+    # This reply is held for 2.3 s, so its attempt counts as answered before its front crashes.
+    send_command(second, write)
+    private_cluster.kill_nodes(get_front_name(private_cluster, "us-east"))
+    with expect_error(6, "another write"):
+        send_command(third, write)
+    assert third.entries.distinct("count") == [2]

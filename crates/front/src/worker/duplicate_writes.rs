@@ -300,6 +300,7 @@ impl FrontWorker {
         DuplicateCheck { write, local_record, home_registration, former_homes }: DuplicateCheck,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
     ) {
+        // The delay includes the time for which the reply is held: an earlier `Answered` can only refuse other attempts.
         let time = self.now + ANSWER_DELAY;
         self.pending_answers.push_back(PendingAnswer { time, connection: operation.request.connection, write });
         self.continuations.await_time(time, Self::announce_answers);
