@@ -33,16 +33,23 @@ pub struct Job {
     pub class: JobClass,
     /// The database that the job works for. A pool shares its threads equally between owners.
     pub owner: Option<DatabaseId>,
+    /// Whether other commits of `owner` wait for the job.
+    pub blocks_commits: bool,
     closure: Box<dyn FnOnce() -> JobOutput + Send>,
 }
 
 impl Job {
     pub fn new<T: Any + Send>(class: JobClass, closure: impl FnOnce() -> T + Send + 'static) -> Self {
-        Self { class, owner: None, closure: Box::new(move || Box::new(closure())) }
+        Self { class, owner: None, blocks_commits: false, closure: Box::new(move || Box::new(closure())) }
     }
 
     pub fn with_owner(self, database: DatabaseId) -> Self {
         Self { owner: Some(database), ..self }
+    }
+
+    /// Whether the job may run on a thread that busy CPUs can starve for seconds.
+    pub fn can_wait_for_idle_cpu(&self) -> bool {
+        self.class == JobClass::Query && self.owner.is_some() && !self.blocks_commits
     }
 
     pub fn run(self) -> JobOutput {

@@ -124,10 +124,9 @@ impl JobPools {
     }
 
     pub fn submit_job(&self, id: JobId, job: Job, inbox: Arc<Inbox>) {
-        let (class, owner) = (job.class, job.owner);
+        let (class, owner, can_wait_for_idle_cpu) = (job.class, job.owner, job.can_wait_for_idle_cpu());
         let job = QueuedJob::Run { id, job, inbox };
-        if class == JobClass::Query
-            && owner.is_some()
+        if can_wait_for_idle_cpu
             && can_use_idle_class()
             && let Ok(state) = self.idle_query.ensure_thread(THREAD_STACK_BYTES)
         {

@@ -264,7 +264,7 @@ impl TaskScheduler {
 
     fn start_job(&mut self, shard: &mut Shard<'_>, id: TaskId, class: JobClass) {
         let entry = self.get_entry(id);
-        let (job, stage) = match entry.replace_state(TaskState::Ready, shard.now) {
+        let (mut job, stage) = match entry.replace_state(TaskState::Ready, shard.now) {
             TaskState::Job(JobStage::QueuedPrefetch(job)) => (job, JobStage::RunningPrefetch),
             TaskState::Job(
                 JobStage::QueuedStatement(mut execution, reservation)
@@ -281,6 +281,8 @@ impl TaskScheduler {
             }
             _ => unreachable!("only a queued task starts a job"),
         };
+        job.blocks_commits =
+            matches!(&stage, JobStage::RunningStatement(.., reservation) if reservation.has_write_priority);
         entry.state = TaskState::Job(stage);
         match class {
             JobClass::Read => self.jobs.running_read_count += 1,

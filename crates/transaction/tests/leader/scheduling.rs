@@ -221,6 +221,21 @@ fn repair_a_long_transaction_in_a_job_ahead_of_other_commits() {
 }
 
 #[test]
+fn let_no_job_that_blocks_commits_wait_for_an_idle_cpu() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let mut session = Session::new(1);
+    let find = build_find(doc! {"title": "swim"});
+    session.begin_transaction(shard, &find);
+    session.run_statement(shard, &build_increment(0));
+    Session::new(2).run_write(shard, &build_increment(0));
+    shard.send_operation(session.build_commit());
+    shard.send_operation(build_read(&find));
+    shard.run_next_iteration();
+    let can_wait: Vec<_> = shard.context.jobs.iter().map(|(_, job)| job.can_wait_for_idle_cpu()).collect();
+    assert_eq!(can_wait, [false, true]);
+}
+
+#[test]
 fn start_a_statement_again_if_its_thread_is_starved() {
     let shard = &mut create_habits(Limits::default(), 1000);
     let get_time = || Instant::from_micros(50 * (SCANNED_ROW_COUNTS.get().0 + SCANNED_ROW_COUNTS.get().1) as u64);
