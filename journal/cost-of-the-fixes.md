@@ -1,6 +1,6 @@
 # What the fixes after 6d89d5c cost
 
-Three alternating runs each of 6d89d5c and c4b2039, which has all but the last few fixes, in release builds on one
+Three alternating runs each of 6d89d5c and c4b2039, which has the earlier fixes, in release builds on one
 32-core AMD EPYC virtual machine. The servers had 9 cores. Nothing was tuned. Each cell has the runs in order.
 
 | | 6d89d5c | c4b2039 |
@@ -24,3 +24,17 @@ That script is not in the repository, and it did not saturate the servers.
 Retryable updates are 36% slower and take 41% more CPU time, probably because of the registry's round trip. The other
 differences are within the spread, but the host disturbed 6d89d5c more. In the only quiet pair, the first, `wide` lost
 8% and Node.js transactions 20%.
+
+The same `wide` command on 7e0bd1d, which has most of the later fixes, again in three alternating runs. The host was quiet.
+
+| | 6d89d5c | 7e0bd1d |
+| --- | --- | --- |
+| Wait for the host's CPUs, s | 4.1, 1.5, 1.0 | 0.8, 1.5, 1.8 |
+| Saturated: transactions/s | 25,921, 25,592, 25,940 | 23,860, 20,889, 20,093 |
+| Saturated: CPU time, us | 283, 281, 271 | 293, 329, 347 |
+| Saturated: p99, ms | 105, 102, 114 | 151, 160, 185 |
+| Saturated: maximum latency, ms | 2,040, 2,300, 2,340 | 289, 293, 320 |
+| At 15,000/s: CPU time, us | 407, 413, 417 | 405, 430, 435 |
+| At 15,000/s: p99, ms | 18.2, 18.6, 19.9 | 21.0, 32.3, 30.2 |
+
+The median saturated rate is 19% lower, and the p99 at 15,000/s exceeded 25 ms in two of the three runs. No transaction failed.
