@@ -8,3 +8,4 @@
   the copy is discarded.
 - **Test:** The same one.
 - **Cost:** None.
+- **Later:** That duplicate key [failed a restore after a long overload](restore-repeated-an-applied-insert.md).

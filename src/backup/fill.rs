@@ -163,7 +163,7 @@ pub async fn insert_documents<'a>(
     let idle_sessions = RefCell::new(Vec::<Session>::new());
     let insert_batch = async |batch: Batch<'a>| {
         let mut session = idle_sessions.borrow_mut().pop().unwrap_or_else(|| client.start_session());
-        let mut send_batch = async || {
+        let send_batch = async |session: &mut Session| {
             let front_permit = front_window.acquire_permit(batch.command.as_bytes().len()).await;
             let send_time = Instant::now();
             let round_trip =
@@ -171,8 +171,13 @@ pub async fn insert_documents<'a>(
             front_permit.record_acknowledgement(round_trip);
             Ok(round_trip)
         };
-        let round_trip =
-            scheduler.run_insert(async || Ok(retry_request(Error::is_overload, &mut send_batch).await?)).await?;
+        // A refusal for overload says nothing about earlier attempts, so its repetitions keep the `txnNumber`. A leader
+        // refuses for a full disk only a number that it has not applied, and then continues to refuse that number.
+        let write_batch = async || {
+            session.start_retryable_write();
+            Ok(retry_request(Error::is_overload, async || send_batch(&mut session).await).await?)
+        };
+        let round_trip = scheduler.run_insert(write_batch).await?;
         batch.permit.record_acknowledgement(round_trip);
         session.release_connection();
         idle_sessions.borrow_mut().push(session);

@@ -13,6 +13,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -804,6 +805,44 @@ def check_restore_with_lost_reply_and_overload(cluster: Cluster) -> Verdict:
 def check_restore_with_lost_reply_and_overload_control(cluster: Cluster) -> Verdict:
     """The same without the lost reply."""
     return run_restore_with_overload(cluster, loses_reply=False)
+
+
+def run_restore_with_sustained_overload(cluster: Cluster, overload_seconds: float) -> Verdict:
+    """The restore's insert is applied and loses its reply. Then all inserts get 462 for `overload_seconds`."""
+    admin, path = cluster.client.admin, cluster.temporary_directory / "user_a.backup"
+    cluster.create_database().entries.insert_many([{"_id": index} for index in range(100)])
+    cluster.run_cli("backup", "user_a", "--output", path)
+    cluster.client.drop_database("user_a")
+    cluster.create_user("ada", "restore", "admin")
+    timer = threading.Timer(overload_seconds, lambda: admin.command("configureFailPoint", "failCommand", mode="off"))
+    cluster.cleanup.callback(timer.cancel)
+
+    def shed_inserts() -> None:
+        labels = ["SystemOverloadedError", "RetryableError", "NoWritesPerformed"]
+        data = {"failCommands": ["insert"], "errorCode": 462, "errorLabels": labels}
+        admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data=data)
+        timer.start()
+
+    options = {"select_action": build_reply_dropper("insert"), "before_close": shed_inserts}
+    environment = {**os.environ, "HEARTHDB_URI": start_client_proxy(cluster, list_front_ports(cluster), **options)}
+    command = [cluster.options.binary, "restore", "--input", path]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300, check=False)
+    require_condition(timer.ident is not None, "the proxy drops the insert's reply")
+    document_count = capture_outcome(cluster.client.user_a.entries.count_documents, {})
+    is_correct = (result.returncode, document_count) == (0, 100)
+    return is_correct, f"exit code {result.returncode}: {result.stderr[:250]!r}; documents: {document_count}"
+
+
+@define_case("leads", cluster_arguments=["--enable-test-commands"], is_slow=True)
+def check_restore_with_lost_reply_and_sustained_overload(cluster: Cluster) -> Verdict:
+    """A restore reports no duplicate key if an overload outlasts the 120 s for which a session repeats a retry."""
+    return run_restore_with_sustained_overload(cluster, overload_seconds=130)
+
+
+@define_case("leads", cluster_arguments=["--enable-test-commands"])
+def check_restore_with_lost_reply_and_sustained_overload_control(cluster: Cluster) -> Verdict:
+    """The same with an overload of 5 s."""
+    return run_restore_with_sustained_overload(cluster, overload_seconds=5)
 
 
 def run_padded_user_creation(cluster: Cluster, padding_count: int) -> Verdict:
