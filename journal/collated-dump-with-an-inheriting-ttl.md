@@ -6,5 +6,4 @@
 - **Fix:** `create` rebuilds the [inheriting indexes](inherited-collation-after-drop.md) of the empty collection with its collation.
 - **Tests:** `test_ttl_index_of_a_new_database_inherits_the_collation_of_a_dump`, and the fault case
   `recreations.mongorestore_of_collated_collection_into_new_database`.
-- **Open:** A database that last adopted a version under an earlier release has not recorded which indexes inherit. There the restore
-  still fails with 86 after the documents (`unknown_collations.collated_dump_into_upgraded_database`).
+- **Later:** A database that last adopted a version under an earlier release had [not recorded which indexes inherit](unknown-collation-origin.md).

@@ -14,5 +14,5 @@
 - **Second failed attempt:** A database of an earlier release adopted its version again, and until then `drop` removed a TTL whose origin
   was unknown. A model-run test of upgrades found that both could lose a TTL that `collMod` had lengthened, which deleted all
   documents, and that the adoption undid an added or shortened one (`tests/faults/unknown_collations.py`). Both are undone.
-- **Open:** A database that has adopted no version since an upgrade or a restore still has the bug. If the adoption that rebuilds a stale index
-  fails, a longer TTL is lost too: `extend_ttls` has removed it, and the next attempt takes the schema's.
+- **Later:** `drop` and `create` [resolve an unknown origin](unknown-collation-origin.md), and a failed adoption
+  [keeps a longer TTL](longer-ttl-after-a-failed-adoption.md).

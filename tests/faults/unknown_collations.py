@@ -12,7 +12,7 @@ from pymongo.collection import Collection
 
 from admin_tools import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
 from administration import create_deployment
-from harness import Cluster, Verdict, define_case, get_time, require_condition, run_cases, wait_until
+from harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition, run_cases, wait_until
 from operations_deployment import Deployment
 
 GROUP = "unknown_collations"
@@ -196,6 +196,93 @@ def check_added_ttl_after_upgrade(cluster: Cluster) -> Verdict:
 def check_added_ttl_after_upgrade_control(cluster: Cluster) -> Verdict:
     """The same holds without the collation."""
     return upgrade_with_added_ttl(cluster, None)
+
+
+def restore_after_failed_adoption(cluster: Cluster, collation: dict[str, Any] | None) -> Verdict:
+    deployment, entries = create_longer_ttl(cluster, collation, [DRAFT_TTL], is_dropped=True)
+    entries.database.tags.insert_many([{"name": "work"}, {"name": "work"}])
+    upgrade_deployment(cluster, deployment)
+    apply_schema(cluster, entries=[DRAFT_TTL], tags=[UNIQUE_INDEX])
+    require_condition(count_after_expiry(entries) == 100, "the failed adoption keeps the documents")
+    path, environment = deployment.directory / "backup", {**os.environ, "HEARTHDB_URI": deployment.get_uri()}
+    for arguments in (["backup", "--all", "--output"], ["restore", "--drop", "--input"]):
+        command = [cluster.options.binary, *arguments, path]
+        subprocess.run(command, env=environment, capture_output=True, check=True, timeout=120)
+    entries.database.tags.delete_one({})
+    return judge_corrected_database(cluster, entries)
+
+
+@define_case(GROUP)
+def check_longer_ttl_in_backup_after_failed_adoption(cluster: Cluster) -> Verdict:
+    """A backup has the longer TTL of an index with a stale collation, although an adoption has failed to rebuild it."""
+    return restore_after_failed_adoption(cluster, CASE_INSENSITIVE)
+
+
+@define_case(GROUP)
+def check_longer_ttl_in_backup_after_failed_adoption_control(cluster: Cluster) -> Verdict:
+    """The same holds if the dropped collection had no collation."""
+    return restore_after_failed_adoption(cluster, None)
+
+
+def insert_after_upgrade(cluster: Cluster, index_options: dict[str, Any], drops_before_upgrade: bool) -> Verdict:
+    """Drop a collated collection of 6d89d5c. Its indexes must then ignore case only if `index_options` say so."""
+    indexes = [DRAFT_TTL | index_options, UNIQUE_INDEX | {"sparse": True} | index_options]
+    deployment, entries = create_longer_ttl(cluster, CASE_INSENSITIVE, indexes, is_dropped=drops_before_upgrade)
+    upgrade_deployment(cluster, deployment)
+    if not drops_before_upgrade:
+        entries.drop()
+    entries.insert_many({"state": state, "at": get_time(-2 * DAY_S), "is_old": True} for state in ("draft", "Draft"))
+    status = capture_status(entries.insert_many, [{"name": "work"}, {"name": "Work"}])
+    count_after_expiry(entries)
+    states, names = entries.distinct("state", {"is_old": True}), sorted(entries.distinct("name"))
+    expected = ([], ["work"]) if index_options else (["Draft"], ["Work", "work"])
+    return (states, names) == expected, f"{states=}, {names=}, insert: {status}"
+
+
+@define_case(GROUP)
+def check_drop_after_upgrade(cluster: Cluster) -> Verdict:
+    """A drop removes the inherited collation in a database that last adopted its schema under 6d89d5c."""
+    return insert_after_upgrade(cluster, {}, drops_before_upgrade=False)
+
+
+@define_case(GROUP)
+def check_drop_after_upgrade_control(cluster: Cluster) -> Verdict:
+    """It keeps a collation that the indexes declare."""
+    return insert_after_upgrade(cluster, {"collation": CASE_INSENSITIVE}, drops_before_upgrade=False)
+
+
+@define_case(GROUP)
+def check_drop_before_upgrade(cluster: Cluster) -> Verdict:
+    """An upgrade removes the inherited collation that a drop under 6d89d5c has left."""
+    return insert_after_upgrade(cluster, {}, drops_before_upgrade=True)
+
+
+@define_case(GROUP)
+def check_drop_before_upgrade_control(cluster: Cluster) -> Verdict:
+    """It keeps a collation that the indexes declare."""
+    return insert_after_upgrade(cluster, {"collation": CASE_INSENSITIVE}, drops_before_upgrade=True)
+
+
+def restore_dump_after_earlier_drop(cluster: Cluster, collation: dict[str, Any] | None) -> Verdict:
+    deployment, entries = create_longer_ttl(cluster, collation, [DRAFT_TTL], is_dropped=True)
+    upgrade_deployment(cluster, deployment)
+    arguments = ["--uri", deployment.get_uri(), "--quiet", f"--archive={deployment.directory / 'dump'}"]
+    subprocess.run(["mongodump", *arguments, "--db", "user_a"], check=True, timeout=60)
+    exit_code = subprocess.run(["mongorestore", *arguments, "--drop"], check=False, timeout=60).returncode
+    document_count = count_after_expiry(entries)
+    return (exit_code, document_count) == (0, 100), f"{exit_code=}, {document_count=}"
+
+
+@define_case(GROUP)
+def check_dump_with_stale_collation(cluster: Cluster) -> Verdict:
+    """mongorestore --drop restores a dump whose TTL index has the collation of a collection that 6d89d5c dropped."""
+    return restore_dump_after_earlier_drop(cluster, CASE_INSENSITIVE)
+
+
+@define_case(GROUP)
+def check_dump_with_stale_collation_control(cluster: Cluster) -> Verdict:
+    """The same holds if the dropped collection had no collation."""
+    return restore_dump_after_earlier_drop(cluster, None)
 
 
 if __name__ == "__main__":

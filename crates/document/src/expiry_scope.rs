@@ -23,6 +23,21 @@ impl<'a> ExpiryScope<'a> {
     pub fn has_same_path_and_filter(&self, other: &Self) -> bool {
         self.path == other.path && compare_values(self.filter, other.filter, None).is_eq()
     }
+
+    /// Returns whether `other` is known to have every document of this scope. Identical strings are equal under any collation.
+    pub fn is_subset_of(&self, other: &Self) -> bool {
+        self == other
+            || (self.has_same_path_and_filter(other) && self.collation.is_missing() && !has_string_range(self.filter))
+    }
+}
+
+/// Returns whether a partial filter, which has no negation, depends on the order of strings.
+fn has_string_range(filter: Value<'_>) -> bool {
+    let (Value::Document(fields) | Value::Array(fields)) = filter else { return false };
+    fields.iter_named().any(|(name, value)| match name {
+        "$lt" | "$lte" | "$gt" | "$gte" => contains_string(value),
+        _ => has_string_range(value),
+    })
 }
 
 /// Returns whether a collation can affect a comparison with `value`.

@@ -117,6 +117,8 @@ pub struct StatementContext<'a> {
     pub is_from_mongorestore: bool,
     /// For a write outside a transaction, the newest known version of the schema, if the database has not adopted it.
     pub pending_schema_version: Option<u64>,
+    /// The newest known version of the schema, as a `StoredSchema`. The caller must set it if `needs_schema_definition`.
+    pub schema_definition: Option<&'a [u8]>,
 }
 
 #[derive(Clone, Debug, Default)]

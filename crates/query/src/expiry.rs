@@ -53,12 +53,12 @@ impl ExpiryForecast {
     }
 }
 
-/// Returns each TTL index of `collections` with its collection and its lifetime in milliseconds.
+/// Returns each unsuspended TTL index of `collections` with its collection and its lifetime in milliseconds.
 fn iter_ttl_indexes<'s, 'a>(
     collections: &'s [Collection<'a>],
 ) -> impl Iterator<Item = (&'s Collection<'a>, &'s Index<'a>, i64)> {
     collections.iter().flat_map(|collection| {
-        let indexes = collection.get_secondary_indexes().iter();
+        let indexes = collection.get_secondary_indexes().iter().filter(|index| !index.is_ttl_suspended);
         indexes.filter_map(move |index| Some((collection, index, index.expire_after_ms?)))
     })
 }

@@ -8,10 +8,11 @@ use hearthdb_document::{
 };
 
 use crate::StatementOutput;
+use crate::commands::parse_collection_name;
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    CollationOrigin, Collection, CollectionRecord, Definitions, IndexBuild, IndexRecord, UNASSIGNED_ID,
-    VALIDATION_OPTIONS, check_index_options, merge_options, normalize_index_specification,
+    CollationOrigin, Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS,
+    check_index_options, merge_options, normalize_index_specification,
 };
 use crate::statement::Statement;
 
@@ -85,7 +86,7 @@ fn check_schema(collections: &[u8], is_restored: bool) -> Result<()> {
         let record = indexes
             .filter(|_| !is_restored)
             .try_for_each(check_index_options)
-            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), &[], |_| true))
+            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), |_| true))
             .and_then(|record| {
                 let parse = || Collection::parse(&record, &[], &environment).map(drop);
                 if is_restored { environment.parse_stored_definitions(parse) } else { parse() }.map(|()| record)
@@ -115,7 +116,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
             metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
         let has_ttl_changed = |position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
-        apply_declaration(record, declaration, &metadata.get_progress().index_builds, has_ttl_changed)
+        apply_declaration(record, declaration, has_ttl_changed)
     };
     let mut records = Vec::new();
     for record in metadata.get_records().iter().filter(|record| !declarations.contains_key(record.name.as_str())) {
@@ -156,7 +157,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     Ok(StatementOutput::from_reply(Writer::default()))
 }
 
-/// Lengthens or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.
+/// Lengthens, suspends or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.
 fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
     let has_ttl = |index: &IndexRecord| index.get_ttl_seconds().is_some();
     if !record.indexes.iter().any(has_ttl) {
@@ -171,7 +172,12 @@ fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) 
         if index.is_from_command && !declared.clone().any(is_replacement) {
             continue;
         }
-        let seconds = index.find_scope_ttl(declared);
+        let mut seconds = index.find_scope_ttl(declared.clone());
+        // Only a version that has removed the rule may erase its duration, because then every later rule is a change.
+        if seconds.is_none() && declared.clone().any(|other| index.is_related_ttl(other)) {
+            index.is_ttl_suspended = true;
+            seconds = index.find_counterpart_ttl(declared).or(index.get_ttl_seconds());
+        }
         if seconds.is_none() || seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(seconds)?;
         }
@@ -198,6 +204,43 @@ fn parse_declared_indexes(record: &CollectionRecord, declaration: Document<'_>) 
     Ok(positions.into_iter().zip(declared.indexes).collect())
 }
 
+/// Returns whether `command` may change a collation that an index with an unknown `CollationOrigin` inherits.
+pub(crate) fn needs_schema_definition(statement: &Statement<'_>, command: Document<'_>) -> Result<bool> {
+    let metadata = statement.get_metadata();
+    let Some(collection) = metadata.find_collection(parse_collection_name(command)?) else { return Ok(false) };
+    Ok(collection.record.indexes.iter().any(|index| {
+        let collation = command.get("collation").replace_missing(index.get_collation());
+        index.has_unknown_collation_origin() && !collation.is_missing()
+    }))
+}
+
+impl Statement<'_> {
+    /// Takes each unknown `CollationOrigin` of `record` from `StatementContext::schema_definition`, if that declares the index.
+    pub fn resolve_collation_origins(&self, record: &mut CollectionRecord) -> Result<()> {
+        let Some(definition) = self.context.schema_definition else { return Ok(()) };
+        if !record.indexes.iter().any(IndexRecord::has_unknown_collation_origin) {
+            return Ok(());
+        }
+        self.environment.charge_work(10 * definition.len())?;
+        let declaration = Document::new(StoredSchema::decode_bytes(definition).collections).get(record.name.as_str());
+        let declared = parse_declared_indexes(record, declaration.as_document().unwrap_or_default())?;
+        for index in record.indexes.iter_mut().filter(|index| index.has_unknown_collation_origin()) {
+            self.environment.charge_work(500 * declared.len())?;
+            let has_name = |other: &IndexRecord| other.get_name() == index.get_name();
+            // After a `drop` under an earlier release, an inheriting index has another collation than its collection.
+            let is_declaration = |other: &&IndexRecord| match other.collation_origin {
+                CollationOrigin::Collection if has_name(other) => other.has_same_signature_except_collation(index),
+                _ => other.has_same_signature(index),
+            };
+            let candidates = declared.iter().map(|(_, other)| other).filter(is_declaration);
+            if let Some(other) = candidates.max_by_key(|other| has_name(other)) {
+                index.collation_origin = other.collation_origin.clone();
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Like `apply_declaration`, but leaves the indexes as they are.
 fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
     // The collection stays declared as long as it has indexes of the previous version.
@@ -215,7 +258,6 @@ fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) 
 fn apply_declaration(
     mut record: CollectionRecord,
     declaration: Option<Document<'_>>,
-    builds: &[IndexBuild],
     has_ttl_changed: impl Fn(usize) -> bool,
 ) -> Result<CollectionRecord> {
     let fields = declaration.unwrap_or_default();
@@ -227,17 +269,17 @@ fn apply_declaration(
     record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
     let mut declared = parse_declared_indexes(&record, fields)?;
     // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.
+    let previous = record.indexes.iter().filter(|other| other.is_from_schema);
+    let has_successor =
+        |other: &IndexRecord| other.find_counterpart_ttl(declared.iter().map(|(_, index)| index)).is_some();
+    let unmatched: Vec<_> =
+        previous.clone().filter(|other| other.get_ttl_seconds().is_some() && !has_successor(other)).collect();
     for (_, index) in declared.iter_mut().filter(|(position, _)| !has_ttl_changed(*position)) {
-        let previous_seconds = index.find_counterpart_ttl(record.indexes.iter().filter(|other| other.is_from_schema));
-        // The first step has removed the TTL of an index with a stale collation, so only its replacement's build has it.
-        let is_stale = |other: &IndexRecord| {
-            other.is_from_schema
-                && other.collation_origin == CollationOrigin::Unknown
-                && other.get_name() == index.get_name()
-        };
-        let replacements = builds.iter().filter(|build| build.collection_id == record.id && build.index.is_from_schema);
-        let built_seconds = index.find_scope_ttl(replacements.map(|build| &build.index));
-        let previous_seconds = previous_seconds.or(built_seconds.filter(|_| record.indexes.iter().any(is_stale)));
+        // A renamed index with a stale collation has neither the scope nor the name of its successor.
+        let renamed = unmatched.iter().filter(|other| index.is_related_ttl(other));
+        let previous_seconds = index
+            .find_counterpart_ttl(previous.clone())
+            .or_else(|| renamed.filter_map(|other| other.get_ttl_seconds()).max());
         if index.get_ttl_seconds().is_some() && previous_seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(previous_seconds)?;
         }
@@ -279,5 +321,6 @@ fn apply_declaration(
         }
     }
     record.indexes.retain(|index| index.is_from_schema || index.is_from_command);
+    record.indexes.iter_mut().for_each(|index| index.is_ttl_suspended = false);
     Ok(record)
 }

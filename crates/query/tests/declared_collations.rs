@@ -2,7 +2,7 @@
 
 mod support;
 
-use hearthdb_query::SchemaContext;
+use hearthdb_query::{Maintenance, SchemaContext, build_validators_only_schema};
 use support::{Database, parse_document};
 
 const COLLATION: &str = "collation: {locale: 'en', strength: 2}";
@@ -79,14 +79,62 @@ fn give_the_collation_of_a_dump_only_to_inheriting_indexes() {
     }
 }
 
-/// Known issue: an index of an earlier release or of a restore keeps its inherited collation until the next adoption.
 #[test]
-#[should_panic(expected = "the TTL deleted an unmatched document")]
-fn keep_unmatched_documents_after_a_drop_if_the_collation_origin_is_unknown() {
-    let mut database = restore_database(COLLATION, 1);
-    database.run_command("{drop: 'notes'}");
-    insert_note(&mut database, "Draft");
-    assert_eq!(count_after_expiry(&mut database), 1, "the TTL deleted an unmatched document");
+fn take_an_unknown_collation_origin_from_the_schema_in_a_drop() {
+    // Without options, the collection was already dropped under an earlier release, or never had a collation.
+    for (options, is_declared) in [(COLLATION, false), (COLLATION, true), ("", false), ("", true)] {
+        let mut database = restore_database(options, 1);
+        let index_options = if is_declared { format!(", {COLLATION}") } else { String::new() };
+        database.context.schema_definition = Some(build_schema(&index_options).leak());
+        database.run_command("{drop: 'notes'}");
+        ["draft", "Draft"].into_iter().for_each(|state| insert_note(&mut database, state));
+        assert_eq!(count_after_expiry(&mut database), i32::from(!is_declared), "{options:?}, {is_declared}");
+    }
+}
+
+#[test]
+fn refuse_a_drop_if_the_schema_does_not_show_the_collation_origin() {
+    for schema in [parse_document("{}").to_vec().unwrap(), build_schema(", collation: {locale: 'fr'}")] {
+        let mut database = restore_database(COLLATION, 9000);
+        insert_note(&mut database, "draft");
+        database.context.schema_definition = Some(schema.clone().leak());
+        database.check_error("{drop: 'notes'}", 20, "inherits the collection's collation");
+        assert_eq!(database.run_command("{count: 'notes'}").get_i32("n").unwrap(), 1);
+        database.adopt_schema(&schema).unwrap();
+        database.run_command("{drop: 'notes'}");
+    }
+}
+
+#[test]
+fn keep_a_longer_ttl_with_a_stale_collation_through_an_unsuccessful_adoption() {
+    for (name, is_abandoned) in [("ttl", false), ("ttl", true), ("renamed", false), ("renamed", true)] {
+        let index = TTL_INDEX.replace("ttl", name);
+        let schema = parse_document(&format!("{{notes: {{indexes: [{{{index}, expireAfterSeconds: 1}}]}}}}"));
+        let (schema, mut database) = (schema.to_vec().unwrap(), restore_database("", 9000));
+        (0..100).for_each(|_| insert_note(&mut database, "draft"));
+        (database.context.limits.max_step_bytes, database.context.schema.adopted_version) = (1000, 1);
+        if is_abandoned {
+            assert!(database.run_schema_step(&schema).is_unfinished);
+            database.maintenance = Some(Maintenance::DropIndexBuilds);
+            database.finish_maintenance();
+        } else {
+            database.adopt_schema(&build_validators_only_schema(&schema)).unwrap();
+        }
+        database.adopt_schema(&schema).unwrap();
+        assert_eq!(count_after_expiry(&mut database), 100, "{name:?}, {is_abandoned}");
+    }
+}
+
+#[test]
+fn suspend_a_ttl_from_a_failed_version_with_another_collation_until_an_adoption() {
+    for (index_options, expected_count) in [(String::new(), 1), (format!(", {COLLATION}"), 0)] {
+        let mut database = restore_database("", 1);
+        ["draft", "Draft"].into_iter().for_each(|state| insert_note(&mut database, state));
+        database.adopt_schema(&build_validators_only_schema(&build_schema(""))).unwrap();
+        assert_eq!(count_after_expiry(&mut database), 2);
+        database.adopt_schema(&build_schema(&index_options)).unwrap();
+        assert_eq!(count_after_expiry(&mut database), expected_count);
+    }
 }
 
 #[test]
@@ -96,4 +144,31 @@ fn keep_a_longer_ttl_while_an_index_with_a_stale_collation_is_rebuilt_in_steps()
     (database.context.limits.max_step_bytes, database.context.schema.adopted_version) = (1000, 1);
     assert!(database.adopt_schema(&build_schema("")).unwrap() > 1);
     assert_eq!(count_after_expiry(&mut database), 100);
+}
+
+#[test]
+fn list_the_longer_duration_of_a_suspended_ttl() {
+    for (ttl_seconds, expected_seconds) in [(0, 1), (9000, 9000)] {
+        let mut database = restore_database("", ttl_seconds);
+        database.adopt_schema(&build_validators_only_schema(&build_schema(""))).unwrap();
+        let reply = database.run_command("{listIndexes: 'notes'}");
+        let index = reply.get_array("results").unwrap()[1].as_document().unwrap();
+        assert_eq!(index.get_i32("expireAfterSeconds").ok(), Some(expected_seconds));
+    }
+}
+
+#[test]
+fn skip_a_dumped_ttl_with_a_stale_collation_unless_the_declared_one_deletes_more() {
+    for (condition, is_subset) in [("'draft'", true), ("{$in: ['a', 'b']}", true), ("{$lt: 'b'}", false)] {
+        let index = format!("{}, expireAfterSeconds: 1", TTL_INDEX.replace("'draft'", condition));
+        let mut database = Database::default();
+        let schema = parse_document(&format!("{{notes: {{indexes: [{{{index}}}]}}}}"));
+        database.adopt_schema(&schema.to_vec().unwrap()).unwrap();
+        let command =
+            format!("{{createIndexes: 'notes', indexes: [{{{index}, {COLLATION}}}], ignoreUnknownIndexOptions: true}}");
+        match is_subset {
+            true => drop(database.run_command(&command)),
+            false => database.check_error(&command, 86, "The schema's TTL deletes documents"),
+        }
+    }
 }

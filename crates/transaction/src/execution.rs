@@ -62,6 +62,7 @@ pub(crate) struct Program {
     pub is_from_owner: bool,
     pub is_from_mongorestore: bool,
     pub pending_schema_version: Option<u64>,
+    pub schema_definition: Option<Bytes>,
 }
 
 /// A statement and the reply that its client has seen.

@@ -80,7 +80,9 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
                 true => merge_options(Document::EMPTY, collation.as_document())?,
                 false => options,
             };
-            let mut record = CollectionRecord { options, ..existing.record.clone() };
+            let mut record = existing.record.clone();
+            statement.resolve_collation_origins(&mut record)?;
+            record.options = options;
             let collation = collation.as_document().get("collation");
             record.indexes.iter_mut().try_for_each(|index| index.inherit_collation(collation))?;
             statement.define_collection(record)?

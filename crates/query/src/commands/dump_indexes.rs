@@ -34,7 +34,7 @@ pub(super) fn has_earlier_expiry(index: &IndexRecord, others: &[IndexRecord], du
     conflicts.any(|other| {
         other
             .get_ttl_seconds()
-            .is_some_and(|seconds| other.find_scope_ttl(dumped).is_none_or(|dumped| dumped > seconds))
+            .is_some_and(|seconds| other.find_superset_ttl(dumped).is_none_or(|dumped| dumped > seconds))
     })
 }
 

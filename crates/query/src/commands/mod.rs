@@ -99,7 +99,7 @@ pub(crate) fn get_command_name(command: Document<'_>) -> &[u8] {
 }
 
 #[inline]
-fn parse_collection_name(command: Document<'_>) -> Result<&str> {
+pub(crate) fn parse_collection_name(command: Document<'_>) -> Result<&str> {
     match command.iter().next().unwrap_or_default() {
         (_, Value::String(name)) if !name.is_empty() && !name.contains(&0) => Ok(to_text(name)),
         (command_name, value) => {

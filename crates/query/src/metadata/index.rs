@@ -30,6 +30,7 @@ pub(crate) struct Index<'a> {
     pub is_from_schema: bool,
     pub partial_filter: Option<Filter<'a>>,
     pub expire_after_ms: Option<i64>,
+    pub is_ttl_suspended: bool,
     pub collation: Option<Arc<Collation>>,
     pub has_collection_collation: bool,
     pub multikey_fields: u32,
@@ -54,6 +55,7 @@ impl<'a> Index<'a> {
             is_from_schema: false,
             partial_filter: None,
             expire_after_ms: None,
+            is_ttl_suspended: false,
             collation,
             has_collection_collation: true,
             multikey_fields: 0,
@@ -97,6 +99,7 @@ impl<'a> Index<'a> {
             is_from_schema: record.is_from_schema,
             partial_filter,
             expire_after_ms: specification.get("expireAfterSeconds").as_integer().map(|seconds| seconds * 1000),
+            is_ttl_suspended: record.is_ttl_suspended,
             has_collection_collation: collation.as_deref() == collection_collation,
             collation,
             multikey_fields: record.multikey_fields,
@@ -154,6 +157,10 @@ impl IndexRecord {
         Document::new(&self.specification).get("collation")
     }
 
+    pub fn has_unknown_collation_origin(&self) -> bool {
+        self.is_from_schema && self.collation_origin == CollationOrigin::Unknown
+    }
+
     /// Follows a change of the collation of an empty collection, if the index is known to inherit it.
     pub fn inherit_collation(&mut self, collation: Value<'_>) -> Result<()> {
         let is_inherited =
@@ -191,6 +198,15 @@ impl IndexRecord {
         self.has_equal_fields(other, &SIGNATURE_FIELDS)
     }
 
+    pub fn has_same_signature_except_collation(&self, other: &Self) -> bool {
+        SIGNATURE_FIELDS.iter().all(|name| *name == "collation" || self.has_equal_fields(other, &[name]))
+    }
+
+    /// Returns whether `other` has a TTL on the field and filter of this index, under any collation.
+    pub fn is_related_ttl(&self, other: &Self) -> bool {
+        other.get_ttl_seconds().is_some() && other.get_expiry_scope().has_same_path_and_filter(&self.get_expiry_scope())
+    }
+
     fn get_expiry_scope(&self) -> ExpiryScope<'_> {
         ExpiryScope::from_index(Document::new(&self.specification))
     }
@@ -199,6 +215,16 @@ impl IndexRecord {
     pub fn find_scope_ttl<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> Option<i64> {
         let scope = self.get_expiry_scope();
         others.into_iter().filter(|other| other.get_expiry_scope() == scope).filter_map(Self::get_ttl_seconds).min()
+    }
+
+    /// Like `find_scope_ttl`, but includes those `others` that apply to further documents.
+    pub fn find_superset_ttl(&self, others: &[Self]) -> Option<i64> {
+        let scope = self.get_expiry_scope();
+        others
+            .iter()
+            .filter(|other| scope.is_subset_of(&other.get_expiry_scope()))
+            .filter_map(Self::get_ttl_seconds)
+            .min()
     }
 
     /// Like `find_scope_ttl`, but falls back to the index of the same name whose scope differs only by its collation. A

@@ -2,8 +2,8 @@
 //!
 //! The stored form is a format version, the postcard encoding of the records, sorted by name, and that of the `Progress`
 //! unless it is empty. Nothing else is specific to one database, so those with equal definitions share one cache entry.
-//! Version 2 is written only for `mongorestore` or a schema's indexes: it has every field of `Definitions`, and then the
-//! `CollationOrigin` of each index.
+//! Version 2 is written only for `mongorestore` or a schema's indexes: it has every field of `Definitions`, then the
+//! `CollationOrigin` of each index, and then `is_ttl_suspended` of each index if it is set in any.
 
 mod collection;
 mod index;
@@ -57,6 +57,10 @@ pub(crate) struct IndexRecord {
     /// Stored after the other fields of `Definitions`, because format version 1 lacks it.
     #[serde(skip)]
     pub collation_origin: CollationOrigin,
+    /// The TTL deletes nothing until an adoption succeeds, because an unadopted version gives its filter another collation.
+    /// The specification keeps `expireAfterSeconds`, which may be longer than the schema's, for that adoption and for backups.
+    #[serde(skip)]
+    pub is_ttl_suspended: bool,
 }
 
 /// Tells whether an index of the schema follows the collation of its collection.
@@ -92,6 +96,7 @@ impl IndexRecord {
             is_from_schema,
             is_from_command: !is_from_schema,
             collation_origin: CollationOrigin::Unknown,
+            is_ttl_suspended: false,
         }
     }
 }
@@ -119,18 +124,21 @@ impl Definitions {
         let has_restore_state =
             !self.expiry_holds.is_empty() || !self.restored_versions.is_empty() || !self.timed_out_holds.is_empty();
         let indexes = self.collections.iter().flat_map(|record| &record.indexes);
-        let origins: Vec<_> = indexes.map(|index| &index.collation_origin).collect();
+        let origins: Vec<_> = indexes.clone().map(|index| &index.collation_origin).collect();
+        let suspensions: Vec<_> = indexes.map(|index| index.is_ttl_suspended).collect();
         let has_origin = origins.iter().any(|origin| **origin != CollationOrigin::Unknown);
+        let all_fields = (
+            HOLD_FORMAT_VERSION,
+            &self.collections,
+            &self.progress,
+            &self.expiry_holds,
+            &self.restored_versions,
+            &self.timed_out_holds,
+            &origins,
+        );
         let encoded = match self.progress == Progress::default() {
-            _ if has_restore_state || has_origin => postcard::to_stdvec(&(
-                HOLD_FORMAT_VERSION,
-                &self.collections,
-                &self.progress,
-                &self.expiry_holds,
-                &self.restored_versions,
-                &self.timed_out_holds,
-                &origins,
-            )),
+            _ if suspensions.contains(&true) => postcard::to_stdvec(&(all_fields, suspensions)),
+            _ if has_restore_state || has_origin => postcard::to_stdvec(&all_fields),
             true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
             false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, &self.progress)),
         };
@@ -159,7 +167,11 @@ impl Definitions {
             let ((collections, progress, expiry_holds, restored_versions, timed_out_holds), rest) =
                 postcard::take_from_bytes(fields)?;
             let mut definitions = Self { collections, progress, expiry_holds, restored_versions, timed_out_holds };
-            let origins: Vec<CollationOrigin> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+            let (origins, rest): (Vec<CollationOrigin>, _) =
+                if rest.is_empty() { (Vec::new(), rest) } else { postcard::take_from_bytes(rest)? };
+            let suspensions: Vec<bool> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+            let indexes = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes);
+            indexes.zip(suspensions).for_each(|(index, is_suspended)| index.is_ttl_suspended = is_suspended);
             let indexes = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes);
             indexes.zip(origins).for_each(|(index, origin)| index.collation_origin = origin);
             Ok(definitions)

@@ -103,6 +103,7 @@ impl<'a> Access<'a> {
             is_from_owner: program.is_from_owner,
             is_from_mongorestore: program.is_from_mongorestore,
             pending_schema_version: program.pending_schema_version,
+            schema_definition: program.schema_definition.as_deref(),
             limits: QueryLimits {
                 max_document_bytes: limits.max_document_bytes,
                 max_document_depth: limits.max_document_depth,

@@ -20,7 +20,7 @@ use crate::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::data::SchemaHint;
+use hearthdb_protocol::data::{DataOperation, SchemaHint};
 use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::ProposalId;
@@ -238,6 +238,24 @@ impl ServingCopy {
             }
             _ => Ok(false),
         }
+    }
+
+    /// Returns whether the front must resend a `drop` or `create` with the schema's definition, which shows whether the
+    /// indexes of an earlier release or of a restore inherit their collection's collation.
+    pub(super) fn lacks_schema_definition(&mut self, shard: &mut Shard<'_>, operation: &DataOperation) -> bool {
+        let DataOperation::Write { statement, schema: SchemaHint { version: 1.., collections: None, .. }, .. } =
+            operation
+        else {
+            return false;
+        };
+        if !hearthdb_query::may_change_collation(&statement.command) {
+            return false;
+        }
+        let view = self.get_newest_view(shard);
+        let needs_definition = self.executor.read_inline(shard, &view, |access, cache| {
+            hearthdb_query::needs_schema_definition(access, cache, &statement.command)
+        });
+        needs_definition.unwrap_or(true)
     }
 
     pub fn adopt_schema(

@@ -47,6 +47,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         is_from_owner: false,
         is_from_mongorestore: false,
         pending_schema_version: None,
+        schema_definition: None,
     }
 }
 
