@@ -23,7 +23,7 @@ needs one more lookup and 100 ms for its proof. The dropped database's sessions 
 retry from running again in its successor. Entries and the node protocol have new variants, within their unreleased versions.
 
 **Open.** A drop [still waits](drop-during-a-move-with-a-lost-shard.md) for a lost shard that the database's unfinished move needs.
-A creation just after a region's second start can be placed on a former shard, and must be dropped.
+A creation before the new region's directory has answered can be [placed on a former shard](restore-onto-former-shards.md), and must be dropped.
 
 **Tests.** `tests/test_lost_shards.py`, `lost_change_tests.rs` in `crates/catalog`, `send_nothing_to_a_fenced_shard`, and the cases
 `procedures.restore_of_lost_region` and `lost_shards`.

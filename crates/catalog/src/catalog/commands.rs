@@ -76,7 +76,9 @@ impl Catalog {
         let numbers = [id.client, id.serial, self.state.metadata.outcome_history_number];
         let key = numbers.map(u64::to_be_bytes);
         let key = key[..if numbers[2] == 0 { 2 } else { 3 }].as_flattened();
-        if let Some(outcome) = self.state.read_row(context, table, key)? {
+        if let Some(outcome) = self.state.read_row(context, table, key)?
+            && !self.should_stage_again(command, &outcome)
+        {
             return Ok(outcome);
         }
         let is_user_change = may_revoke_credential(command);

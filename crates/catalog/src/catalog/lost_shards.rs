@@ -12,9 +12,10 @@
 use super::Catalog;
 use super::state::Blocked;
 use super::tasks::{Step, Task};
+use super::waiters::Outcome;
 use crate::client::MAX_PROOF_AGE;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{Entry, EntryKey, Route};
+use hearthdb_protocol::catalog::{Command, Entry, EntryKey, Reply, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -134,6 +135,14 @@ impl Catalog {
         let is_creating = |task: &Task| matches!(task.step, Step::Create) && !task.is_dropping();
         self.lost_shards.has_state(route.home.shard, ShardState::Unlisted)
             && self.tasks.find_task(route.database).is_some_and(is_creating)
+    }
+
+    /// Returns whether the stored `outcome` of `command` waits for a staged database's creation on an unlisted shard.
+    ///
+    /// A second execution is safe even if that shard returns: it stages another name, and the first one's lease expires.
+    pub(super) fn should_stage_again(&self, command: &Command, outcome: &Outcome) -> bool {
+        matches!(command, Command::StageDatabase(_))
+            && matches!(&outcome.result, Ok(Reply::Database(staged)) if self.has_creation_on_lost_shard(&staged.route))
     }
 
     /// Each drop is complete before the next one reads, so the function can be repeated after a blocked read.

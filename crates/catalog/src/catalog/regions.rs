@@ -59,6 +59,10 @@ impl RegionLink {
 
     fn record_position(&mut self, applied: &Metadata, region: RegionId, position: DirectoryPosition) {
         let DirectoryPosition { history: tag, sequences, highest_sequences, is_unconfirmed } = position;
+        if sequences.control == 0 && self.sequences.control > 0 {
+            // The directory has become empty, so the region may have been created again with other shards.
+            self.open_shards.clear();
+        }
         self.is_unconfirmed = is_unconfirmed;
         self.is_in_current_history = tag.number == applied.history.get_number();
         self.sequences = if self.is_in_current_history { sequences } else { FeedSequences::default() };

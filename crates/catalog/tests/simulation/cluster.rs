@@ -56,6 +56,8 @@ pub struct Cluster {
     pub copy_completion_probability: f64,
     /// The number of shards that each region's placement lists.
     pub listed_shard_count: u32,
+    /// The indexes of the shards that each region's placement offers for new databases.
+    pub open_shard_indexes: std::ops::Range<u32>,
     /// The index of a shard that each region's placement lists without a leader.
     pub leaderless_shard_index: Option<u32>,
     /// This region's placement lists only its system shards.
@@ -90,6 +92,7 @@ impl Cluster {
             fault_probability: 0.0,
             copy_completion_probability: 0.6,
             listed_shard_count: 5,
+            open_shard_indexes: 2..5,
             leaderless_shard_index: None,
             region_without_data_shards: None,
             filter_request: Box::new(|_, _| true),
@@ -304,7 +307,7 @@ impl Cluster {
                 Response::Placement(PlacementResponse::Described(Box::new(status)))
             }
             Request::Placement(_) => {
-                let shards = (2..5).map(|index| ShardId { index, ..shard }).collect();
+                let shards = self.open_shard_indexes.clone().map(|index| ShardId { index, ..shard }).collect();
                 Response::Placement(PlacementResponse::OpenShards { shards, stores: Vec::new() })
             }
             request => return self.inject_request(call, shard, request),

@@ -3,10 +3,12 @@
 use crate::cluster::Cluster;
 use crate::recovery_tests::stop_catalog;
 use crate::requests::{build_create, build_drop, build_move};
-use hearthdb_base::ShardId;
+use hearthdb_base::{RegionId, ShardId};
 use hearthdb_catalog::{DirectoryEvent, RefreshReason};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Command, DatabaseDescription, Reply, StagingRequest};
+use hearthdb_protocol::message::Request;
+use hearthdb_protocol::placement::PlacementRequest;
 use rand::Rng;
 
 fn build_stage(name: &str, should_replace: bool) -> Command {
@@ -132,4 +134,72 @@ fn a_switch_that_only_an_unreachable_directory_holds_is_repeated() {
         let [live] = &cluster.check_converged()[..] else { panic!("expected one database") };
         assert_eq!((&*live.name, &live.route), ("journal", &staged.route));
     }
+}
+
+/// Removes shard 4 from the region, and keeps the catalog from refreshing its list of open shards.
+fn remove_last_shard(cluster: &mut Cluster) {
+    (cluster.listed_shard_count, cluster.open_shard_indexes) = (4, 2..4);
+    cluster.filter_request = Box::new(|shard, request| {
+        shard.index != 4 && !matches!(request, Request::Placement(PlacementRequest::ListOpenShards))
+    });
+}
+
+#[test]
+fn a_copy_that_was_placed_on_an_unlisted_shard_is_staged_again() {
+    for should_elect in [false, true] {
+        let mut cluster = Cluster::new(1, 8);
+        remove_last_shard(&mut cluster);
+        let tickets = ["a", "b", "c"].map(|name| cluster.start_command(1, build_stage(name, true)));
+        cluster.run_for_ms(1000);
+        assert_eq!(cluster.data_shards.databases.len(), 2, "one of the three copies waits for shard 4");
+        cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+        if should_elect {
+            cluster.elect_leader(ShardId::CATALOG);
+        }
+        let routes = tickets.map(|ticket| {
+            let Reply::Database(staged) = cluster.wait_for_reply(1, ticket).unwrap() else { panic!() };
+            cluster.run_command(1, build_commit(&staged)).unwrap();
+            staged.route
+        });
+
+        // The first copy expires, and shard 4 keeps nothing of it after its return.
+        cluster.run_for_ms(80_000);
+        cluster.listed_shard_count = 5;
+        cluster.filter_request = Box::new(|_, _| true);
+        cluster.data_shards.accepts_stale_homes = true;
+        cluster.run_for_ms(10_000);
+        assert_eq!(Vec::from_iter(cluster.check_converged().into_iter().map(|database| database.route)), routes);
+        assert_eq!(cluster.get_front(1).fenced_shards, []);
+    }
+}
+
+#[test]
+fn a_copy_that_waits_for_a_listed_shard_is_staged_once() {
+    let mut cluster = Cluster::new(1, 8);
+    cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+    let tickets = ["a", "b", "c"].map(|name| cluster.start_command(1, build_stage(name, true)));
+    cluster.run_for_ms(10_000);
+    cluster.filter_request = Box::new(|_, _| true);
+    for ticket in tickets {
+        cluster.wait_for_reply(1, ticket).unwrap();
+    }
+    cluster.run_for_ms(2000);
+    assert_eq!(cluster.data_shards.databases.len(), 3);
+}
+
+#[test]
+fn no_database_is_placed_on_a_former_shard_after_an_empty_directory_has_answered() {
+    let mut cluster = Cluster::new(2, 8);
+    remove_last_shard(&mut cluster);
+    // No response with the former shards is in flight after this.
+    cluster.run_for_ms(500);
+    cluster.roll_back(ShardId::for_directory(RegionId(2)), 0);
+    cluster.run_for_ms(2000);
+    let tickets = ["a", "b", "c"].map(|name| cluster.start_command(1, build_create(name, 2)));
+    cluster.run_for_ms(1000);
+    cluster.filter_request = Box::new(|shard, _| shard.index != 4);
+    for ticket in tickets {
+        cluster.wait_for_reply(1, ticket).unwrap();
+    }
+    assert_eq!(cluster.check_converged().len(), 3);
 }
