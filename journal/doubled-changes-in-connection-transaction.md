@@ -11,8 +11,8 @@
 - **Test.** `tests/node/sessions.test.js`, `repeated_writes.push_in_connection_transaction`.
 - **Cost.** One more hash for each such path. A correct rerun is refused if only it, and not the aborted attempt, adds to an array
   of an outside document that has changes from before the callback.
-- **Second fix.** A model-run test of this change got 112 for a correct rerun that reloads its document. A document that the rerun
-  has loaded is now exempt (`false_verdicts.rerun_with_reloaded_document`).
+- **Second fix.** A model-run test of this change got 112 for a correct rerun that reloads its document. An exemption for documents that
+  the rerun has loaded [is undone](doubled-push-after-a-query.md).
 - **Open:** a save that does not increment `__v`, such as one of only `doc.$inc()`. In a capture its attempts send `{$inc: {t: 5}}`
   and `{$inc: {t: 10}}` and nothing else, as an `updateOne` with a computed amount does. An earlier build that compared amounts
   refused such a program. `repeated_writes.increment_in_connection_transaction` is an expected failure.

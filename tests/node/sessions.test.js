@@ -177,6 +177,24 @@ test("a rerun of connection.transaction() that doubles a change does not commit"
   }
 });
 
+test("a rerun that doubles a change does not commit if one of its queries returns the document", async (context) => {
+  for (const method of ["push", "$inc"]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const entry = await Entry.create({ count: 100, tags: ["a"] });
+    const transaction = runWithConflict(
+      async (session) => {
+        await Entry.find({ tags: "a" }).session(session);
+        if (method === "push") entry.tags.push("b");
+        else entry.$inc("count", 5).increment();
+        await entry.save({ session });
+      },
+      { restoresDocuments: true },
+    );
+    await assert.rejects(transaction, { code: 112, message: /doubles it/ }, method);
+    assert.deepEqual([await Entry.distinct("count"), await Entry.distinct("tags")], [[10, 100], ["a"]]);
+  }
+});
+
 test("a rerun of connection.transaction() that doubles no change commits", async (context) => {
   const expectedTags = { earlier: "ab", twoSaves: "abc", addToSet: "ab", pull: "", loaded: "abb", created: "ab" };
   for (const [method, expected] of Object.entries(expectedTags)) {

@@ -216,8 +216,7 @@ impl DocumentWrites {
                 if increments_version {
                     self.element_counts.entry(hash).or_insert(summary);
                 } else if let Some(first_summary) = self.required_counts.get(&hash) {
-                    self.has_doubled_changes |=
-                        summary != *first_summary && !self.loaded_documents.contains(&document_hash);
+                    self.has_doubled_changes |= summary != *first_summary;
                     is_save = true;
                 }
             }
