@@ -156,7 +156,7 @@ test("a rerun that repeats the array changes of a document from outside commits"
 });
 
 test("a rerun of connection.transaction() that doubles a change does not commit", async (context) => {
-  for (const method of ["push", "addToSet", "pull", "$inc", "bulkSave"]) {
+  for (const method of ["push", "addToSet", "pull", "$inc", "bulkSave", "pop", "unshift"]) {
     for (const conflictCount of [1, 2]) {
       const { Entry, runWithConflict } = await openModel(context);
       const entry = await Entry.create({ count: 100, tags: ["a", "b", "c"] });
@@ -165,6 +165,8 @@ test("a rerun of connection.transaction() that doubles a change does not commit"
         (session) => {
           if (method === "addToSet") entry.notes.addToSet({ text: "d" });
           else if (method === "pull") tags.pull(tags[0]);
+          else if (method === "pop") tags.pop();
+          else if (method === "unshift") tags.unshift("d");
           else if (method === "$inc") entry.$inc("count", 5).increment();
           else tags.push("d");
           return method === "bulkSave" ? Entry.bulkSave([entry], { session }) : entry.save({ session });
@@ -221,6 +223,53 @@ test("a rerun of connection.transaction() that doubles no change commits", async
       assert.equal((await Entry.findById(entry._id).orFail()).tags.join(""), expected, method);
     }
   }
+});
+
+test("a rerun that loads its document may replace an array by one of another length", async (context) => {
+  for (const method of ["save", "bulkSave", "withoutSession", "resetVersion"]) {
+    for (const restoresDocuments of [false, true]) {
+      const { Entry, runWithConflict } = await openModel(context);
+      const { _id } = await Entry.create({ tags: ["a", "b"] });
+      await runWithConflict(
+        async (session, attemptIndex) => {
+          const entry = await Entry.findById(_id, null, method === "withoutSession" ? {} : { session }).orFail();
+          entry.tags.shift();
+          await (method === "bulkSave" ? Entry.bulkSave([entry], { session }) : entry.save({ session }));
+          if (method === "resetVersion") {
+            await Entry.updateOne({ _id, __v: entry.__v }, { __v: 0, tags: ["bcc"] }, { session });
+          }
+          if (attemptIndex < 2) await Entry.updateOne({ _id }, { $push: { tags: "c" }, $inc: { __v: 1 } });
+        },
+        { conflictCount: 2, restoresDocuments },
+      );
+      assert.equal((await Entry.findById(_id).orFail()).tags.join(""), "bcc", method);
+    }
+  }
+});
+
+test("a rerun whose update requires the version of its aborted attempt does not commit", async (context) => {
+  for (const conflictCount of [1, 2]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const { _id } = await Entry.create({ tags: ["a", "b"] });
+    // These are the commands of `bulkSave()` in Mongoose 7.8, which ignores an unmatched update.
+    const transaction = runWithConflict(
+      (session, attemptIndex) =>
+        Entry.updateOne({ _id, __v: attemptIndex }, { $set: { tags: ["a"] }, $inc: { __v: 1 } }, { session }),
+      { conflictCount },
+    );
+    await assert.rejects(transaction, { code: 112, message: /omits a write/ });
+    assert.deepEqual(await Entry.distinct("count"), [10 * conflictCount]);
+  }
+});
+
+test("a rerun commits if another client has outdated the version that its update requires", async (context) => {
+  const { Entry, runWithConflict } = await openModel(context);
+  const { _id } = await Entry.create({ tags: ["a"] });
+  await runWithConflict(async (session, attemptIndex) => {
+    await Entry.updateOne({ _id, __v: 0 }, { $set: { tags: ["b"] }, $inc: { __v: 1 } }, { session });
+    if (attemptIndex === 0) await Entry.updateOne({ _id }, { $inc: { __v: 1 } });
+  });
+  assert.deepEqual([await Entry.distinct("count"), await Entry.distinct("tags")], [[11], ["a"]]);
 });
 
 test("every acknowledged one of a session's concurrent writes is applied", async (context) => {

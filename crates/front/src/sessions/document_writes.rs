@@ -14,6 +14,7 @@ use crate::driver::ObjectMapper;
 use hearthdb_document::key_encoding::{KeyBuffer, encode_key};
 use hearthdb_document::{Document, Value};
 use hearthdb_protocol::session_registry::{SessionFact, is_rerun};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -25,8 +26,9 @@ const MAX_STATEMENT_COUNT: usize = 16;
 const MAX_LOADED_COUNT: usize = 4096;
 /// `summarize_change` ignores further elements of an idempotent array operator.
 const MAX_DISTINCT_COUNT: usize = 4096;
-/// Set only in the hash of an array operator on a path, whose count is a number of elements, and in that of a
-/// path's first save, whose count comes from `summarize_change`.
+/// Set only in the hash of an array operator on a path, whose count is a number of elements, in that of a
+/// path's first save, whose count comes from `summarize_change`, and by `compute_version_hash`, whose count is the `__v`
+/// in a document's first versioned filter.
 const ARRAY_OPERATOR_BIT: u64 = 1;
 
 /// The maps count writes by their hash.
@@ -51,6 +53,8 @@ pub struct DocumentWrites {
     has_untracked_writes: bool,
     /// A save has both the restored changes of an earlier attempt and those of this one.
     has_doubled_changes: bool,
+    /// A save may have matched no document, because its filter has the `__v` that an aborted attempt wrote.
+    has_unmatched_save: bool,
     /// Some statement will be sent again in any rerun. Without one, the driver would not send the rerun's commit.
     has_repeated_statement: bool,
 }
@@ -63,6 +67,15 @@ fn compute_hash(parts: &[&[u8]]) -> u64 {
 fn find_id(document: Document<'_>) -> Option<KeyBuffer> {
     let id = document.get("_id");
     (!id.is_missing() && id.as_document().is_none_or(|id| !id.starts_with_operator())).then(|| encode_key(id, None))
+}
+
+/// Returns the value of `__v` that the filter of the update `entry` requires.
+fn find_filter_version(entry: Document<'_>) -> Option<u32> {
+    entry.get("q").as_document()?.get("__v").as_integer()?.try_into().ok()
+}
+
+fn compute_version_hash(document_hash: u64) -> u64 {
+    compute_hash(&[&document_hash.to_le_bytes(), b"__v", b"first filter"]) | ARRAY_OPERATOR_BIT
 }
 
 /// Mongoose sends such a `find` for the `save` of an unchanged document.
@@ -89,11 +102,13 @@ fn count_elements(operand: Value<'_>) -> u32 {
 }
 
 /// Returns a number that differs if Mongoose adds an effective change to `operand`, or `None` if it would replace `operand`.
+/// It sends `pop`, `shift`, `unshift` and `splice` as a `$set` of the whole array.
 fn summarize_change(operator: &[u8], operand: Value<'_>) -> Option<u32> {
     let hash_value = |value| compute_hash(&[&encode_key(value, None)]);
     match operator {
         b"$inc" => Some(hash_value(operand) as u32),
         b"$push" => Some(count_elements(operand)),
+        b"$set" if operand.as_array().is_some() => Some(count_elements(operand)),
         _ if is_array_operator(operator) => {
             let elements = find_elements(operand)?.iter_values().take(MAX_DISTINCT_COUNT);
             Some(BTreeSet::from_iter(elements.map(hash_value)).len() as u32)
@@ -165,12 +180,30 @@ impl DocumentWrites {
         }
         let collection = command.get(command.get_first_name()).as_str().or_else(|| command.get("collection").as_str());
         let collection = collection.unwrap_or_default().as_bytes();
+        if let Some((updates, matched_count)) = command.get("updates").as_array().zip(reply.get("n").as_integer()) {
+            let iterate_entries = || updates.iter_values().take(MAX_WRITE_BATCH_SIZE).filter_map(Value::as_document);
+            self.has_unmatched_save |= matched_count < iterate_entries().count() as i64
+                && iterate_entries().any(|entry| self.has_aborted_version(collection, entry));
+        }
         let batch = reply.get("cursor").as_document().and_then(|cursor| cursor.iter_values().find_map(Value::as_array));
         let documents = batch.into_iter().flat_map(Document::iter_values).chain([reply.get("value")]);
         let ids = documents
             .take(MAX_LOADED_COUNT - self.loaded_documents.len())
             .filter_map(|document| find_id(document.as_document()?));
         self.loaded_documents.extend(ids.map(|id| compute_hash(&[collection, &id])));
+    }
+
+    /// Returns whether `entry` is the first versioned update of a document that the rerun has not loaded, and requires a
+    /// higher `__v` than in the earlier attempts.
+    fn has_aborted_version(&self, collection: &[u8], entry: Document<'_>) -> bool {
+        let Some((id, version)) = entry.get("q").as_document().and_then(find_id).zip(find_filter_version(entry)) else {
+            return false;
+        };
+        let document_hash = compute_hash(&[collection, &id]);
+        let version_hash = compute_version_hash(document_hash);
+        self.required_counts.get(&version_hash).is_some_and(|first_version| version > *first_version)
+            && !self.element_counts.contains_key(&version_hash)
+            && !self.loaded_documents.contains(&document_hash)
     }
 
     /// Returns whether a mapper's document may have caused `entry`.
@@ -205,18 +238,27 @@ impl DocumentWrites {
             paths.as_document().into_iter().flat_map(Document::iter).map(move |change| (operator, change))
         });
         let document_hash = compute_hash(&[collection, &id]);
+        let filter_version = find_filter_version(entry);
+        if increments_version && let Some(version) = filter_version {
+            self.element_counts.entry(compute_version_hash(document_hash)).or_insert(version);
+        }
         for (operator, (path, operand)) in changes.take(MAX_TRACKED_COUNT + 1) {
             let write_hash = self.add_write(&[&document_hash.to_le_bytes(), path]);
             let mut is_save = increments_version;
             if (increments_version || sets_version)
                 && path != b"__v"
+                // A save that replaces an array also filters on `__v`.
+                && (operator != b"$set" || filter_version.is_some())
                 && let Some(summary) = summarize_change(operator, operand)
             {
                 let hash = compute_hash(&[&write_hash.to_le_bytes(), operator, b"first save"]) | ARRAY_OPERATOR_BIT;
                 if increments_version {
                     self.element_counts.entry(hash).or_insert(summary);
                 } else if let Some(first_summary) = self.required_counts.get(&hash) {
-                    self.has_doubled_changes |= summary != *first_summary;
+                    // Only the attempt's first save of the path has restored changes.
+                    if let Entry::Vacant(entry) = self.element_counts.entry(hash) {
+                        self.has_doubled_changes |= summary != *entry.insert(*first_summary);
+                    }
                     is_save = true;
                 }
             }
@@ -268,6 +310,7 @@ impl DocumentWrites {
             |hash| self.required_counts.get(hash).is_some_and(|count| self.element_counts.get(hash) >= Some(count));
         !(self.is_rerun || self.repeats_previous_attempt())
             || (!self.has_doubled_changes
+                && !self.has_unmatched_save
                 && self.required_counts.iter().all(has_write)
                 && self.checked_operators.iter().all(has_elements))
     }
