@@ -70,6 +70,27 @@ def test_sole_voter_without_its_newest_log_segment_serves_no_old_data() -> None:
         check_unavailable(database)
 
 
+def test_unaligned_segment_size_is_rounded_and_an_unaligned_segment_opens() -> None:
+    with run_region("raft_log.max_segment_bytes=100000", store_count=1) as cluster:
+        [store], database = cluster.list_nodes("store"), cluster.create_database()
+        for _ in range(20):
+            database.entries.insert_one({"padding": os.urandom(10_000)})
+        cluster.kill_nodes(store.name)
+        markers = list(Path(store.data_dir).glob("*/log/newest-*"))
+        assert markers
+        for marker in markers:
+            number, marked_bytes = (int(field, 16) for field in marker.name.split("-")[1:])
+            assert marked_bytes % 4096 == 0
+            for segment in marker.parent.glob(f"{number:016x}-*.log"):
+                unaligned_bytes = segment.stat().st_size + 1000
+                os.truncate(segment, unaligned_bytes)
+                marker.rename(marker.with_name(f"newest-{number:x}-{unaligned_bytes:x}"))
+        cluster.restart_node(store.name)
+        wait_until_serving(cluster)
+        assert database.entries.count_documents({}) == 20
+        assert "the log is corrupt" not in read_log(cluster, store.name)
+
+
 def test_former_sole_voter_on_an_old_disk_serves_no_old_data(tmp_path: Path) -> None:
     with run_region(store_count=1) as cluster:
         [store], database = cluster.list_nodes("store"), cluster.create_database()

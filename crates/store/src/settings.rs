@@ -1,5 +1,6 @@
 //! The configuration of a store or catalog node.
 
+use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_placement::PlacementSettings;
 use hearthdb_protocol::limits::Limits;
@@ -55,6 +56,8 @@ impl StoreSettings {
             NodeRole::Store | NodeRole::Front => ReplicationConfig::for_region(log_directory),
         };
         let max_segment_bytes = self.log.max_segment_bytes.unwrap_or(defaults.max_segment_bytes);
+        // Segments are written with direct I/O.
+        let max_segment_bytes = max_segment_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
         ReplicationConfig {
             checkpoint_log_bytes: self.log.checkpoint_log_bytes.unwrap_or(defaults.checkpoint_log_bytes),
             max_retained_log_bytes: self.log.max_retained_log_bytes.unwrap_or(defaults.max_retained_log_bytes),

@@ -8,7 +8,7 @@
 use super::format::{FrameNumber, Record};
 use super::segment::{LogDirectory, SegmentFile, WrittenFrame};
 use hearthdb_base::ShardId;
-use hearthdb_base::file_system::{OpenOptions, is_transient_error};
+use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, OpenOptions, is_transient_error};
 use hearthdb_protocol::replication::LogPosition;
 use std::io;
 use std::sync::atomic::Ordering;
@@ -55,7 +55,9 @@ impl LogDirectory {
 
     /// Returns the number and the minimum length of the newest segment that has had a frame.
     pub(super) fn find_newest_segment(&self) -> io::Result<Option<[u64; 2]>> {
-        Ok(self.list_markers(NEWEST_PREFIX)?.into_iter().max())
+        let marker = self.list_markers(NEWEST_PREFIX)?.into_iter().max();
+        // A partial last block holds no frame, and `open_segment` does not count it.
+        Ok(marker.map(|[number, bytes]| [number, bytes - bytes % DIRECT_IO_ALIGNMENT as u64]))
     }
 
     pub fn mark_gained_peers(&self, shard: ShardId, position: LogPosition) -> io::Result<()> {
