@@ -85,3 +85,16 @@ fn compare_long_common_prefixes_in_linear_time() {
     // It takes 0.1 s, and over a minute in quadratic time.
     assert!(started_at.elapsed().as_secs() < 20);
 }
+
+#[test]
+fn round_ties_to_even_in_the_text_of_a_double() {
+    let mut database = Database::default();
+    database.run_command(&build_insert("a"));
+    let ties = ["69.53262329101562", "-24.160903930664062", "2.9802322387695312e-08"];
+    // The even neighbor of 2^-24 belongs to another double.
+    for text in ties.into_iter().chain(["5.960464477539063e-08", "0.30000000000000004", "1.7976931348623157e+308"]) {
+        let stage = format!("{{$project: {{_id: 0, text: {{$toString: {{$toDouble: '{text}'}}}}}}}}");
+        database
+            .check_results(&format!("{{aggregate: 'users', pipeline: [{stage}]}}"), &format!("[{{text: '{text}'}}]"));
+    }
+}

@@ -130,10 +130,18 @@ pub(super) fn format_value(value: Value<'_>) -> Result<String> {
 
 /// Uses the fewest digits that identify `number`, and scientific notation from `10^exponent_limit` on.
 pub(super) fn format_double(number: f64, exponent_limit: i32) -> String {
-    match format!("{number:e}").split_once('e').map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>())) {
+    // The shortest form rounds a tie away from zero. A fixed precision rounds it to even, as MongoDB does.
+    let round_to_even = |shortest: String, format_with_precision: &dyn Fn(usize) -> String| {
+        // Two decimals of under 16 digits never identify the same normal double.
+        let Some((_, fraction)) = shortest.split_once('.').filter(|_| shortest.len() > 16) else { return shortest };
+        let rounded = format_with_precision(fraction.bytes().take_while(u8::is_ascii_digit).count());
+        if rounded.parse() == Ok(number) { rounded } else { shortest }
+    };
+    let scientific = round_to_even(format!("{number:e}"), &|precision| format!("{number:.precision$e}"));
+    match scientific.split_once('e').map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>())) {
         Some((mantissa, Ok(exponent))) if !(-4..exponent_limit).contains(&exponent) => {
             format!("{mantissa}e{exponent:+03}")
         }
-        _ => number.to_string(),
+        _ => round_to_even(number.to_string(), &|precision| format!("{number:.precision$}")),
     }
 }
