@@ -310,10 +310,11 @@ impl<'a> Environment<'a> {
         mixed ^ (mixed >> 31)
     }
 
-    /// Returns 32 bits of seconds, 10 bits of milliseconds and a 54-bit counter that starts at a random value, so
-    /// that `_id` order follows insertion order.
-    pub fn generate_object_id(&self) -> Value<'static> {
-        let counter = self.object_id_counter.get().unwrap_or_else(|| self.generate_random() >> 11);
+    /// Returns 32 bits of seconds, 10 bits of milliseconds, 12 bits of `index_in_millisecond` and a 42-bit counter that
+    /// starts at a random value, so that `_id` order follows insertion order.
+    pub fn generate_object_id(&self, index_in_millisecond: u16) -> Value<'static> {
+        let index_bits = u64::from(index_in_millisecond.min(0xFFF)) << 42;
+        let counter = self.object_id_counter.get().unwrap_or_else(|| index_bits | (self.generate_random() >> 23));
         self.object_id_counter.set(Some(counter + 1));
         let mut bytes = [0; 12];
         bytes[..4].copy_from_slice(&((self.now_ms / 1000) as u32).to_be_bytes());

@@ -103,6 +103,8 @@ pub struct StatementContext<'a> {
     pub database_name: &'a str,
     /// Milliseconds since the Unix epoch.
     pub now_ms: i64,
+    /// Increases among a database's statements with the same `now_ms`, and orders their generated ObjectIds.
+    pub index_in_millisecond: u16,
     /// Seeds generated ObjectIds, `$sample` and `$rand`. It must differ between statements.
     pub random_seed: u64,
     pub in_transaction: bool,

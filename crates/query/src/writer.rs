@@ -54,7 +54,8 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 fail!(BadValue, "a document cannot have more than one _id field");
             }
         }
-        let id = id.map_or_else(|| self.statement.environment.generate_object_id(), Element::get_value);
+        let Statement { environment, context, .. } = self.statement;
+        let id = id.map_or_else(|| environment.generate_object_id(context.index_in_millisecond), Element::get_value);
         let stored: Bytes = match document.get_first_name() {
             b"_id" => Bytes::copy_from_slice(document.as_bytes()),
             _ => document.copy_with_id(id).into(),

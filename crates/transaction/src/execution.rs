@@ -53,6 +53,7 @@ pub(crate) struct Program {
     pub command: Bytes,
     pub cursor_id: i64,
     pub now_ms: i64,
+    pub index_in_millisecond: u16,
     pub random_seed: u64,
     pub in_transaction: bool,
     pub is_retryable_write: bool,

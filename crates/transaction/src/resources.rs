@@ -40,6 +40,7 @@ impl WorkerResources {
             unsent_reply_bytes_gauge: gauge!("hearthdb_unsent_reply_bytes"),
             rejected_writes: RefCell::default(),
             query_cache: RefCell::default(),
+            last_statement_position: Cell::default(),
             thread_sharing: ThreadSharing::default(),
             last_small_commit: LastSmallCommit::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
@@ -71,6 +72,8 @@ pub(crate) struct Resources {
     unsent_reply_bytes_gauge: Gauge,
     pub rejected_writes: RefCell<RejectedWrites>,
     pub query_cache: RefCell<QueryCache>,
+    /// The argument and the result of the latest `allocate_statement_index`.
+    last_statement_position: Cell<(i64, u16)>,
     pub thread_sharing: ThreadSharing,
     pub last_small_commit: LastSmallCommit,
     pub transaction_bytes: Rc<Account>,
@@ -92,6 +95,14 @@ pub(crate) struct Resources {
 }
 
 impl Resources {
+    /// Returns the number of this worker's earlier statements in the millisecond `now_ms`.
+    pub fn allocate_statement_index(&self, now_ms: i64) -> u16 {
+        let (last_time_ms, last_index) = self.last_statement_position.get();
+        let index = if now_ms == last_time_ms { last_index.saturating_add(1) } else { 0 };
+        self.last_statement_position.set((now_ms, index));
+        index
+    }
+
     fn get_memory_bytes(&self) -> usize {
         self.transaction_bytes.get_total() + self.version_bytes.get_total()
     }

@@ -95,6 +95,7 @@ impl<'a> Access<'a> {
         let context = StatementContext {
             database_name: name,
             now_ms: program.now_ms,
+            index_in_millisecond: program.index_in_millisecond,
             random_seed: program.random_seed,
             in_transaction: program.in_transaction,
             is_retryable_write: program.is_retryable_write,

@@ -39,6 +39,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         command: command.clone(),
         cursor_id,
         now_ms,
+        index_in_millisecond: shard.resources.allocate_statement_index(now_ms),
         random_seed: shard.context.generate_random(),
         in_transaction: false,
         is_retryable_write: false,

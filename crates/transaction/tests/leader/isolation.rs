@@ -181,3 +181,15 @@ fn repair_current_date_with_the_time_of_the_commit() {
     assert_eq!(slow.commit_transaction(shard), None);
     assert!(read_date(shard) >= concurrent_date);
 }
+
+#[test]
+fn generate_ascending_ids_within_one_millisecond() {
+    let shard = &mut create_habits(Default::default(), 1);
+    let mut session = Session::new(1);
+    for rank in 0..20 {
+        session.run_write(shard, &build_insert([doc! {"rank": rank}]));
+    }
+    let response = shard.run_operation(build_read(&build_find(doc! {"rank": {"$exists": true}})));
+    let ranks = Vec::from_iter(decode_documents(&response).iter().map(|habit| habit.get_i32("rank").unwrap()));
+    assert_eq!(ranks, Vec::from_iter(0..20));
+}
