@@ -86,6 +86,16 @@ def check_match_after_unwind_control(cluster: Cluster) -> Verdict:
     return run_filtered_conversion(cluster, [])
 
 
+@define_case(GROUP)
+def check_match_with_expression(cluster: Cluster) -> Verdict:
+    """A `$set` does not fail on a document that the next stage excludes by an `$expr` on an unchanged field."""
+    answers = cluster.create_database().answers
+    answers.insert_many([{"kind": "number", "text": "1"}, {"kind": "word", "text": "x"}])
+    pipeline: Stages = [{"$set": {"value": {"$toInt": "$text"}}}, {"$match": {"$expr": {"$eq": ["$kind", "number"]}}}]
+    values = capture_outcome(lambda: [answer["value"] for answer in answers.aggregate(pipeline)])
+    return values == [1], f"{values=}"
+
+
 def run_large_export(cluster: Cluster, pipeline: Stages) -> Verdict:
     entries = cluster.create_database().entries
     entries.insert_many({"_id": index, "body": bytes(LARGE_DOCUMENT_BYTES)} for index in range(LARGE_DOCUMENT_COUNT))

@@ -3,7 +3,6 @@
 //! The paths form a tree, which is applied in one pass. Existing fields keep their order, and new fields follow in
 //! the order of the specification.
 
-use crate::filter::try_all;
 use crate::path::{follow_path, set_nested_field, split_path, validate_field_path};
 use crate::{CowValue, Document, Expression, Filter, IndexName, OwnedValue, Result, Scope, Value, Writer, to_text};
 
@@ -218,20 +217,11 @@ impl<'a> Projection<'a> {
         self.positional_path.is_some()
     }
 
-    /// Returns whether `filter` uses only top-level fields that are the same in the output as in the input.
-    pub(crate) fn keeps_fields_of(&self, filter: &Filter<'_>, scope: &Scope<'_>) -> Result<bool> {
+    /// Returns whether the top-level field `name` is the same in the output as in the input.
+    pub(crate) fn keeps_field(&self, name: &[u8], scope: &Scope<'_>) -> Result<bool> {
         scope.environment.charge_work(10 + 3 * self.root.children.len())?;
-        match filter {
-            Filter::Field(path, _) => {
-                let action = self.root.find_action(split_path(path).0);
-                Ok(action.map_or(self.mode != Mode::Include, |action| matches!(action, Action::Include)))
-            }
-            Filter::And(filters) | Filter::Or(filters) => {
-                try_all(filters, |filter| self.keeps_fields_of(filter, scope))
-            }
-            Filter::Not(filter) => self.keeps_fields_of(filter, scope),
-            Filter::Expression(_) | Filter::Schema(_) => Ok(false),
-        }
+        let action = self.root.find_action(name);
+        Ok(action.map_or(self.mode != Mode::Include, |action| matches!(action, Action::Include)))
     }
 
     /// Appends the projected fields of `root`, which has matched `filter`, to `writer`.

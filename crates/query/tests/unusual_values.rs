@@ -98,3 +98,26 @@ fn round_ties_to_even_in_the_text_of_a_double() {
             .check_results(&format!("{{aggregate: 'users', pipeline: [{stage}]}}"), &format!("[{{text: '{text}'}}]"));
     }
 }
+
+#[test]
+fn ignore_a_failed_set_only_if_a_match_excludes_the_document_by_an_unchanged_field() {
+    let mut database = Database::default();
+    database.run_command(
+        "{insert: 'users', documents: [{kind: 1, text: '1', tags: [1]}, {kind: 2, text: 'x', tags: [1]}]}",
+    );
+    let build_command = |stage: &str| {
+        let later_stages = "{$match: {kind: 1}}, {$project: {_id: 0, value: 1}}";
+        format!("{{aggregate: 'users', pipeline: [{{$set: {{value: {{$toInt: '$text'}}}}}}, {stage}, {later_stages}]}}")
+    };
+    for stage in ["{$unwind: '$tags'}", "{$lookup: {from: 'users', pipeline: [], as: 'others'}}"] {
+        database.check_results(&build_command(stage), "[{value: 1}]");
+    }
+    for stage in [
+        "{$unwind: '$kind'}",
+        "{$unwind: {path: '$tags', includeArrayIndex: 'kind'}}",
+        "{$lookup: {from: 'users', pipeline: [], as: 'kind.others'}}",
+        "{$unwind: '$tags'}, {$set: {kind: 1}}",
+    ] {
+        database.check_error(&build_command(stage), 241, "");
+    }
+}

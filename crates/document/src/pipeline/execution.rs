@@ -8,7 +8,8 @@ use super::lookup::JoinStrategy;
 use super::{Context, DocumentSink, Pipeline, Stage, Transform, finish_document};
 use crate::filter::try_all;
 use crate::key_encoding::KeyBuffer;
-use crate::{ArrayBuilder, Document, Result, Scope, Sorter, Writer};
+use crate::path::split_path;
+use crate::{ArrayBuilder, Document, Filter, Result, Scope, Sorter, Writer};
 
 pub(super) struct Execution<'s> {
     steps: Vec<Step<'s>>,
@@ -139,27 +140,57 @@ fn apply_transform(
     scope: &Scope<'_>,
 ) -> Result<Option<Bytes>> {
     let document = Document::new(&input);
-    let (error, mut projections) = match (transform.apply(document, scope), transform) {
-        (Err(error), Transform::Project(projection)) => (error, vec![projection]),
+    let (error, projection) = match (transform.apply(document, scope), transform) {
+        (Err(error), Transform::Project(projection)) => (error, projection),
         (result, _) => return result.map(Some),
     };
-    for step in later_steps {
-        match step.stage {
-            Stage::Transform(Transform::Project(projection)) => projections.push(projection),
-            Stage::Sort(_) => {}
-            Stage::Match(filter) => {
-                for condition in filter.get_conjuncts() {
-                    if try_all(&projections, |projection| projection.keeps_fields_of(condition, scope))?
-                        && !condition.matches_document(document, scope)?
-                    {
-                        return Ok(None);
-                    }
-                }
-            }
+    for (index, step) in later_steps.iter().enumerate() {
+        scope.environment.charge_work(3)?;
+        let filter = match step.stage {
+            Stage::Match(filter) => filter,
+            Stage::Transform(Transform::Project(_)) | Stage::Sort(_) | Stage::Unwind(_) | Stage::Lookup(_) => continue,
             _ => break,
+        };
+        let is_unchanged = |name: &[u8]| {
+            Ok(projection.keeps_field(name, scope)?
+                && try_all(&later_steps[..index], |step| commutes_with_match(step.stage, name, scope))?)
+        };
+        for condition in filter.get_conjuncts() {
+            if uses_only_fields(condition, &is_unchanged, scope)? && !condition.matches_document(document, scope)? {
+                return Ok(None);
+            }
         }
     }
     Err(error)
+}
+
+/// Returns whether a condition on the top-level field `name` has the same effect before `stage` as after it.
+fn commutes_with_match(stage: &Stage<'_>, name: &[u8], scope: &Scope<'_>) -> Result<bool> {
+    scope.environment.charge_work(10)?;
+    let has_other_root = |path| split_path(path).0 != name;
+    Ok(match stage {
+        Stage::Transform(Transform::Project(projection)) => projection.keeps_field(name, scope)?,
+        Stage::Unwind(unwind) => has_other_root(unwind.path) && unwind.index_path.is_none_or(has_other_root),
+        Stage::Lookup(lookup) => has_other_root(lookup.output_path),
+        _ => matches!(stage, Stage::Sort(_) | Stage::Match(_)),
+    })
+}
+
+/// Returns whether `filter` depends only on top-level fields for which `is_allowed` returns true.
+fn uses_only_fields(
+    filter: &Filter<'_>,
+    is_allowed: &dyn Fn(&[u8]) -> Result<bool>,
+    scope: &Scope<'_>,
+) -> Result<bool> {
+    scope.environment.charge_work(10)?;
+    match filter {
+        Filter::Field(path, _) => is_allowed(split_path(path).0),
+        Filter::And(filters) | Filter::Or(filters) => {
+            try_all(filters, |filter| uses_only_fields(filter, is_allowed, scope))
+        }
+        Filter::Not(filter) => uses_only_fields(filter, is_allowed, scope),
+        Filter::Expression(_) | Filter::Schema(_) => Ok(false),
+    }
 }
 
 impl<'s> Step<'s> {

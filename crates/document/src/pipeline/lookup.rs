@@ -61,7 +61,7 @@ pub(super) struct Lookup<'a> {
     /// The local and the foreign path.
     join_paths: Option<(&'a [u8], &'a [u8])>,
     variables: VariableDefinitions<'a>,
-    output_path: &'a [u8],
+    pub output_path: &'a [u8],
 }
 
 pub(super) enum JoinStrategy<'s> {
