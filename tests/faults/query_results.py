@@ -115,5 +115,11 @@ def check_large_result_with_late_skip_control(cluster: Cluster) -> Verdict:
     return run_large_export(cluster, [{"$skip": 1}, {"$set": {"is_exported": True}}])
 
 
+@define_case(GROUP)
+def check_large_result_with_union(cluster: Cluster) -> Verdict:
+    """A pipeline of `$skip` and then `$unionWith` returns 120 MB through its cursor."""
+    return run_large_export(cluster, [{"$skip": 1}, {"$unionWith": "archived_entries"}])
+
+
 if __name__ == "__main__":
     sys.exit(run_cases([sys.modules[__name__]]))

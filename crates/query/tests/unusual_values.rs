@@ -121,3 +121,20 @@ fn ignore_a_failed_set_only_if_a_match_excludes_the_document_by_an_unchanged_fie
         database.check_error(&build_command(stage), 241, "");
     }
 }
+
+#[test]
+fn stream_a_skip_and_a_limit_after_a_set() {
+    let mut database = Database::default();
+    for id in 0..40 {
+        database
+            .run_command(&format!("{{insert: 'users', documents: [{{_id: {id}, name: '{}'}}]}}", "x".repeat(100_000)));
+    }
+    database.context.limits.max_memory_bytes = 1 << 20;
+    let stages = "{$set: {rank: {$subtract: [0, '$_id']}}}, {$skip: 1}, {$limit: 30}";
+    database.run_command(&format!("{{aggregate: 'users', pipeline: [{stages}], cursor: {{batchSize: 1}}}}"));
+    let later_stages = "{$match: {rank: {$lt: -28}}}, {$sort: {rank: 1}}, {$project: {_id: 1}}";
+    database.check_results(
+        &format!("{{aggregate: 'users', pipeline: [{stages}, {later_stages}]}}"),
+        "[{_id: 30}, {_id: 29}]",
+    );
+}

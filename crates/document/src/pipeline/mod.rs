@@ -96,13 +96,18 @@ impl<'a> Pipeline<'a> {
         let mut stages = std::mem::take(&mut self.stages).into_iter();
         for stage in stages.by_ref() {
             let is_unlimited = selection.skip == 0 && selection.limit == usize::MAX;
+            let reads_stored_documents = is_unlimited && self.stages.is_empty();
             match stage {
-                Stage::Match(filter) if is_unlimited => selection.filter.add_conjunct(filter),
-                Stage::Sort(sort) if is_unlimited && selection.sort.fields.is_empty() => selection.sort = sort,
+                Stage::Match(filter) if reads_stored_documents => selection.filter.add_conjunct(filter),
+                Stage::Sort(sort) if reads_stored_documents && selection.sort.fields.is_empty() => {
+                    selection.sort = sort
+                }
                 Stage::Skip(count) if selection.limit == usize::MAX => {
                     selection.skip = selection.skip.saturating_add(count)
                 }
                 Stage::Limit(count) => selection.limit = selection.limit.min(count),
+                // It keeps the number and the order of documents, so a later skip or limit can precede it.
+                Stage::Transform(_) => self.stages.push(stage),
                 _ => {
                     self.stages.push(stage);
                     break;
