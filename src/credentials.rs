@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use hearthdb_runtime::secret::Secret;
-use hearthdb_runtime::tls::issue_certificate;
+use hearthdb_runtime::tls::{issue_certificate, parse_certificate_host};
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
@@ -18,7 +18,7 @@ pub enum CredentialsCommand {
         #[arg(long)]
         dir: PathBuf,
         /// The DNS names and IP addresses by which clients and other nodes reach the node
-        #[arg(long, required = true, value_delimiter = ',')]
+        #[arg(long, required = true, value_delimiter = ',', value_parser = parse_certificate_host)]
         hosts: Vec<String>,
     },
 }

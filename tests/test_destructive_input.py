@@ -32,3 +32,12 @@ def test_incomplete_authority_is_not_replaced(tmp_path: Path, missing_file: str)
     contents = {path: path.read_bytes() for path in tmp_path.iterdir()}
     assert generate_certificate(tmp_path, "store") != 0
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents
+
+
+def test_invalid_host_does_not_replace_a_certificate(tmp_path: Path) -> None:
+    arguments = ["generate-certificate", "store", "--dir", tmp_path, "--hosts"]
+    run_hearthdb(*arguments, "localhost,store_0,*.example.com,127.0.0.1,::1")
+    contents = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    for hosts in ["a.example.com, b.example.com", "a.example.com:7000", "127.0.0.1:7000", "[::1]", "localhost,", ""]:
+        assert run_hearthdb(*arguments, hosts, check=False).returncode == 2, hosts
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents

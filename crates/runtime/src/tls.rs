@@ -6,7 +6,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -101,6 +101,16 @@ fn load_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>
         .with_context(|| format!("cannot read certificates from {}", path.display()))?;
     ensure!(!certificates.is_empty(), "{} contains no PEM certificate", path.display());
     Ok(certificates)
+}
+
+/// Accepts an IP address, or a DNS name whose first label may be `*`.
+pub fn parse_certificate_host(host: &str) -> anyhow::Result<String> {
+    let is_valid = match host.strip_prefix("*.") {
+        Some(domain) => matches!(ServerName::try_from(domain), Ok(ServerName::DnsName(_))),
+        None => ServerName::try_from(host).is_ok(),
+    };
+    ensure!(is_valid, "expected a DNS name or an IP address, without spaces or a port");
+    Ok(host.to_owned())
 }
 
 /// Writes `NAME.crt` and `NAME.key`, valid for `hosts`, to `directory`. The signing authority is `ca.pem` with
