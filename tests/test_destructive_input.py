@@ -41,3 +41,15 @@ def test_invalid_host_does_not_replace_a_certificate(tmp_path: Path) -> None:
     for hosts in ["a.example.com, b.example.com", "a.example.com:7000", "127.0.0.1:7000", "[::1]", "localhost,", ""]:
         assert run_hearthdb(*arguments, hosts, check=False).returncode == 2, hosts
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents
+
+
+def test_mismatched_authority_does_not_replace_a_certificate(tmp_path: Path) -> None:
+    directory, other_directory = tmp_path / "first", tmp_path / "second"
+    assert generate_certificate(directory, "store") == generate_certificate(other_directory, "store") == 0
+    authority, other_authority = ((path / "ca.pem").read_text() for path in (directory, other_directory))
+    (directory / "ca.pem").write_text(other_authority)
+    contents = {path: path.read_bytes() for path in directory.iterdir()}
+    assert generate_certificate(directory, "store") == 1
+    assert {path: path.read_bytes() for path in directory.iterdir()} == contents
+    (directory / "ca.pem").write_text(other_authority + authority)
+    assert generate_certificate(directory, "store") == 0

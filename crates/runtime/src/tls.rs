@@ -6,7 +6,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -130,9 +130,28 @@ pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyh
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     parameters.use_authority_key_identifier_extension = true;
     let key = KeyPair::generate()?;
+    let certificate = parameters.signed_by(&key, &issuer)?;
+    verify_certificate(certificate.der(), &files.ca_file).with_context(|| {
+        format!(
+            "{} does not verify a certificate that ca-key.pem signs; both files must be those of one authority that \
+             HearthDB has created",
+            files.ca_file.display()
+        )
+    })?;
     write_private_file(&files.key_file, key.serialize_pem())?;
-    write_private_file(&files.certificate_file, parameters.signed_by(&key, &issuer)?.pem())?;
+    write_private_file(&files.certificate_file, certificate.pem())?;
     Ok(files)
+}
+
+/// Checks `certificate` as a node with `ca_file` checks that of a connecting peer.
+fn verify_certificate(certificate: &CertificateDer<'_>, ca_file: &Path) -> anyhow::Result<()> {
+    let mut roots = RootCertStore::empty();
+    load_certificates(ca_file)?.into_iter().try_for_each(|authority| roots.add(authority))?;
+    #[allow(deprecated, reason = "the same provider as in `TlsContext::load`")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?;
+    verifier.verify_client_cert(certificate, &[], UnixTime::now())?;
+    Ok(())
 }
 
 fn lock_directory(directory: &Path) -> std::io::Result<File> {
