@@ -5,15 +5,16 @@ use super::archive::EntryReader;
 use super::definitions::RestoredCollection;
 use super::disk_space::CopyScheduler;
 use super::insert_window::{InsertPermit, InsertWindow};
-use crate::remote::is_retryable_error;
+use crate::remote::{has_cause, is_retryable_error};
 use bson::raw::cstr;
 use bson::spec::BinarySubtype;
-use bson::{Binary, RawArrayBuf, RawDocumentBuf, Timestamp, rawdoc};
+use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, Timestamp, rawdoc};
 use futures_util::{TryStreamExt, stream};
 use hearthdb_client::{Client, Error, Session, retry_request};
+use hearthdb_document::ErrorCode;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// A larger document is inserted alone. A batch of this size has fewer than `maxWriteBatchSize` documents.
 const MAX_BATCH_BYTES: usize = 512 << 10;
@@ -92,6 +93,22 @@ pub async fn restore_timestamp(client: &Client, database: &str, timestamp: Times
 /// The number of documents of each collection that has any.
 pub type DocumentCounts<'a> = BTreeMap<&'a str, i64>;
 
+fn build_insert(collection_name: &str, documents: RawArrayBuf) -> RawDocumentBuf {
+    // A document may predate its collection's validator.
+    rawdoc! {
+        "insert": collection_name, "documents": documents,
+        "bypassDocumentValidation": true, "bypassEmptyTsReplacement": true,
+    }
+}
+
+/// Returns an insert for each half of the documents in `command`, or `None` if it has only one.
+fn split_insert(command: &RawDocument) -> anyhow::Result<Option<[RawDocumentBuf; 2]>> {
+    let collection_name = command.get_str("insert")?;
+    let documents = command.get_array("documents")?.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let halves = <[_; 2]>::from(documents.split_at(documents.len() / 2));
+    Ok((documents.len() > 1).then(|| halves.map(|half| build_insert(collection_name, half.iter().copied().collect()))))
+}
+
 struct Batch<'a> {
     collection_name: &'a str,
     command: RawDocumentBuf,
@@ -132,11 +149,7 @@ impl<'a> BatchReader<'a> {
             }
             if document_count > 0 {
                 permit.reduce_size(batch_bytes);
-                // A document may predate its collection's validator.
-                let command = rawdoc! {
-                    "insert": collection.name.as_str(), "documents": documents,
-                    "bypassDocumentValidation": true, "bypassEmptyTsReplacement": true,
-                };
+                let command = build_insert(&collection.name, documents);
                 return Ok(Some(Batch { collection_name: &collection.name, command, document_count, permit }));
             }
         }
@@ -163,21 +176,30 @@ pub async fn insert_documents<'a>(
     let idle_sessions = RefCell::new(Vec::<Session>::new());
     let insert_batch = async |batch: Batch<'a>| {
         let mut session = idle_sessions.borrow_mut().pop().unwrap_or_else(|| client.start_session());
-        let send_batch = async |session: &mut Session| {
-            let front_permit = front_window.acquire_permit(batch.command.as_bytes().len()).await;
+        let send_batch = async |session: &mut Session, command: &RawDocument| {
+            let front_permit = front_window.acquire_permit(command.as_bytes().len()).await;
             let send_time = Instant::now();
-            let round_trip =
-                session.run_repeatable_insert(database, &batch.command).await.map(|_| send_time.elapsed())?;
+            let round_trip = session.run_repeatable_insert(database, command).await.map(|_| send_time.elapsed())?;
             front_permit.record_acknowledgement(round_trip);
             Ok(round_trip)
         };
-        // A refusal for overload says nothing about earlier attempts, so its repetitions keep the `txnNumber`. A leader
-        // refuses for a full disk only a number that it has not applied, and then continues to refuse that number.
-        let write_batch = async || {
-            session.start_retryable_write();
-            Ok(retry_request(Error::is_overload, async || send_batch(&mut session).await).await?)
-        };
-        let round_trip = scheduler.run_insert(write_batch).await?;
+        let (mut commands, mut round_trip) = (vec![batch.command], Duration::ZERO);
+        while let Some(command) = commands.pop() {
+            // A refusal for overload says nothing about earlier attempts, so its repetitions keep the `txnNumber`. A leader
+            // refuses for a full disk only a number that it has not applied, and then continues to refuse that number.
+            let write_batch = async || {
+                session.start_retryable_write();
+                Ok(retry_request(Error::is_overload, async || send_batch(&mut session, &command).await).await?)
+            };
+            match scheduler.run_insert(write_batch).await {
+                Ok(duration) => round_trip = round_trip.max(duration),
+                // The command exceeds `max_transaction_write_bytes`, and has written nothing.
+                Err(error) if has_cause(&error, &[ErrorCode::TransactionTooLarge]) => {
+                    commands.extend(split_insert(&command)?.ok_or(error)?.into_iter().rev());
+                }
+                Err(error) => return Err(error),
+            }
+        }
         batch.permit.record_acknowledgement(round_trip);
         session.release_connection();
         idle_sessions.borrow_mut().push(session);
