@@ -22,6 +22,7 @@ async function runTransaction() {
       if (paidOrders.length > 0) order.history.push("reserved");
     } else {
       order.history.pop();
+      if (scenario === "popAndUnshift") order.history.unshift("reserved");
     }
     return scenario === "popBeforeBulkSave" ? Order.bulkSave([order], { session }) : order.save({ session });
   };

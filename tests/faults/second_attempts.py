@@ -70,6 +70,18 @@ def check_pop_before_bulk_save_control(cluster: Cluster) -> Verdict:
     return run_transaction(cluster, "popBeforeBulkSave", False, ["created"])
 
 
+@define_case(GROUP)
+def check_pop_and_unshift(cluster: Cluster) -> Verdict:
+    """A rerun whose `pop()` and `unshift()` keep the length of an outside array applies them once, or fails."""
+    return run_transaction(cluster, "popAndUnshift", True, ["reserved", "created"])
+
+
+@define_case(GROUP)
+def check_pop_and_unshift_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_transaction(cluster, "popAndUnshift", False, ["reserved", "created"])
+
+
 def run_retry(cluster: Cluster, signal_number: int) -> Verdict:
     """A proxy drops a reply, signals the front, and closes the connection 100 ms later."""
     cluster.create_database()

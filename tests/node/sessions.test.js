@@ -247,6 +247,16 @@ test("a rerun that loads its document may replace an array by one of another len
   }
 });
 
+test("a rerun that loads its document without the session may assign a longer array", async (context) => {
+  const { Entry, runWithConflict } = await openModel(context);
+  const { _id } = await Entry.create({});
+  await runWithConflict(async (session, attemptIndex) => {
+    const entry = await Entry.findById(_id).orFail();
+    await Entry.bulkSave([entry.set({ tags: ["a", "b"].slice(0, attemptIndex + 1) })], { session });
+  });
+  assert.deepEqual(await Entry.distinct("tags"), ["a", "b"]);
+});
+
 test("a rerun whose update requires the version of its aborted attempt does not commit", async (context) => {
   for (const conflictCount of [1, 2]) {
     const { Entry, runWithConflict } = await openModel(context);
