@@ -10,4 +10,4 @@
 | An `$expr`, or a `$set` stage, failed on a document that a later condition excludes. | Conditions ran in written order, and MongoDB runs those on fields first. After such an error, the later conditions on unchanged fields now decide. |
 | `distinct` failed with 10334 at half the limit. | Each element counted as 25 bytes. The encoded reply is now measured. |
 
-MongoDB also moves a `$limit` between the two stages ahead of the `$set`. Such a pipeline still fails here, with the error of its expression.
+MongoDB also moves a `$limit` between the two stages ahead of the `$set`. That happens here [only after leading projections](large-result-with-a-late-skip.md).
