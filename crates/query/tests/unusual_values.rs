@@ -85,3 +85,56 @@ fn compare_long_common_prefixes_in_linear_time() {
     // It takes 0.1 s, and over a minute in quadratic time.
     assert!(started_at.elapsed().as_secs() < 20);
 }
+
+#[test]
+fn round_ties_to_even_in_the_text_of_a_double() {
+    let mut database = Database::default();
+    database.run_command(&build_insert("a"));
+    let ties = ["69.53262329101562", "-24.160903930664062", "2.9802322387695312e-08"];
+    // The even neighbor of 2^-24 belongs to another double.
+    for text in ties.into_iter().chain(["5.960464477539063e-08", "0.30000000000000004", "1.7976931348623157e+308"]) {
+        let stage = format!("{{$project: {{_id: 0, text: {{$toString: {{$toDouble: '{text}'}}}}}}}}");
+        database
+            .check_results(&format!("{{aggregate: 'users', pipeline: [{stage}]}}"), &format!("[{{text: '{text}'}}]"));
+    }
+}
+
+#[test]
+fn ignore_a_failed_set_only_if_a_match_excludes_the_document_by_an_unchanged_field() {
+    let mut database = Database::default();
+    database.run_command(
+        "{insert: 'users', documents: [{kind: 1, text: '1', tags: [1]}, {kind: 2, text: 'x', tags: [1]}]}",
+    );
+    let build_command = |stage: &str| {
+        let later_stages = "{$match: {kind: 1}}, {$project: {_id: 0, value: 1}}";
+        format!("{{aggregate: 'users', pipeline: [{{$set: {{value: {{$toInt: '$text'}}}}}}, {stage}, {later_stages}]}}")
+    };
+    for stage in ["{$unwind: '$tags'}", "{$lookup: {from: 'users', pipeline: [], as: 'others'}}"] {
+        database.check_results(&build_command(stage), "[{value: 1}]");
+    }
+    for stage in [
+        "{$unwind: '$kind'}",
+        "{$unwind: {path: '$tags', includeArrayIndex: 'kind'}}",
+        "{$lookup: {from: 'users', pipeline: [], as: 'kind.others'}}",
+        "{$unwind: '$tags'}, {$set: {kind: 1}}",
+    ] {
+        database.check_error(&build_command(stage), 241, "");
+    }
+}
+
+#[test]
+fn stream_a_skip_and_a_limit_after_a_set() {
+    let mut database = Database::default();
+    for id in 0..40 {
+        database
+            .run_command(&format!("{{insert: 'users', documents: [{{_id: {id}, name: '{}'}}]}}", "x".repeat(100_000)));
+    }
+    database.context.limits.max_memory_bytes = 1 << 20;
+    let stages = "{$set: {rank: {$subtract: [0, '$_id']}}}, {$skip: 1}, {$limit: 30}";
+    database.run_command(&format!("{{aggregate: 'users', pipeline: [{stages}], cursor: {{batchSize: 1}}}}"));
+    let later_stages = "{$match: {rank: {$lt: -28}}}, {$sort: {rank: 1}}, {$project: {_id: 1}}";
+    database.check_results(
+        &format!("{{aggregate: 'users', pipeline: [{stages}, {later_stages}]}}"),
+        "[{_id: 30}, {_id: 29}]",
+    );
+}
