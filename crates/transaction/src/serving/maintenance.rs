@@ -70,7 +70,7 @@ impl ServingCopy {
             schema: self.build_expiry_context(),
             ..build_program(shard, ProgramKind::Maintain(step), &Bytes::new(), 1)
         };
-        let (output, writes) = self.run_on_newest_state(shard, view, &program, progress)?;
+        let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         let Some(report) = output.maintenance_report else {
             tracing::warn!(database = shard.database.0, "a maintenance step failed");
             return Ok(());
@@ -78,6 +78,7 @@ impl ServingCopy {
         if let (Some(reply_cutoff), Some(_)) = (step.reply_cutoff, output.maintenance) {
             self.request_erasure(reply_cutoff);
         }
+        self.schema.redact_failure(&mut writes);
         let (MaintenanceReport { time_ms, expiry_forecast, size_bytes }, has_writes) = (*report, !writes.is_empty());
         if has_writes && is_planted(PlantedBug::ExpiryOutsideSerialOrder) {
             let keyspace = self.identity.keyspace;

@@ -37,6 +37,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// Starts the stored message of a failure after which the version's validators do not apply either.
 const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
+/// Precedes the values in the message of `DuplicateKey`. No other failure of an adoption quotes a document.
+const DUPLICATE_VALUES_MARKER: &str = " dup key:";
+
+/// Removes the values of documents from the `message` of a failure. Returns whether it had any.
+fn redact_message(message: &mut String) -> bool {
+    message.find(DUPLICATE_VALUES_MARKER).inspect(|offset| message.truncate(*offset)).is_some()
+}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct SchemaState {
@@ -134,7 +141,7 @@ impl Failure {
         let reply = bson::RawDocument::from_bytes(reply).ok();
         let message = reply.and_then(|reply| reply.get_str("errmsg").ok()).unwrap_or_default();
         let code = reply.and_then(|reply| reply.get_i32("code").ok()).unwrap_or_default();
-        let reason = match message.split_once(" dup key:") {
+        let reason = match message.split_once(DUPLICATE_VALUES_MARKER) {
             Some((index, _)) if code == ErrorCode::DuplicateKey.get_number() => index.to_owned(),
             _ => format!("error {code} ({})", ErrorCode::from_number(code).get_name()),
         };
@@ -161,6 +168,23 @@ impl SchemaAdoption {
     /// Returns whether no known version may keep documents longer than the stored definitions do.
     pub fn has_current_ttls(&self) -> bool {
         self.ttl_version >= self.newest_version
+    }
+
+    /// If `writes` purge the database, removes the values of documents from the stored failure, and from one that is not
+    /// stored yet. The next attempt stores those that are still duplicates. The caller must have run `load_schema_state`,
+    /// and must propose `writes` unless they stay empty.
+    pub fn redact_failure(&mut self, writes: &mut WriteSet) {
+        if !writes.should_purge {
+            return;
+        }
+        if let Some(failure) = &mut self.failure {
+            redact_message(&mut failure.message);
+        }
+        if let Some(state) = &mut self.state
+            && state.failure.as_mut().is_some_and(|(_, message)| redact_message(message))
+        {
+            writes.insert(Bytes::from_static(SCHEMA_STATE_KEY), Some(state.encode_state()));
+        }
     }
 
     pub fn take_task(&mut self) -> Option<Task> {

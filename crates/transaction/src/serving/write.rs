@@ -108,6 +108,9 @@ impl ServingCopy {
         if output.requests_erasure && self.captured_changes.is_some() {
             return Err(Blocked::Wait);
         }
+        if output.requests_erasure {
+            self.load_schema_state(shard)?;
+        }
         let is_exempt = properties.ignores_size_limit && !self.is_rejected_for_full_disk(shard, &writes);
         let Some(admission) = is_exempt.then_some(Ok(())).or_else(|| self.check_capacity(shard, &writes)) else {
             return Err(self.request_exact_size(shard, progress));
@@ -127,6 +130,7 @@ impl ServingCopy {
             self.unapplied_step = Some(self.propose_writes(shard, writes));
             return Err(Blocked::Wait);
         }
+        self.schema.redact_failure(&mut writes);
         let reply = Bytes::from(output.reply);
         self.propose_outcome(shard, id, outcome, Some(&reply), writes);
         Ok(HandlerResult::RespondWhenApplied(build_response(reply), Validity::Permanent))
