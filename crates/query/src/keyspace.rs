@@ -255,6 +255,18 @@ impl<'a> Keyspace<'a> {
         Ok(position)
     }
 
+    /// Returns the first key of `ids`, which must ascend, that is not below `start`, or else `END_POSITION`.
+    pub fn find_next_position(&self, ids: impl IntoIterator<Item = u16>, start: &[u8]) -> Result<Position> {
+        let exhausted_budget = StepBudget(Cell::new(0));
+        for id in ids {
+            let position = self.visit_rows_from(id, start, &exhausted_budget, |_, _| Ok(()))?;
+            if position != END_POSITION {
+                return Ok(position);
+            }
+        }
+        Ok(Position::from_static(END_POSITION))
+    }
+
     pub fn has_rows(&self, id: u16) -> Result<bool> {
         self.visit_rows(&mut KeyRange::from_prefix(encode_prefix(id)), false, 1, |_, _| Ok(false))
     }

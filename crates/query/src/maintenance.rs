@@ -5,12 +5,13 @@
 //! continues with the database's next statement.
 
 use bytes::Bytes;
-use hearthdb_document::{Result, Writer};
+use hearthdb_document::{Document, Result, Writer};
 
+use crate::commands::parse_collection_name;
 use crate::keyspace::StepBudget;
 use crate::metadata::{END_POSITION, IndexBuild, Progress};
 use crate::statement::Statement;
-use crate::{ExpiryForecast, Maintenance, MaintenanceReport, StatementOutput};
+use crate::{ExpiryForecast, Maintenance, MaintenanceReport, StatementOutput, get_command_properties};
 
 /// A build whose command has not run for this long has lost its client.
 const BUILD_TIMEOUT_MS: u64 = 60_000;
@@ -53,8 +54,40 @@ impl Statement<'_> {
     pub fn run_compaction_step(&self) -> Result<StatementOutput> {
         let is_unfinished = self.has_expiry_backlog(&self.delete_obsolete_rows()?)
             || !self.borrow_metadata().get_progress().dropped_ids.is_empty();
+        if !is_unfinished {
+            self.advance_positions_past_deleted_keys()?;
+        }
         let output = StatementOutput::from_reply(Writer::default());
         Ok(StatementOutput { is_unfinished, requests_erasure: !is_unfinished, ..output })
+    }
+
+    /// Moves each stored position to the next existing key, because the key of a deleted row holds a document's values.
+    /// No position passes a row, so the builds and the statistics stay valid.
+    fn advance_positions_past_deleted_keys(&self) -> Result<()> {
+        let metadata = self.get_metadata();
+        let mut progress = metadata.get_progress().clone();
+        for build in &mut progress.index_builds {
+            build.position = self.keyspace.find_next_position([build.collection_id], &build.position)?;
+        }
+        if let Some(state) = &mut progress.statistics {
+            state.position = self.keyspace.find_next_position(metadata.list_live_ids(), &state.position)?;
+        }
+        self.change_definitions(|definitions| definitions.progress = progress)
+    }
+
+    /// Drops the abandoned builds of the collection in which `command` stores documents, so that they refuse none.
+    /// Only skipping their checks would let a later command resume a build that lacks entries.
+    #[inline]
+    pub fn drop_abandoned_builds(&self, command: Document<'_>) -> Result<()> {
+        if !self.borrow_metadata().get_progress().index_builds.iter().any(|build| self.is_abandoned(build))
+            || !get_command_properties(command.as_bytes()).stores_documents
+        {
+            return Ok(());
+        }
+        let metadata = self.get_metadata();
+        let collection = parse_collection_name(command).ok().and_then(|name| metadata.find_collection(name));
+        let Some(collection) = collection else { return Ok(()) };
+        self.drop_index_builds(|build| build.collection_id == collection.record.id && self.is_abandoned(build))
     }
 
     /// Deletes one step's share of the expired documents and of the dropped rows.
@@ -72,7 +105,7 @@ impl Statement<'_> {
         forecast.has_deletable_document(self.context.now_ms, self.context.schema.confirmed_time_ms)
     }
 
-    fn is_abandoned(&self, build: &IndexBuild) -> bool {
+    pub fn is_abandoned(&self, build: &IndexBuild) -> bool {
         self.context.now_ms.abs_diff(build.updated_at_ms) > BUILD_TIMEOUT_MS
     }
 

@@ -114,3 +114,93 @@ fn store_statistics_after_a_long_scan_until_they_expire() {
     }
     assert_eq!(database.keyspace.rows.len(), 1 + 1700);
 }
+
+#[test]
+fn accept_duplicates_once_a_unique_build_is_abandoned() {
+    let writes = [
+        "{insert: 'numbers', documents: [{_id: -1, value: 0}]}",
+        "{update: 'numbers', updates: [{q: {_id: 1}, u: {$set: {value: 0}}}]}",
+        "{findAndModify: 'numbers', query: {_id: 1}, update: {$set: {value: 0}}}",
+    ];
+    for (write, in_transaction) in writes.into_iter().flat_map(|write| [(write, false), (write, true)]) {
+        let database = &mut start_unique_build();
+        database.context.now_ms += 60_000;
+        database.check_error(write, 11000, "value: 0");
+        database.context.now_ms += 1;
+        database.context.in_transaction = in_transaction;
+        database.run_command(write);
+        database.context.in_transaction = false;
+        // A resumed build would miss the duplicate, which is before its position.
+        database.check_error(UNIQUE_INDEX, 11000, "value: 0");
+    }
+}
+
+#[test]
+fn refuse_a_rename_until_the_build_is_finished_or_abandoned() {
+    let rename = "{renameCollection: 'test.numbers', to: 'test.renamed', dropTarget: true}";
+    for is_finished in [true, false] {
+        let database = &mut start_unique_build();
+        database.run_command("{insert: 'other', documents: [{_id: 1}]}");
+        database.run_command("{renameCollection: 'test.other', to: 'test.renamed'}");
+        database.check_error(rename, 12586, "value_1");
+        database.check_results("{find: 'renamed'}", "[{_id: 1}]");
+        match is_finished {
+            true => drop(database.run_command(UNIQUE_INDEX)),
+            false => database.context.now_ms += 61_000,
+        }
+        database.run_command(rename);
+        let reply = database.send_command(&parse_document("{insert: 'renamed', documents: [{_id: -1, value: 0}]}"));
+        assert_eq!(reply.contains_key("writeErrors"), is_finished);
+    }
+}
+
+/// Creates 1100 documents with `secret` in their `_id`, and `later_count` documents that sort after them.
+fn create_secrets(later_count: i32) -> Database {
+    let mut database = Database::default();
+    database.context.limits.max_step_bytes = STEP_BYTES;
+    let ids = (0..1100).map(|id| format!("secret{id}")).chain((0..later_count).map(|id| format!("visible{id}")));
+    let documents: Vec<_> = ids.zip(0..).map(|(id, value)| doc! { "_id": id, "value": value }).collect();
+    database.send_command(&doc! { "insert": "numbers", "documents": documents });
+    database
+}
+
+/// Deletes and erases the secrets, of which a position must hold one. Then inserts a document at each end of the collection.
+fn erase_secrets(database: &mut Database) {
+    let has_secret = |database: &Database| {
+        let mut rows = database.keyspace.rows.iter();
+        rows.any(|(key, value)| [&key[..], value].concat().windows(6).any(|window| window == b"secret"))
+    };
+    database.run_command("{delete: 'numbers', deletes: [{q: {value: {$lt: 1100}}, limit: 0}]}");
+    assert!(has_secret(database));
+    database.run_command("{compact: 'numbers'}");
+    assert!(!has_secret(database));
+    database.run_command("{insert: 'numbers', documents: [{_id: 'a', value: -1}, {_id: 'z', value: -2}]}");
+}
+
+#[test]
+fn erase_a_deleted_key_from_the_position_of_a_build() {
+    for later_count in [0, 50] {
+        let database = &mut create_secrets(later_count);
+        assert!(database.execute_command(&parse_document(UNIQUE_INDEX)).unwrap().is_unfinished);
+        erase_secrets(database);
+        // The build still exists, so its command can resume it.
+        database.check_error("{insert: 'numbers', documents: [{_id: 'b', value: -1}]}", 11000, "value: -1");
+        database.run_command(UNIQUE_INDEX);
+        let reply = database.run_command("{find: 'numbers', hint: 'value_1'}");
+        assert_eq!(reply.get_array("results").unwrap().len(), later_count as usize + 2);
+    }
+}
+
+#[test]
+fn erase_a_deleted_key_from_the_position_of_the_statistics() {
+    for later_count in [0, 50] {
+        let database = &mut create_secrets(later_count);
+        database.run_command("{insert: 'other', documents: [{_id: 1}]}");
+        database.run_command("{count: 'numbers'}");
+        assert!(database.run_maintenance_step());
+        erase_secrets(database);
+        database.finish_maintenance();
+        assert_eq!(database.run_command("{count: 'numbers'}").get_i32("n").unwrap(), later_count + 2);
+        assert_eq!(database.run_command("{count: 'other'}").get_i32("n").unwrap(), 1);
+    }
+}

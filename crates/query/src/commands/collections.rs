@@ -195,6 +195,16 @@ pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>
             declared.record.name
         );
     }
+    // Each step of a build finds its collection by name, and would create the source again.
+    let mut builds = metadata.get_progress().index_builds.iter();
+    if let Some(build) = builds.find(|build| build.collection_id == source.record.id && !statement.is_abandoned(build))
+    {
+        fail!(
+            BackgroundOperationInProgressForNamespace,
+            "cannot rename collection {source_name:?} while index {:?} is being built; an interrupted build ends after a minute",
+            build.index.get_name()
+        );
+    }
     match target {
         Some(_) if source_name == target_name => {
             fail!(IllegalOperation, "cannot rename collection {source_name:?} to itself")
