@@ -564,7 +564,8 @@ pub struct ClaimReport {
     pub highest_sequences: FeedSequences,
     /// The changes of users that the directory has only from the control feed.
     pub early_user_changes: Vec<Change>,
-    /// The directory may have lost changes in a quorum override, and no catalog has answered since.
+    /// The directory may have lost changes in a quorum override, and no catalog has answered since. Also set if it is
+    /// empty and its store was started with `--lost-nodes`.
     pub is_unverified: bool,
 }
 

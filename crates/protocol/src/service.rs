@@ -80,6 +80,11 @@ pub trait LeaderContext: Environment {
         true
     }
 
+    /// Returns whether this node was started with `--lost-nodes`.
+    fn has_declared_lost_nodes(&self) -> bool {
+        false
+    }
+
     /// Returns `None` where work takes no real time.
     fn get_work_clock(&self) -> Option<WorkClock> {
         None

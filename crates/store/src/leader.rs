@@ -150,6 +150,10 @@ impl LeaderContext for ServiceContext<'_> {
         &self.state.overrides
     }
 
+    fn has_declared_lost_nodes(&self) -> bool {
+        !self.host.settings.lost_nodes.is_empty()
+    }
+
     fn is_confirmed_by_placement(&self) -> bool {
         let ServiceId { shard, term } = self.state.id;
         self.state.has_placement_response

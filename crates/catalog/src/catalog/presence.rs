@@ -25,14 +25,15 @@ pub enum Presence {
 
 struct Query {
     database: DatabaseId,
+    route_epoch: u64,
     home: Home,
     deadline: Instant,
 }
 
 #[derive(Default)]
 pub struct PresenceQueries {
-    /// `None` while the query is in progress.
-    results: FxHashMap<DatabaseId, Option<Presence>>,
+    /// By database and route epoch. `None` while the query is in progress.
+    results: FxHashMap<(DatabaseId, u64), Option<Presence>>,
     unsent_queries: Vec<Query>,
     calls: FxHashMap<CallId, Query>,
 }
@@ -40,18 +41,19 @@ pub struct PresenceQueries {
 impl PresenceQueries {
     /// Returns `None` until the query, which the first call starts, has ended.
     pub fn query_presence(&mut self, route: &Route, now: Instant) -> Option<Presence> {
-        *self.results.entry(route.database).or_insert_with(|| {
+        let route_epoch = route.home.epoch;
+        *self.results.entry((route.database, route_epoch)).or_insert_with(|| {
             let deadline = now + QUERY_TIMEOUT;
-            self.unsent_queries.push(Query { database: route.database, home: route.home, deadline });
+            self.unsent_queries.push(Query { database: route.database, route_epoch, home: route.home, deadline });
             None
         })
     }
 
     pub fn send_queries(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
-        for query @ Query { database, home, deadline } in self.unsent_queries.drain(..) {
+        for query @ Query { database, route_epoch, home, deadline } in self.unsent_queries.drain(..) {
             if now >= deadline {
-                self.results.insert(database, Some(Presence::Unknown));
+                self.results.insert((database, route_epoch), Some(Presence::Unknown));
                 continue;
             }
             let request = LifecycleRequest { database, operation: LifecycleOperation::Describe { epoch: home.epoch } };
@@ -70,6 +72,6 @@ impl PresenceQueries {
             }
             _ => return self.unsent_queries.push(query),
         };
-        self.results.insert(query.database, Some(presence));
+        self.results.insert((query.database, query.route_epoch), Some(presence));
     }
 }

@@ -9,6 +9,8 @@
 //! - A history's number is above that of every earlier history, because any two majorities intersect.
 //! - A history starts with every acknowledged revocation and schema, because a majority of the directories held them.
 //! - A claim is sent only after it is committed, so a replaced leader cannot claim a higher number than its successor.
+//! - A directory that reported an empty feed may have been created again, and may have lost what it acknowledged. It
+//!   counts toward the majority only once it has the newest reported position, or if all directories have reported.
 
 use super::state::{Metadata, read_metadata};
 use crate::quorum::{find_majority_value, get_last_override_term};
@@ -19,13 +21,13 @@ use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, ClaimReport, DirectoryRequest, DirectoryResponse, Entry, EntryKey, Feed, FeedBatch, HistoryClaim,
-    HistoryStart, HistoryTag,
+    HistoryStart, HistoryTag, PerFeed,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{LeaderContext, ProposalId};
 use hearthdb_storage::{ReadError, ReadMode, WriteBatch};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +36,46 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 const PULL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Once a loss is evident, the directories outside the first majority get this long to report what only they hold.
 const REMAINING_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
+/// They get this long, once in a term, if the majority depends on a directory that was empty or is unverified. Longer
+/// than the election of a directory's leader.
+const UNVERIFIED_MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// The change of the names feed that creates a new cluster's root user.
+const ROOT_USER_SEQUENCE: u64 = 1;
+
+/// Summarizes the answers to all claims of this term, including the rejections.
+#[derive(Default)]
+struct ReportSummary {
+    /// The highest history number and sequence number.
+    newest_positions: PerFeed<(u64, u64)>,
+    /// The regions whose directories have reported an empty feed.
+    empty_regions: BTreeSet<RegionId>,
+    /// A report has shown that this is not the cluster's first start.
+    is_existing_cluster: bool,
+}
+
+impl ReportSummary {
+    fn record_report(&mut self, region: RegionId, report: &ClaimReport) {
+        for feed in Feed::ALL {
+            if report.sequences[feed] == 0 {
+                self.empty_regions.insert(region);
+            } else {
+                self.newest_positions[feed] = self.newest_positions[feed].max(get_position(report, feed));
+            }
+        }
+        self.is_existing_cluster |= report.is_unverified || report.sequences.names > ROOT_USER_SEQUENCE;
+    }
+
+    /// Returns whether the directory of `region` was empty, and has not copied all that any directory has reported.
+    fn is_incomplete(&self, region: RegionId, report: &ClaimReport) -> bool {
+        let is_behind = |feed| report.sequences[feed] == 0 || get_position(report, feed) < self.newest_positions[feed];
+        self.empty_regions.contains(&region) && Feed::ALL.into_iter().any(is_behind)
+    }
+}
+
+fn get_position(report: &ClaimReport, feed: Feed) -> (u64, u64) {
+    (report.history.get_number(), report.sequences[feed])
+}
 
 #[derive(Clone, Copy)]
 struct Source {
@@ -68,6 +109,8 @@ enum Stage {
 pub struct Recovery {
     metadata: Metadata,
     stage: Stage,
+    report_summary: ReportSummary,
+    unverified_majority_deadline: Option<Instant>,
     /// The stage continues once this is applied.
     proposal: Option<ProposalId>,
     next_warning_time: Instant,
@@ -92,8 +135,14 @@ impl Recovery {
         }
         if context.get_time() >= self.next_warning_time {
             self.next_warning_time = context.get_time() + WARNING_INTERVAL;
+            let topology = self.metadata.get_known_topology(context);
+            let is_awaited =
+                |region| matches!(&self.stage, Stage::Claiming { reports, .. } if !reports.contains_key(&region));
+            let awaited_regions = topology.regions.iter().filter(|region| is_awaited(region.id));
             tracing::warn!(
-                "the catalog serves once it has caught up with the directories of a majority of the regions"
+                awaited_regions = ?Vec::from_iter(awaited_regions.map(|region| &region.name)),
+                "the catalog serves once it has caught up with the directories of a majority of the regions; an empty \
+                 directory counts only if all regions answer"
             );
         }
         self.send_requests(context);
@@ -137,6 +186,7 @@ impl Recovery {
                 if self.metadata.history.conflicts_with(&HistoryTag::new(&report.history, 0)) {
                     return;
                 }
+                self.report_summary.record_report(region, &report);
                 if report.promise != *claim {
                     return self.start_claim(context, report.promise.number);
                 }
@@ -168,7 +218,11 @@ impl Recovery {
             _ if self.proposal.is_some() => {}
             Stage::Claiming { claim, calls, reports, .. } => {
                 for region in &self.metadata.get_known_topology(context).regions {
-                    if !reports.contains_key(&region.id) && calls.values().all(|other| *other != region.id) {
+                    // An incomplete directory copies from the others meanwhile.
+                    let is_incomplete = |report| self.report_summary.is_incomplete(region.id, report);
+                    if reports.get(&region.id).is_none_or(is_incomplete)
+                        && calls.values().all(|other| *other != region.id)
+                    {
                         let request = DirectoryRequest::ClaimHistory(*claim);
                         calls.insert(send_request(context, region.id, request, CLAIM_TIMEOUT), region.id);
                     }
@@ -199,12 +253,31 @@ impl Recovery {
         let newer_history =
             newest_history.filter(|history| history.get_number() > replica.history.get_number()).cloned();
         let has_lost_commits = newer_history.is_some() || find_source(&replica, reports).is_some();
+        if topology.regions.iter().any(|region| !reports.contains_key(&region.id)) {
+            let summary = &self.report_summary;
+            let has_majority = |is_counted: &dyn Fn(RegionId, &ClaimReport) -> bool| {
+                let has_report = |region| reports.get(&region).is_some_and(|report| is_counted(region, report));
+                find_majority_value(&topology.regions, has_report) == Some(true)
+            };
+            // A round that follows a pull can show no loss although another feed is still missing.
+            let is_loss_evident = has_lost_commits || self.metadata.has_lost_commits;
+            let is_existing_cluster =
+                is_loss_evident || summary.is_existing_cluster || replica.get_sequences().names > ROOT_USER_SEQUENCE;
+            if is_existing_cluster && !has_majority(&|region, report| !summary.is_incomplete(region, report)) {
+                return;
+            }
+            if !has_majority(&|region, report| !report.is_unverified && !summary.empty_regions.contains(&region))
+                && now < *self.unverified_majority_deadline.get_or_insert(now + UNVERIFIED_MAJORITY_TIMEOUT)
+            {
+                return;
+            }
+            if is_loss_evident && now < *deadline.get_or_insert(now + REMAINING_REPORTS_TIMEOUT) {
+                return;
+            }
+        }
         if !has_lost_commits || is_planted(PlantedBug::NoHistoryCheck) || is_planted(PlantedBug::ReusedCatalogIds) {
             let reports = std::mem::take(reports);
             return self.start_history(context, &reports);
-        }
-        if reports.len() < topology.regions.len() && now < *deadline.get_or_insert(now + REMAINING_REPORTS_TIMEOUT) {
-            return;
         }
 
         let reports = std::mem::take(reports);

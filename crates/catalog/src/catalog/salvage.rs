@@ -19,13 +19,14 @@ use super::tasks::Step;
 use super::users::merge_lost_user;
 use super::{Catalog, Work};
 use crate::rows::decode_value;
-use hearthdb_base::{RegionId, ShardId};
+use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, DirectoryRequest, DirectoryResponse, Entry, EntryKey, Feed, FeedSequences, History, Route,
     STAGED_NAME_PREFIX, STAGING_LEASE, Schema, StagedName, build_recovered_name, split_id,
 };
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::LeaderContext;
+use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +46,9 @@ pub struct Salvage {
     call: Option<(CallId, Feed)>,
     changes: VecDeque<Change>,
     presence_queries: PresenceQueries,
+    /// The databases whose lost creation was not repeated, because their first home does not know them. A later change
+    /// may name another home.
+    skipped_creations: FxHashSet<DatabaseId>,
     /// `Work::MergeLostChanges` is blocked.
     is_merging: bool,
     /// The commit that holds the effects of the merged changes.
@@ -61,6 +65,7 @@ impl Salvage {
             call: None,
             changes: VecDeque::new(),
             presence_queries: PresenceQueries::default(),
+            skipped_creations: FxHashSet::default(),
             is_merging: false,
             commit_number: 0,
         }
@@ -231,8 +236,14 @@ impl Catalog {
                     // If a read below blocks, the repeated merge finds the name free.
                     self.forget_database(context, name)?;
                 }
-                if let Some(lost) = lost.filter(|_| lost_presence != Presence::Absent) {
-                    self.merge_lost_route(context, name, &lost)?;
+                let Some(lost) = lost else { return Ok(()) };
+                if lost_presence != Presence::Absent {
+                    let is_creation_skipped =
+                        self.get_merging_salvage(region).skipped_creations.contains(&lost.database);
+                    self.merge_lost_route(context, name, &lost, is_creation_skipped)?;
+                    self.get_merging_salvage(region).skipped_creations.remove(&lost.database);
+                } else if lost.home.epoch == 1 {
+                    self.get_merging_salvage(region).skipped_creations.insert(lost.database);
                 }
             }
             _ => {}
@@ -244,7 +255,13 @@ impl Catalog {
         Ok(self.state.read_entry(context, &EntryKey::Route(name.to_owned()))?.and_then(Entry::into_route))
     }
 
-    fn merge_lost_route(&mut self, context: &mut dyn LeaderContext, name: &str, lost: &Route) -> Result<(), Blocked> {
+    fn merge_lost_route(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        name: &str,
+        lost: &Route,
+        is_creation_skipped: bool,
+    ) -> Result<(), Blocked> {
         let staged_name = StagedName::parse(name);
         let final_name = staged_name.map_or(name, |staged_name| staged_name.final_name);
         for known_name in [final_name.to_owned(), build_recovered_name(final_name, lost.database)] {
@@ -259,7 +276,7 @@ impl Catalog {
         }
         let name = match self.read_stored_route(context, name)? {
             // A lost move of an absent database means that the database has been dropped since.
-            _ if lost.home.epoch > 1 => return Ok(()),
+            _ if lost.home.epoch > 1 && !is_creation_skipped => return Ok(()),
             Some(route) if route.database == lost.database => return Ok(()),
             Some(_) => build_recovered_name(name, lost.database),
             None => name.to_owned(),

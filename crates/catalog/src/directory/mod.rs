@@ -188,7 +188,9 @@ impl Directory {
                 DirectoryResponse::Position(self.applied_state.build_position(receiver_number, is_unconfirmed))
             }
             Report::Claim => {
-                DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report(self.is_unverified(context))))
+                let is_recreated = context.has_declared_lost_nodes() && self.applied_state.get_sequences().names == 0;
+                let is_unverified = is_recreated || self.is_unverified(context);
+                DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report(is_unverified)))
             }
         })
     }

@@ -14,7 +14,10 @@ fn elect_catalog_leaders(cluster: &mut Cluster, election_count: usize) {
 
 fn found_new_cluster(cluster: &mut Cluster, wiped_regions: &[u16]) {
     stop_catalog(cluster);
-    wiped_regions.iter().for_each(|region| cluster.roll_back(ShardId::for_directory(RegionId(*region)), 0));
+    for region in wiped_regions {
+        // A quorum override would show that the cluster is not new.
+        cluster.restore_former_group(ShardId::for_directory(RegionId(*region)), Vec::new());
+    }
     cluster.roll_back(ShardId::CATALOG, 0);
     cluster.run_for_ms(3000);
 }

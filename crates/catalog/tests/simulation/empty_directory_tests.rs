@@ -1,0 +1,165 @@
+//! A catalog leader whose first majority of reports includes empty directories.
+
+use crate::cluster::Cluster;
+use crate::recovery_tests::{list_names, stop_catalog};
+use crate::requests::{build_create, build_create_user, build_drop, build_move, build_password_change, get_password};
+use hearthdb_base::{DatabaseId, RegionId, ShardId};
+use hearthdb_protocol::catalog::{DirectoryRequest, Feed};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
+use hearthdb_protocol::message::Request;
+
+/// Returns a cluster whose catalog is stopped, and the catalog's applied index before the move and the user.
+fn create_populated_cluster(region_count: u16) -> (Cluster, u64) {
+    let mut cluster = Cluster::new(region_count, 1);
+    cluster.run_command(1, build_create("moved", 1)).unwrap();
+    let old_index = cluster.get_applied_index(ShardId::CATALOG);
+    for command in
+        [build_move("moved", region_count, true), build_create_user("app", 1), build_password_change("app", 2)]
+    {
+        cluster.run_command(1, command).unwrap();
+    }
+    cluster.run_for_ms(1000);
+    stop_catalog(&mut cluster);
+    (cluster, old_index)
+}
+
+/// Starts the catalog on disks that end at `index`, without a quorum override.
+fn restore_catalog_disks(cluster: &mut Cluster, index: u64) {
+    let batches = cluster.copy_log(ShardId::CATALOG)[..index as usize].to_vec();
+    cluster.restore_former_group(ShardId::CATALOG, batches);
+}
+
+fn check_recovered_entries(cluster: &mut Cluster) {
+    cluster.run_for_ms(30_000);
+    assert_eq!(cluster.list_serving_regions().len(), cluster.fronts.len());
+    let users = cluster.list_users();
+    assert_eq!(Vec::from_iter(users.iter().map(|user| (&*user.name, get_password(user)))), [("app", 2), ("root", 0)]);
+    assert_eq!(list_names(cluster), ["moved"]);
+}
+
+#[test]
+fn an_empty_catalog_reads_a_directory_that_answers_after_an_empty_majority() {
+    for region_count in [2, 3] {
+        let (mut cluster, _) = create_populated_cluster(region_count);
+        cluster.isolated_regions.insert(region_count);
+        (1..region_count).for_each(|region| cluster.start_region(region, region_count));
+        restore_catalog_disks(&mut cluster, 0);
+        cluster.run_for_ms(3000);
+        cluster.isolated_regions.clear();
+        check_recovered_entries(&mut cluster);
+    }
+}
+
+#[test]
+fn an_empty_catalog_waits_for_an_unreachable_directory_after_a_declared_loss() {
+    let (mut cluster, _) = create_populated_cluster(2);
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    cluster.roll_back(ShardId::for_directory(RegionId(1)), 0);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+#[test]
+fn a_catalog_on_old_disks_does_not_count_an_empty_directory() {
+    let (mut cluster, old_index) = create_populated_cluster(2);
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    restore_catalog_disks(&mut cluster, old_index);
+    cluster.run_for_ms(60_000);
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+#[test]
+fn a_directory_that_has_copied_only_the_control_feed_does_not_count() {
+    let (mut cluster, _) = create_populated_cluster(2);
+    cluster.start_region(1, 2);
+    cluster.filter_request = Box::new(|_, request| {
+        !matches!(request, Request::Directory(DirectoryRequest::ReadFeed { feed: Feed::Names, .. }))
+    });
+    cluster.run_for_ms(3000);
+    cluster.isolated_regions.insert(2);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(60_000);
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+#[test]
+fn a_recreated_directory_counts_once_it_has_copied_the_surviving_one() {
+    let (mut cluster, _) = create_populated_cluster(3);
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 3);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(20_000);
+    cluster.run_command(1, build_password_change("app", 2)).unwrap();
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+#[test]
+fn an_intact_catalog_fills_the_directories_if_all_are_empty() {
+    let (mut cluster, _) = create_populated_cluster(2);
+    (1..=2).for_each(|region| cluster.start_region(region, 2));
+    cluster.elect_leader(ShardId::CATALOG);
+    check_recovered_entries(&mut cluster);
+}
+
+#[test]
+fn a_new_cluster_starts_with_a_majority_of_its_regions() {
+    for (region_count, should_elect) in [(2, false), (2, true), (3, false), (3, true)] {
+        let (mut cluster, _) = create_populated_cluster(region_count);
+        (1..=region_count).for_each(|region| cluster.start_region(region, region_count));
+        cluster.isolated_regions.insert(region_count);
+        restore_catalog_disks(&mut cluster, 0);
+        if should_elect {
+            // The first leader commits the root user, and no directory receives it.
+            cluster.filter_request =
+                Box::new(|_, request| !matches!(request, Request::Directory(DirectoryRequest::Push(_))));
+            cluster.run_for_ms(8000);
+            stop_catalog(&mut cluster);
+            cluster.filter_request = Box::new(|_, _| true);
+            cluster.elect_leader(ShardId::CATALOG);
+        }
+        cluster.run_for_ms(8000);
+        assert_eq!(cluster.list_serving_regions(), Vec::from_iter(1..region_count));
+        assert_eq!(cluster.list_users().len(), 1);
+    }
+}
+
+#[test]
+fn a_lost_database_gets_its_name_back_although_its_first_home_does_not_know_it() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.isolated_regions.insert(3);
+    for name in ["moved", "dropped"] {
+        cluster.run_command(1, build_create(name, 1)).unwrap();
+        cluster.run_command(1, build_move(name, 2, true)).unwrap();
+    }
+    cluster.run_command(1, build_drop("dropped")).unwrap();
+    cluster.run_for_ms(1000);
+    stop_catalog(&mut cluster);
+
+    cluster.isolated_regions = [2].into();
+    cluster.start_region(1, 3);
+    // The data shards of the recreated region answer `NotHere`.
+    cluster.filter_request = Box::new(|shard, request| {
+        if let Request::Lifecycle(LifecycleRequest { database, operation: LifecycleOperation::Describe { .. } }) =
+            request
+            && shard.region == RegionId(1)
+        {
+            *database = DatabaseId(0);
+        }
+        true
+    });
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(20_000);
+    assert!(cluster.list_databases("", 10).is_empty());
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(20_000);
+    assert_eq!(list_names(&mut cluster), ["moved"]);
+}
