@@ -76,6 +76,31 @@ def check_range_unique_index_with_stale_collation_control(cluster: Cluster) -> V
     return restore_stale_index(cluster, UNIQUE_INDEX | RANGE_FILTER, build_old_documents("published"), "dbOwner")
 
 
+def restore_with_violated_collation(cluster: Cluster, first_binary: str) -> Verdict:
+    """Under `first_binary`, make a unique index inherit a collation under which the documents are duplicates."""
+    deployment = create_deployment(cluster, first_binary)
+    cluster.client = deployment.create_client()
+    apply_schema(cluster)
+    entries = cluster.create_database(schema="journal").create_collection("entries", collation=CASE_INSENSITIVE)
+    apply_schema(cluster, entries=[UNIQUE_INDEX | {"collation": {"locale": "simple"}}])
+    entries.insert_many({"name": f"{prefix}{index}"} for index in range(DOCUMENT_COUNT // 2) for prefix in "aA")
+    apply_schema(cluster, entries=[UNIQUE_INDEX])
+    upgrade_deployment(cluster, deployment)
+    return judge_dump_and_restore(cluster, deployment.get_uri(), entries, entries)
+
+
+@define_case(GROUP)
+def check_dump_with_violated_collation(cluster: Cluster) -> Verdict:
+    """mongorestore --drop restores all documents of an upgraded database that cannot adopt a stricter unique index."""
+    return restore_with_violated_collation(cluster, os.environ["HEARTHDB_6D89D5C"])
+
+
+@define_case(GROUP)
+def check_dump_with_violated_collation_control(cluster: Cluster) -> Verdict:
+    """The same holds if the database adopted the previous version under this release."""
+    return restore_with_violated_collation(cluster, cluster.options.binary)
+
+
 def fail_ttl_extension(cluster: Cluster, index_options: dict[str, Any]) -> Collection:
     """Fail to adopt a version that replaces a TTL of an hour by one of a day with `index_options`."""
     apply_schema(cluster, entries=[DRAFT_TTL])
