@@ -9,7 +9,7 @@
 //!
 //! A connection to a paused process never fails by itself. It is closed once another process of that node has connected,
 //! or has answered at the node's registered address. A changed address alone closes nothing, because it may be outdated.
-//! A host name can move to another process without a new registration, so it is probed while its connection is silent.
+//! A host name or a proxy can lead to another process without a new registration, so a silent connection starts a probe too.
 
 use crate::clock;
 use crate::connector::{Connector, PEER_STALL_TIMEOUT};
@@ -27,7 +27,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
 use std::mem;
-use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,8 +42,8 @@ const SMALL_WINDOW_BYTES: usize = 512 << 10;
 /// The window on other links. It allows 80 MB/s at a round trip of 100 ms.
 const LARGE_WINDOW_BYTES: usize = 8 << 20;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A registered host name is probed once an outbound connection has had no input for this long after a write.
-const HOST_NAME_PROBE_DELAY: Duration = Duration::from_secs(3);
+/// A registered address is probed once an outbound connection has had no input for this long after a write.
+const ADDRESS_PROBE_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct LinkKey {
@@ -102,9 +101,7 @@ impl Connection {
     fn needs_address_probe(&self, now: Instant, address: &str) -> bool {
         // A cached resolution can still lead to the predecessor of a process that has connected to this one.
         address != self.confirmed_address
-            || (self.is_outbound
-                && self.unanswered_write_time.is_some_and(|time| now >= time + HOST_NAME_PROBE_DELAY)
-                && address.parse::<SocketAddr>().is_err())
+            || (self.is_outbound && self.unanswered_write_time.is_some_and(|time| now >= time + ADDRESS_PROBE_DELAY))
     }
 }
 
@@ -262,7 +259,7 @@ impl Peers {
         }
     }
 
-    /// Probes the registered address of each node that is connected at another one, or is silent under a host name.
+    /// Probes the registered address of each node that is connected at another one, or is silent.
     fn start_address_probes(&mut self, now: Instant) {
         for (_, connection @ Connection { link, remote, .. }) in &self.connections {
             let Some(entries) = self.socket_addresses.get(&link.address.node) else { continue };

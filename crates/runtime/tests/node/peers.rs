@@ -8,7 +8,9 @@ use hearthdb_runtime::NodeOptions;
 use hearthdb_runtime::network_conditions::{ConditionsFile, NetworkConditions, RoundTrip};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::{TlsContext, TlsFiles, issue_certificate};
+use std::net::{TcpListener, TcpStream};
 use std::num::NonZeroU8;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 fn build_message(payload: impl Into<Bytes>) -> Message {
@@ -150,6 +152,36 @@ fn keep_a_silent_connection_if_its_process_answers_under_the_host_name() {
     expect_message(&receiver, &sender, "unanswered");
     assert!(sender.events.recv_timeout(Duration::from_secs(5)).is_err());
     assert!(receiver.events.try_recv().is_err());
+}
+
+#[test]
+fn close_a_silent_connection_if_its_ip_address_leads_to_another_process() {
+    let sender = TestNode::start(build_options("front", NodeRole::Front));
+    let [earlier_process, later_process] = ["b", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_address = proxy.local_addr().unwrap().to_string();
+    let target_address = Arc::new(Mutex::new(earlier_process.listen_address));
+    let proxy_target_address = target_address.clone();
+    std::thread::spawn(move || {
+        for client in proxy.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(*proxy_target_address.lock().unwrap()) else { return };
+            for (mut input, mut output) in
+                [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)]
+            {
+                std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+            }
+        }
+    });
+    let descriptor = NodeDescriptor { peer_address, ..earlier_process.descriptor.clone() };
+    sender.send_message(&descriptor, 0, build_message("before"));
+    expect_message(&earlier_process, &sender, "before");
+    // The first probe confirms the proxy's address.
+    assert!(sender.events.recv_timeout(Duration::from_secs(2)).is_err());
+    *target_address.lock().unwrap() = later_process.listen_address;
+    sender.send_message(&descriptor, 0, build_message("unanswered"));
+    expect_disconnection(&sender, &descriptor);
+    sender.send_message(&descriptor, 0, build_message("after"));
+    expect_message(&later_process, &sender, "after");
 }
 
 #[test]
