@@ -1,0 +1,44 @@
+"""Checks pipelines whose `$skip` follows a `$limit` against the results of MongoDB 7.0.34. No case has a fault."""
+
+import sys
+
+from harness import Cluster, Verdict, capture_outcome, define_case, run_cases
+from query_results import LARGE_DOCUMENT_COUNT, Stages, run_large_export
+
+GROUP = "late_skips"
+
+
+def run_skipped_conversion(cluster: Cluster, leading_stages: Stages) -> Verdict:
+    rows = cluster.create_database().rows
+    rows.insert_many([{"_id": 0, "text": "header"}, {"_id": 1, "text": "1"}])
+    pipeline: Stages = [*leading_stages, {"$set": {"value": {"$toInt": "$text"}}}, {"$skip": 1}]
+    values = capture_outcome(lambda: [row["value"] for row in rows.aggregate(pipeline)])
+    return values == [1], f"{values=}"
+
+
+@define_case(GROUP)
+def check_large_result_with_skip_after_limit(cluster: Cluster) -> Verdict:
+    """A pipeline of `$limit` and then `$skip` returns 120 MB through its cursor."""
+    return run_large_export(cluster, [{"$limit": LARGE_DOCUMENT_COUNT}, {"$skip": 1}])
+
+
+@define_case(GROUP)
+def check_large_result_with_skip_after_limit_control(cluster: Cluster) -> Verdict:
+    """The same with `$skip` first."""
+    return run_large_export(cluster, [{"$skip": 1}, {"$limit": LARGE_DOCUMENT_COUNT}])
+
+
+@define_case(GROUP)
+def check_conversion_between_limit_and_skip(cluster: Cluster) -> Verdict:
+    """A `$set` after a `$limit` does not fail on a document that the next stage skips."""
+    return run_skipped_conversion(cluster, [{"$limit": 2}])
+
+
+@define_case(GROUP)
+def check_conversion_between_limit_and_skip_control(cluster: Cluster) -> Verdict:
+    """The same without the `$limit`."""
+    return run_skipped_conversion(cluster, [])
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
