@@ -9,4 +9,4 @@
   continues and an interrupted one can be resumed.
 - **Test.** `erase_a_deleted_key_from_the_position_of_a_build`, `erase_a_deleted_key_from_the_position_of_the_statistics`;
   the fault case `erased_values.erasure_after_interrupted_index_build`.
-- **Cost.** A `compact` that moves a position writes the definitions, so a full disk refuses it.
+- **Cost.** A `compact` that moves a position writes the definitions, so a disk whose log is exhausted refuses it.

@@ -70,7 +70,9 @@ impl Statement<'_> {
         let mut ids = Vec::new();
         for record in records.iter_mut() {
             let has_new_index = record.indexes.iter().any(|index| index.id == UNASSIGNED_ID);
-            if has_new_index && record.id != UNASSIGNED_ID && self.keyspace.has_rows(record.id)? {
+            let has_build =
+                self.borrow_metadata().get_progress().index_builds.iter().any(|build| build.collection_id == record.id);
+            if has_new_index && record.id != UNASSIGNED_ID && (has_build || self.keyspace.has_rows(record.id)?) {
                 for index in record.indexes.iter_mut().filter(|index| index.id == UNASSIGNED_ID) {
                     index.id = self.open_index_build(record.id, index)?;
                     ids.push(index.id);

@@ -98,11 +98,17 @@ pub(crate) enum RowVersion {
 pub(crate) struct Keyspace<'a> {
     access: RefCell<&'a mut dyn KeyValueAccess>,
     is_interrupted: Cell<bool>,
+    has_written: Cell<bool>,
 }
 
 impl<'a> Keyspace<'a> {
     pub fn new(access: &'a mut dyn KeyValueAccess) -> Self {
-        Self { access: RefCell::new(access), is_interrupted: Cell::new(false) }
+        Self { access: RefCell::new(access), is_interrupted: Cell::new(false), has_written: Cell::new(false) }
+    }
+
+    /// Returns whether `put` or `delete` has run since the previous call.
+    pub fn take_write_flag(&self) -> bool {
+        self.has_written.take()
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -139,6 +145,7 @@ impl<'a> Keyspace<'a> {
     }
 
     pub fn put(&self, key: Bytes, value: Bytes) -> Result<()> {
+        self.has_written.set(true);
         self.call_access(|access| access.put(key, value))
     }
 
@@ -147,6 +154,7 @@ impl<'a> Keyspace<'a> {
     }
 
     pub fn delete(&self, key: Bytes) -> Result<()> {
+        self.has_written.set(true);
         self.call_access(|access| access.delete(key))
     }
 

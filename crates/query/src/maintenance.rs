@@ -28,7 +28,7 @@ impl Statement<'_> {
     #[inline]
     pub fn has_unfinished_maintenance(&self, progress: &Progress) -> bool {
         !progress.dropped_ids.is_empty()
-            || progress.index_builds.iter().any(|build| self.is_abandoned(build))
+            || progress.index_builds.iter().any(|build| self.has_timed_out(build))
             || progress.statistics.as_ref().is_some_and(|state| state.position != END_POSITION)
     }
 
@@ -93,7 +93,7 @@ impl Statement<'_> {
     /// Deletes one step's share of the expired documents and of the dropped rows.
     fn delete_obsolete_rows(&self) -> Result<ExpiryForecast> {
         let step_bytes = self.context.limits.max_step_bytes;
-        self.drop_index_builds(|build| self.is_abandoned(build))?;
+        self.drop_index_builds(|build| self.has_timed_out(build))?;
         self.delete_expired_documents(&StepBudget::new(step_bytes))?;
         if let Some((id, position)) = self.get_metadata().get_progress().dropped_ids.last() {
             self.delete_dropped_rows(*id, position, step_bytes)?;
@@ -105,7 +105,13 @@ impl Statement<'_> {
         forecast.has_deletable_document(self.context.now_ms, self.context.schema.confirmed_time_ms)
     }
 
+    /// A repair repeats a statement at its original time, which can precede a running build.
     pub fn is_abandoned(&self, build: &IndexBuild) -> bool {
+        self.context.now_ms > build.updated_at_ms && self.has_timed_out(build)
+    }
+
+    /// Also holds after a backward clock step.
+    fn has_timed_out(&self, build: &IndexBuild) -> bool {
         self.context.now_ms.abs_diff(build.updated_at_ms) > BUILD_TIMEOUT_MS
     }
 

@@ -204,3 +204,30 @@ fn erase_a_deleted_key_from_the_position_of_the_statistics() {
         assert_eq!(database.run_command("{count: 'other'}").get_i32("n").unwrap(), 1);
     }
 }
+
+#[test]
+fn keep_a_recent_build_when_a_repair_repeats_an_old_statement() {
+    let database = &mut start_unique_build();
+    database.context.now_ms -= 61_000;
+    database.context.in_transaction = true;
+    database.check_error("{insert: 'numbers', documents: [{_id: -1, value: 0}]}", 11000, "value: 0");
+}
+
+#[test]
+fn keep_a_transaction_free_of_writes_beside_an_abandoned_build() {
+    let database = &mut start_unique_build();
+    database.context.now_ms += 61_000;
+    database.context.in_transaction = true;
+    let update = parse_document("{update: 'numbers', updates: [{q: {_id: -1}, u: {$set: {value: 0}}}]}");
+    let output = database.execute_command(&update).unwrap();
+    assert!(!output.failed && !output.keeps_writes);
+}
+
+#[test]
+fn finish_an_interrupted_build_on_an_emptied_collection() {
+    let database = &mut start_unique_build();
+    database.run_command("{delete: 'numbers', deletes: [{q: {}, limit: 0}]}");
+    database.run_command(UNIQUE_INDEX);
+    database.run_command("{dropIndexes: 'numbers', index: 'value_1'}");
+    database.run_command("{insert: 'numbers', documents: [{_id: 0, value: 0}, {_id: 1, value: 0}]}");
+}
