@@ -1,8 +1,10 @@
 """Loses the first region of a cluster that has grown from one region to two, and with it every catalog node."""
 
+import re
 import signal
 import sys
 import time
+import urllib.request
 
 from administration import create_deployment, require_success
 from harness import (
@@ -27,17 +29,48 @@ NEW_ROOT_PASSWORD = "new-root-password"
 MERGE_DELAY_S = 4
 
 
-def create_grown_deployment(cluster: Cluster) -> Deployment:
-    deployment = create_deployment(cluster)
+def add_region(deployment: Deployment) -> None:
     names = deployment.define_region(ADDED_REGION)
     deployment.write_configuration()
     require_success(deployment, "add-region", ADDED_REGION, "--config", deployment.configuration_path)
     deployment.start_nodes(names)
+
+
+def has_loaded_directory(deployment: Deployment, region: str) -> bool:
+    """Return whether the directory of `region` has a revocation proof, and no lag in the names feed."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    patterns = (r"^hearthdb_directory_proof_age_seconds\S* \d", r'^hearthdb_directory_lag_changes\S*"names"\S* 0$')
+    for name in deployment.founding_stores[region]:
+        with opener.open(f"http://127.0.0.1:{deployment.ports[name] + 1}/metrics", timeout=10) as response:
+            metrics = response.read().decode()
+        if all(re.search(pattern, metrics, re.MULTILINE) for pattern in patterns):
+            return True
+    return False
+
+
+def create_grown_deployment(cluster: Cluster) -> Deployment:
+    deployment = create_deployment(cluster)
+    add_region(deployment)
     require_condition(deployment.wait_until_healthy(), "the added region is healthy")
+    is_loaded = wait_until(lambda: has_loaded_directory(deployment, ADDED_REGION), 30)
+    require_condition(is_loaded, "the added region's directory has loaded both feeds")
     return deployment
 
 
-def restart_first_region(deployment: Deployment, loses_stores: bool) -> None:
+def create_loading_deployment(cluster: Cluster) -> Deployment:
+    """Return as soon as the added region's nodes have started. About 30 MB of users prolong its directory's load."""
+    deployment = create_deployment(cluster)
+    admin = deployment.create_client().admin
+    roles = [{"role": "read", "db": f"{index:060}"} for index in range(1000)]
+    for batch in range(10):
+        admin.command(
+            "createUsers", [{"user": f"{batch}_{index}", "pwd": PASSWORD, "roles": roles} for index in range(50)]
+        )
+    add_region(deployment)
+    return deployment
+
+
+def restart_first_region(deployment: Deployment, loses_stores: bool, awaits_fronts: bool = True) -> None:
     """Restart its nodes with empty catalog disks. With `loses_stores`, create the region again by --lost-nodes."""
     catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[FIRST_REGION]
     fronts = deployment.list_nodes(f"{FIRST_REGION}-front")
@@ -46,7 +79,7 @@ def restart_first_region(deployment: Deployment, loses_stores: bool) -> None:
     deployment.start_nodes(catalog_nodes + fronts)
     for name in stores:
         deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if loses_stores else []))
-    for name in catalog_nodes + stores + fronts:
+    for name in catalog_nodes + stores + (fronts if awaits_fronts else []):
         require_condition(deployment.wait_until_ready(name), f"{name} is ready")
     time.sleep(MERGE_DELAY_S)
 
@@ -81,8 +114,7 @@ def check_users_of_surviving_directory_control(cluster: Cluster) -> Verdict:
     return recover_users(cluster, loses_stores=False)
 
 
-def recover_moved_database(cluster: Cluster, loses_stores: bool) -> Verdict:
-    deployment = create_grown_deployment(cluster)
+def recover_moved_database(deployment: Deployment, loses_stores: bool) -> Verdict:
     client = deployment.create_client()
     client.admin.command("createDatabase", "user_a", region=FIRST_REGION)
     client.admin.command("moveDatabase", "user_a", toRegion=ADDED_REGION)
@@ -97,13 +129,25 @@ def recover_moved_database(cluster: Cluster, loses_stores: bool) -> Verdict:
 @define_case(GROUP)
 def check_moved_database_of_surviving_region(cluster: Cluster) -> Verdict:
     """A database that had moved to the surviving region keeps its name and its documents."""
-    return recover_moved_database(cluster, loses_stores=True)
+    return recover_moved_database(create_grown_deployment(cluster), loses_stores=True)
 
 
 @define_case(GROUP)
 def check_moved_database_of_surviving_region_control(cluster: Cluster) -> Verdict:
     """The same holds if only the catalog's disks are lost."""
-    return recover_moved_database(cluster, loses_stores=False)
+    return recover_moved_database(create_grown_deployment(cluster), loses_stores=False)
+
+
+@define_case(GROUP)
+def check_move_into_loading_region(cluster: Cluster) -> Verdict:
+    """A database keeps its name if it has moved to the surviving region before that one's directory had loaded."""
+    return recover_moved_database(create_loading_deployment(cluster), loses_stores=True)
+
+
+@define_case(GROUP)
+def check_move_into_loading_region_control(cluster: Cluster) -> Verdict:
+    """The same holds if only the catalog's disks are lost."""
+    return recover_moved_database(create_loading_deployment(cluster), loses_stores=False)
 
 
 def recover_beside_paused_region(cluster: Cluster, loses_stores: bool) -> Verdict:
@@ -114,7 +158,8 @@ def recover_beside_paused_region(cluster: Cluster, loses_stores: bool) -> Verdic
     processes = [deployment.processes[name] for name in deployment.founding_stores[ADDED_REGION]]
     for process in processes:
         process.send_signal(signal.SIGSTOP)
-    restart_first_region(deployment, loses_stores)
+    # With `loses_stores`, only the paused region holds the users, so no front may become ready.
+    restart_first_region(deployment, loses_stores, awaits_fronts=not loses_stores)
     for process in processes:
         process.send_signal(signal.SIGCONT)
     collections = [deployment.create_client(region, timeoutMS=1500).user_a.entries for region in REGIONS[:2]]
