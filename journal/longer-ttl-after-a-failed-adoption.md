@@ -10,5 +10,5 @@
   change. The adoption also finds the longer TTL of a stale index that the version renames.
 - **Tests:** `keep_a_longer_ttl_with_a_stale_collation_through_an_unsuccessful_adoption`, and the fault cases
   `unknown_collations.longer_ttl_with_stale_collation` and `longer_ttl_in_backup_after_failed_adoption`.
-- **Cost:** The unreleased format version 2 of the definitions has one more list while a TTL is suspended. `listIndexes` shows a
-  suspended TTL, although it deletes nothing.
+- **Cost:** The unreleased format version 2 of the definitions has one more list while a TTL is suspended.
+- **Regressions:** [A dump](suspended-ttl-in-a-dump.md) and [a later version](suspended-ttl-after-its-removal.md) activated a suspended TTL.

@@ -9,10 +9,12 @@
   If it does not declare a unique index, or a TTL index with a string in its filter, that may inherit, `drop` fails with 20.
 - **Regression of the first version:** `drop` also corrects an index that an earlier release left stale, so that database's own dump then
   conflicted with it (86). A dump's collated TTL is now skipped if the schema's uncollated one matches a subset of its documents.
+- **Later regressions:** [That correction](stale-collation-corrected-by-drop.md) lost documents and is undone, and
+  [an unadopted version](collation-origin-from-an-unadopted-version.md) no longer decides for an uncollated index.
 - **Tests:** `crates/query/tests/declared_collations.rs`, and in `unknown_collations` the fault cases `drop_after_upgrade`,
   `drop_in_restored_database_with_failed_adoption`, `collated_dump_into_upgraded_database` and `dump_with_stale_collation`.
 - **Cost:** One more round trip for those commands, and the refusal.
-- **Open:** An index whose collection was dropped before the upgrade stays stale until the next `drop` or version
+- **Open:** An index whose collection was dropped before the upgrade stays stale until the next version
   (`unknown_collations.drop_before_upgrade`). Correcting it needs a build over existing documents, which was the
   [second failed attempt](inherited-collation-after-drop.md).
 - **Refuted lead:** `mongorestore` of `"a"` and `"A"` from an uncollated dump into a case-insensitive collection with an inheriting unique index

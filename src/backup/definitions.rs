@@ -135,12 +135,22 @@ impl CollectionView<'_> {
         self.find_own_index(index).is_none_or(|own| self.is_declared_index(own))
     }
 
+    /// Returns whether the declaration has the TTL of `index` only under another collation, for which an adoption suspends it.
+    fn may_suspend_ttl(&self, index: Document<'_>) -> bool {
+        let scope = ExpiryScope::from_index(index);
+        let mut declared_ttls = self.iter_declared_indexes().filter(|declared| get_ttl_seconds(*declared).is_some());
+        self.find_own_index(index).is_none()
+            && self.find_declared_ttl(index).is_none()
+            && declared_ttls.any(|declared| ExpiryScope::from_index(declared).has_same_path_and_filter(&scope))
+    }
+
     /// Returns whether adopting the declaration of `target` would expire documents that this collection keeps. An
     /// adoption preserves a longer TTL only of a schema's index.
     fn has_new_expiry_under(&self, target: &Self) -> bool {
         target.iter_declared_indexes().any(|declared| {
             let Some(declared_seconds) = get_ttl_seconds(declared) else { return false };
-            !self.iter_indexes().filter(|index| self.has_same_expiry_scope(declared, *index)).any(|index| {
+            let active_indexes = self.iter_indexes().filter(|index| !self.may_suspend_ttl(*index));
+            !active_indexes.filter(|index| self.has_same_expiry_scope(declared, *index)).any(|index| {
                 get_ttl_seconds(index).is_some_and(|seconds| seconds <= declared_seconds || self.is_schema_index(index))
             })
         })
@@ -266,6 +276,24 @@ pub fn list_restored_collections<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn report_a_schema_that_reactivates_a_suspended_ttl() {
+        let index = rawdoc! {
+            "key": {"at": 1}, "name": "ttl", "expireAfterSeconds": 60, "partialFilterExpression": {"state": "draft"},
+        };
+        let mut collated_index = index.clone();
+        collated_index.append(bson::raw::cstr!("collation"), rawdoc! {"locale": "en", "strength": 2});
+        let header = rawdoc! {
+            "name": "user_1", "region": "us-east",
+            "schema": {"name": "journal", "collections": {"entries": {"indexes": [collated_index]}}},
+            "collections": [{"name": "entries", "options": {}, "indexes": [index.clone()]}],
+            "own_collections": [{"name": "entries", "options": {}, "indexes": []}],
+        };
+        let header: DatabaseHeader = bson::deserialize_from_slice(header.as_bytes()).unwrap();
+        let mismatch = find_schema_mismatch(&header, &rawdoc! {"entries": {"indexes": [index]}}, |_| false);
+        assert_eq!(mismatch, Some(SchemaMismatch::Documents));
+    }
 
     #[test]
     fn compare_a_header_of_format_version_2_with_its_schema() {

@@ -3,7 +3,7 @@
 use hearthdb_document::{Document, Result, Value};
 
 use crate::keyspace::StepBudget;
-use crate::metadata::{CollectionRecord, IndexRecord};
+use crate::metadata::{CollationOrigin, CollectionRecord, IndexRecord};
 use crate::statement::Statement;
 use crate::writer::{Bypasses, CollectionWriter};
 
@@ -106,10 +106,14 @@ impl Statement<'_> {
         if record.schema_options.is_none() {
             return Ok(());
         }
-        let mut indexes = Vec::new();
+        let (mut indexes, collation) = (Vec::new(), Document::new(&record.options).get("collation"));
         for declared in record.indexes.iter().filter(|index| index.is_from_schema) {
             let mut index = IndexRecord::new(declared.specification.clone(), true);
             index.collation_origin = declared.collation_origin.clone();
+            // The index did not follow the collection's collation, which a later `create` could no longer detect.
+            if index.has_unknown_collation_origin() && index.get_collation() != collation {
+                index.collation_origin = CollationOrigin::Declaration;
+            }
             index.is_ttl_suspended = declared.is_ttl_suspended;
             index.inherit_collation(Value::Missing)?;
             indexes.push(index);

@@ -174,7 +174,8 @@ fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) 
         }
         let mut seconds = index.find_scope_ttl(declared.clone());
         // Only a version that has removed the rule may erase its duration, because then every later rule is a change.
-        if seconds.is_none() && declared.clone().any(|other| index.is_related_ttl(other)) {
+        // An index of `createIndexes` outlasts its declaration, so nothing would keep its duration from applying again.
+        if seconds.is_none() && !index.is_from_command && declared.clone().any(|other| index.is_related_ttl(other)) {
             index.is_ttl_suspended = true;
             seconds = index.find_counterpart_ttl(declared).or(index.get_ttl_seconds());
         }
@@ -227,12 +228,12 @@ impl Statement<'_> {
         for index in record.indexes.iter_mut().filter(|index| index.has_unknown_collation_origin()) {
             self.environment.charge_work(500 * declared.len())?;
             let has_name = |other: &IndexRecord| other.get_name() == index.get_name();
-            // After a `drop` under an earlier release, an inheriting index has another collation than its collection.
-            let is_declaration = |other: &&IndexRecord| match other.collation_origin {
-                CollationOrigin::Collection if has_name(other) => other.has_same_signature_except_collation(index),
-                _ => other.has_same_signature(index),
-            };
-            let candidates = declared.iter().map(|(_, other)| other).filter(is_declaration);
+            // An unadopted version may have removed `locale: "simple"`, and the documents may violate any other collation.
+            if self.context.pending_schema_version.is_some() && index.get_collation().is_missing() {
+                continue;
+            }
+            // A stale collation matches no inheriting index. It must remain, because dumped documents were written under it.
+            let candidates = declared.iter().map(|(_, other)| other).filter(|other| other.has_same_signature(index));
             if let Some(other) = candidates.max_by_key(|other| has_name(other)) {
                 index.collation_origin = other.collation_origin.clone();
             }

@@ -88,7 +88,8 @@ fn take_an_unknown_collation_origin_from_the_schema_in_a_drop() {
         database.context.schema_definition = Some(build_schema(&index_options).leak());
         database.run_command("{drop: 'notes'}");
         ["draft", "Draft"].into_iter().for_each(|state| insert_note(&mut database, state));
-        assert_eq!(count_after_expiry(&mut database), i32::from(!is_declared), "{options:?}, {is_declared}");
+        let is_inherited = !is_declared && !options.is_empty();
+        assert_eq!(count_after_expiry(&mut database), i32::from(is_inherited), "{options:?}, {is_declared}");
     }
 }
 
@@ -151,7 +152,7 @@ fn list_the_longer_duration_of_a_suspended_ttl() {
     for (ttl_seconds, expected_seconds) in [(0, 1), (9000, 9000)] {
         let mut database = restore_database("", ttl_seconds);
         database.adopt_schema(&build_validators_only_schema(&build_schema(""))).unwrap();
-        let reply = database.run_command("{listIndexes: 'notes'}");
+        let reply = database.run_command("{listIndexes: 'notes', markSchema: false}");
         let index = reply.get_array("results").unwrap()[1].as_document().unwrap();
         assert_eq!(index.get_i32("expireAfterSeconds").ok(), Some(expected_seconds));
     }
@@ -170,5 +171,67 @@ fn skip_a_dumped_ttl_with_a_stale_collation_unless_the_declared_one_deletes_more
             true => drop(database.run_command(&command)),
             false => database.check_error(&command, 86, "The schema's TTL deletes documents"),
         }
+    }
+}
+
+fn build_single_index_schema(index: &str) -> Vec<u8> {
+    parse_document(&format!("{{notes: {{indexes: [{{{index}}}]}}}}")).to_vec().unwrap()
+}
+
+/// Returns a database in which `index` has no `CollationOrigin`, and whose newest schema version has `declared_index`.
+fn restore_single_index(options: &str, index: &str, declared_index: &str) -> Database {
+    let (mut database, index) = (Database::default(), format!("{{specification: {{{index}}}, isFromSchema: true}}"));
+    database.run_command(&format!("{{restoreCollection: 'notes', options: {{{options}}}, indexes: [{index}]}}"));
+    database.context.schema_definition = Some(build_single_index_schema(declared_index).leak());
+    database
+}
+
+#[test]
+fn omit_a_suspended_ttl_from_a_dump_and_accept_that_dump() {
+    let mut database = restore_database("", 1);
+    database.adopt_schema(&build_validators_only_schema(&build_schema(""))).unwrap();
+    let reply = database.run_command("{listIndexes: 'notes'}");
+    let index = reply.get_array("results").unwrap()[1].as_document().unwrap();
+    assert_eq!((index.get_str("name").unwrap(), index.get("expireAfterSeconds")), ("ttl", None));
+    database.run_command("{drop: 'notes'}");
+    let index = format!("{{{TTL_INDEX}, {COLLATION}}}");
+    database.run_command(&format!("{{createIndexes: 'notes', indexes: [{index}], ignoreUnknownIndexOptions: true}}"));
+    insert_note(&mut database, "Draft");
+    assert_eq!(count_after_expiry(&mut database), 1);
+}
+
+#[test]
+fn keep_the_stale_collation_of_a_string_range_in_a_drop() {
+    for option in ["unique: true", "expireAfterSeconds: 1"] {
+        let index =
+            format!("key: {{at: 1}}, name: 'range', partialFilterExpression: {{state: {{$lt: 'b'}}}}, {option}");
+        let mut database = restore_single_index("", &format!("{index}, {COLLATION}"), &index);
+        database.run_command("{drop: 'notes'}");
+        (0..2).for_each(|_| insert_note(&mut database, "Published"));
+        assert_eq!(count_after_expiry(&mut database), 2, "{option}");
+    }
+}
+
+#[test]
+fn keep_documents_if_a_version_removes_a_shared_ttl_after_a_failed_adoption() {
+    let (mut database, index) = (Database::default(), format!("{TTL_INDEX}, expireAfterSeconds: 1, {COLLATION}"));
+    database.run_command(&format!("{{createIndexes: 'notes', indexes: [{{{index}}}]}}"));
+    database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    database.adopt_schema(&build_validators_only_schema(&build_schema(""))).unwrap();
+    insert_note(&mut database, "Draft");
+    database.adopt_schema(&parse_document("{notes: {}}").to_vec().unwrap()).unwrap();
+    assert_eq!(count_after_expiry(&mut database), 1);
+}
+
+#[test]
+fn keep_a_unique_index_uncollated_unless_it_is_known_to_inherit() {
+    for (options, pending_version) in [(COLLATION, Some(2)), ("", Some(2)), (COLLATION, None)] {
+        let index = "key: {code: 1}, name: 'code', unique: true";
+        let mut database = restore_single_index(options, index, index);
+        database.context.pending_schema_version = pending_version;
+        database.run_command("{drop: 'notes'}");
+        database.run_command(&format!("{{create: 'notes', {COLLATION}, {ID_INDEX}}}"));
+        database.run_command("{insert: 'notes', documents: [{code: 'a'}, {code: 'A'}]}");
+        assert_eq!(count_after_expiry(&mut database), 2, "{options:?}, {pending_version:?}");
     }
 }

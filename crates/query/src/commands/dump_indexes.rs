@@ -29,9 +29,9 @@ pub(super) fn reconcile_ttls(
 
 /// Returns whether one of `others` conflicts with a dump's `index`, and expires a document that all of `dumped` keep.
 pub(super) fn has_earlier_expiry(index: &IndexRecord, others: &[IndexRecord], dumped: &[IndexRecord]) -> bool {
-    let mut conflicts =
+    let conflicts =
         others.iter().filter(|other| other.get_name() == index.get_name() || other.has_same_signature(index));
-    conflicts.any(|other| {
+    conflicts.filter(|other| !other.is_ttl_suspended).any(|other| {
         other
             .get_ttl_seconds()
             .is_some_and(|seconds| other.find_superset_ttl(dumped).is_none_or(|dumped| dumped > seconds))

@@ -156,9 +156,16 @@ pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
         |id| collection.record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
     let indexes = collection.indexes.iter().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));
     let marks_schema = parse_flag(command, "markSchema")?;
+    // Only a backup sends `markSchema`, true or false. Any other copy of a suspended TTL would delete documents.
+    let lists_suspended_ttls = !command.get("markSchema").is_nullish();
     let build_listing = |index: &Index<'_>| {
         let mut listing = Writer::default();
-        listing.append_fields(index.build_specification().as_document());
+        let omits_ttl = index.is_ttl_suspended && !lists_suspended_ttls;
+        for field in index.build_specification().as_document().iter_elements() {
+            if !(omits_ttl && field.name == b"expireAfterSeconds") {
+                listing.append_element(field);
+            }
+        }
         listing.append("isFromSchema", if marks_schema { index.is_from_schema.into() } else { Value::Missing });
         listing.into_value()
     };

@@ -198,10 +198,6 @@ impl IndexRecord {
         self.has_equal_fields(other, &SIGNATURE_FIELDS)
     }
 
-    pub fn has_same_signature_except_collation(&self, other: &Self) -> bool {
-        SIGNATURE_FIELDS.iter().all(|name| *name == "collation" || self.has_equal_fields(other, &[name]))
-    }
-
     /// Returns whether `other` has a TTL on the field and filter of this index, under any collation.
     pub fn is_related_ttl(&self, other: &Self) -> bool {
         other.get_ttl_seconds().is_some() && other.get_expiry_scope().has_same_path_and_filter(&self.get_expiry_scope())
