@@ -1,4 +1,4 @@
-"""Checks pipelines whose `$skip` follows a `$limit` against the results of MongoDB 7.0.34. No case has a fault."""
+"""Checks pipelines with a late `$skip` or `$match` against the results of MongoDB 7.0.34. No case has a fault."""
 
 import sys
 
@@ -38,6 +38,42 @@ def check_conversion_between_limit_and_skip(cluster: Cluster) -> Verdict:
 def check_conversion_between_limit_and_skip_control(cluster: Cluster) -> Verdict:
     """The same without the `$limit`."""
     return run_skipped_conversion(cluster, [])
+
+
+@define_case(GROUP)
+def check_conversion_between_unwind_and_skip(cluster: Cluster) -> Verdict:
+    """A `$set` after an `$unwind` does not fail on a document that the next stage skips."""
+    return run_skipped_conversion(cluster, [{"$unwind": "$text"}])
+
+
+@define_case(GROUP)
+def check_conversion_between_unwind_and_skip_control(cluster: Cluster) -> Verdict:
+    """The same with a projection instead of the `$unwind`."""
+    return run_skipped_conversion(cluster, [{"$project": {"text": 1}}])
+
+
+def run_lookup_with_match(cluster: Cluster, is_match_first: bool) -> Verdict:
+    rows = cluster.create_database().rows
+    rows.insert_many([{"_id": 0, "text": "header"}, {"_id": 1, "text": "1"}])
+    subquery = [{"$match": {"$expr": {"$eq": ["$_id", "$$value"]}}}]
+    lookup = {"from": "rows", "let": {"value": {"$toInt": "$text"}}, "pipeline": subquery, "as": "matches"}
+    pipeline: Stages = [{"$lookup": lookup}, {"$match": {"_id": 1}}]
+    if is_match_first:
+        pipeline = pipeline[::-1]
+    matches = capture_outcome(lambda: [row["matches"] for row in rows.aggregate(pipeline)])
+    return matches == [[{"_id": 1, "text": "1"}]], f"{matches=}"
+
+
+@define_case(GROUP)
+def check_lookup_variable_before_match(cluster: Cluster) -> Verdict:
+    """The `let` of a `$lookup` does not fail on a document that the next `$match` excludes."""
+    return run_lookup_with_match(cluster, is_match_first=False)
+
+
+@define_case(GROUP)
+def check_lookup_variable_before_match_control(cluster: Cluster) -> Verdict:
+    """The same with the `$match` first."""
+    return run_lookup_with_match(cluster, is_match_first=True)
 
 
 if __name__ == "__main__":

@@ -138,3 +138,25 @@ fn stream_a_skip_and_a_limit_after_a_set() {
         "[{_id: 30}, {_id: 29}]",
     );
 }
+
+#[test]
+fn apply_a_skip_after_a_limit_before_a_set() {
+    let mut database = Database::default();
+    database.run_command("{insert: 'rows', documents: [{_id: 0, text: 'header'}]}");
+    for id in 1..8 {
+        database.run_command(&format!("{{insert: 'rows', documents: [{{_id: {id}, text: '{id}'}}]}}"));
+    }
+    let conversion = "{$set: {value: {$toInt: '$text'}}}, {$unset: ['_id', 'text']}";
+    for (earlier_stages, later_stages, expected) in [
+        ("{$limit: 3}", "{$skip: 1}", "[{value: 1}, {value: 2}]"),
+        ("{$limit: 20}", "{$skip: 7}", "[{value: 7}]"),
+        ("{$limit: 5}", "{$skip: 1}, {$limit: 9}, {$skip: 2}", "[{value: 3}, {value: 4}]"),
+        ("{$sort: {text: -1}}, {$limit: 3}", "{$skip: 1}", "[{value: 7}, {value: 6}]"),
+        ("{$limit: 3}", "{$skip: 1}, {$match: {value: {$gt: 1}}}", "[{value: 2}]"),
+        ("{$skip: 1}, {$limit: 2}", "{$skip: 2}", "[]"),
+        ("{$skip: 1}, {$limit: 2}", "{$skip: 3}", "[]"),
+    ] {
+        let command = format!("{{aggregate: 'rows', pipeline: [{earlier_stages}, {conversion}, {later_stages}]}}");
+        database.check_results(&command, expected);
+    }
+}

@@ -105,6 +105,10 @@ impl<'a> Pipeline<'a> {
                 Stage::Skip(count) if selection.limit == usize::MAX => {
                     selection.skip = selection.skip.saturating_add(count)
                 }
+                Stage::Skip(count) if count < selection.limit => {
+                    selection.skip = selection.skip.saturating_add(count);
+                    selection.limit -= count;
+                }
                 Stage::Limit(count) => selection.limit = selection.limit.min(count),
                 // It keeps the number and the order of documents, so a later skip or limit can precede it.
                 Stage::Transform(_) => self.stages.push(stage),

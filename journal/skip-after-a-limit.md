@@ -1,0 +1,13 @@
+# A `$skip` after a `$limit` stayed out of the scan
+
+- **Found by** a model-run test of the recent fixes.
+- **Symptom.** `[$limit, $skip]` failed with 146 on 120 MB. `[$limit, $set, $skip]` failed with 241 on the skipped document.
+  MongoDB 7 answers both.
+- **Cause.** The [scan took a `$skip`](large-result-with-a-late-skip.md) only while it had no limit.
+- **Fix.** It also takes a `$skip` below its limit, and subtracts it from the limit.
+- **Test.** `crates/query/tests/unusual_values.rs`, `late_skips.conversion_between_limit_and_skip`,
+  `late_skips.large_result_with_skip_after_limit`.
+- **Cost.** Such a cursor now reads batch by batch, so it can show its transaction's later writes, as that of a `find` does.
+- **Open,** without an attempt: the failure of a `$set` between `$unwind` and `$skip` on a skipped document, and that of a `$lookup`'s
+  `let` on a document that the next `$match` excludes. Both need stages to be reordered outside the scan.
+  `late_skips.conversion_between_unwind_and_skip` and `late_skips.lookup_variable_before_match` are expected failures.
