@@ -9,6 +9,10 @@ const SCENARIOS = {
     order.history.pop();
     await order.save({ session });
   },
+  async popInSecondSaveAfterRead(order, session) {
+    await order.constructor.find().session(session);
+    await SCENARIOS.popInSecondSave(order, session);
+  },
   async pushToNestedArray(order, session) {
     order.items[0].notes.push("reserved");
     await order.save({ session });

@@ -37,6 +37,18 @@ def check_pop_in_second_save_control(cluster: Cluster) -> Verdict:
 
 
 @define_case(GROUP)
+def check_pop_in_second_save_after_read(cluster: Cluster) -> Verdict:
+    """A rerun with `pop()` before the second save removes one element, or fails, if a query returns the document."""
+    return run_transaction(cluster, "popInSecondSaveAfterRead", True, ["created"])
+
+
+@define_case(GROUP)
+def check_pop_in_second_save_after_read_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_transaction(cluster, "popInSecondSaveAfterRead", False, ["created"])
+
+
+@define_case(GROUP)
 def check_push_to_nested_array(cluster: Cluster) -> Verdict:
     """A rerun that pushes to an array inside a replaced array stores the element once, or fails."""
     return run_transaction(cluster, "pushToNestedArray", True, [*INITIAL_VALUES, "reserved"])

@@ -282,6 +282,119 @@ test("a rerun commits if another client has outdated the version that its update
   assert.deepEqual([await Entry.distinct("count"), await Entry.distinct("tags")], [[11], ["a"]]);
 });
 
+test("a rerun commits a later save that replaces an array only if it doubles no change", async (context) => {
+  for (const method of ["pop", "unshift", "spread", "assign"]) {
+    for (const conflictCount of [1, 2]) {
+      const { Entry, runWithConflict } = await openModel(context);
+      const entry = await Entry.create({ tags: ["a", "b", "c"] });
+      const transaction = runWithConflict(
+        async (session) => {
+          await entry.set({ status: "open" }).save({ session });
+          if (method === "pop") entry.tags.pop();
+          if (method === "unshift") entry.tags.unshift("d");
+          if (method === "spread") entry.set({ tags: [...entry.tags, "d"] });
+          if (method === "assign") entry.set({ tags: ["d"] }).markModified("tags");
+          await entry.save({ session });
+        },
+        { conflictCount, restoresDocuments: true },
+      );
+      await (method === "assign" ? transaction : assert.rejects(transaction, { code: 112 }, method));
+      assert.equal((await Entry.findById(entry._id).orFail()).tags.join(""), method === "assign" ? "d" : "abc");
+    }
+  }
+});
+
+test("a rerun that loads its document may change an array's length after an earlier update", async (context) => {
+  for (const method of ["save", "assignVersion", "assignVersionAndArray", "setElement"]) {
+    for (const usesSession of [false, true]) {
+      const { Entry, runWithConflict } = await openModel(context);
+      const { _id } = await Entry.create({ tags: ["a", "b"] });
+      await runWithConflict(
+        async (session, attemptIndex) => {
+          const entry = await Entry.findById(_id, null, usesSession ? { session } : {}).orFail();
+          const { __v, tags } = entry.toObject();
+          if (method === "save") await entry.set({ status: "open" }).save({ session });
+          if (method === "setElement") await entry.set("tags.0", "d").save({ session });
+          if (method === "assignVersion") await Entry.updateOne({ _id }, { __v, status: "open" }, { session });
+          if (method === "assignVersionAndArray") await Entry.updateOne({ _id, __v }, { __v, tags }, { session });
+          entry.tags.shift();
+          await entry.save({ session });
+          if (attemptIndex < 2) await Entry.updateOne({ _id }, { $push: { tags: "c" }, $inc: { __v: 1 } });
+        },
+        { conflictCount: 2, restoresDocuments: true },
+      );
+      assert.equal((await Entry.findById(_id).orFail()).tags.join(""), "bcc", method);
+    }
+  }
+});
+
+test("a rerun whose positional update requires the version of its aborted attempt does not commit", async (context) => {
+  for (const conflictCount of [1, 2]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const { _id } = await Entry.create({ tags: ["a"] });
+    // These are the commands of two `bulkSave()` calls in Mongoose 7.8.
+    const transaction = runWithConflict(
+      async (session, attemptIndex) => {
+        await Entry.updateOne({ _id, __v: attemptIndex }, { $set: { "tags.0": "b" } }, { session });
+        await Entry.updateOne({ _id }, { $push: { tags: { $each: ["c"] } }, $inc: { __v: 1 } }, { session });
+      },
+      { conflictCount },
+    );
+    await assert.rejects(transaction, { code: 112, message: /omits a write/ });
+    assert.deepEqual(await Entry.distinct("tags"), ["a"]);
+  }
+});
+
+test("a rerun that loads without the session commits although a conditional update matches nothing", async (context) => {
+  const { Entry, runWithConflict } = await openModel(context);
+  const { _id } = await Entry.create({ status: "open", tags: ["a"] });
+  await runWithConflict(async (session, attemptIndex) => {
+    const { __v } = await Entry.findById(_id).orFail();
+    await Entry.updateOne({ _id, __v, status: "open" }, { $set: { "tags.0": "b" } }, { session });
+    if (attemptIndex === 0) await Entry.updateOne({ _id }, { status: "closed", $inc: { __v: 1 } });
+  });
+  assert.deepEqual([await Entry.distinct("count"), await Entry.distinct("tags")], [[11], ["a"]]);
+});
+
+test("a rerun that loads without the session commits if its save matched nothing in any attempt", async (context) => {
+  for (const update of [{ $set: { "tags.0": "c" } }, { $set: { tags: ["c"] }, $inc: { __v: 1 } }]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const { _id } = await Entry.create({ tags: ["a"] });
+    // These are the commands of two `bulkSave()` calls in Mongoose 6.13, which keeps the document's `__v`.
+    await runWithConflict(async (session, attemptIndex) => {
+      const { __v } = await Entry.findById(_id).orFail();
+      await Entry.updateOne({ _id }, { $push: { tags: { $each: ["b"] } }, $inc: { __v: 1 } }, { session });
+      await Entry.updateOne({ _id, __v }, update, { session });
+      if (attemptIndex === 0) await Entry.updateOne({ _id }, { $inc: { __v: 1 } });
+    });
+    assert.deepEqual([await Entry.distinct("count"), await Entry.distinct("tags")], [[11], ["a", "b"]]);
+  }
+});
+
+test("a rerun that replaces an array commits only if it doubles no push to a nested array", async (context) => {
+  for (const method of ["doubled", "earlier", "loaded", "withoutSession"]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const Order = Entry.db.model("Order", new mongoose.Schema({ items: [{ tags: [String] }] }));
+    await Order.init();
+    let order = await Order.create({ items: [{ tags: [] }] });
+    order.items.push({ tags: [] });
+    order.items[0].tags.push("a");
+    const transaction = runWithConflict(
+      async (session, attemptIndex) => {
+        if (method === "loaded" || method === "withoutSession") {
+          order = await Order.findOne({}, null, method === "loaded" ? { session } : {}).orFail();
+          order.items.unshift({ tags: attemptIndex === 0 ? [] : ["a"] });
+        }
+        if (method === "doubled") order.items[0].tags.push("b");
+        await order.save({ session });
+      },
+      { restoresDocuments: true },
+    );
+    await (method === "doubled" ? assert.rejects(transaction, { code: 112 }) : transaction);
+    assert.equal((await Order.findOne().orFail()).items[0].tags.join(""), method === "doubled" ? "" : "a", method);
+  }
+});
+
 test("every acknowledged one of a session's concurrent writes is applied", async (context) => {
   const client = connectClient(context, "us-east");
   const counters = client.db(await createDatabase(client, "us-east")).collection("counters");

@@ -8,6 +8,7 @@
 //! the document, it must therefore repeat such an array operator with at least as many elements.
 //!
 //! Its `connection.transaction()` instead restores the changes of a document's first save, and the rerun must not add to them.
+//! It restores no values, so a later save that replaces an array has the changes of the aborted attempt too.
 
 use crate::command::MAX_WRITE_BATCH_SIZE;
 use crate::driver::ObjectMapper;
@@ -27,8 +28,8 @@ const MAX_LOADED_COUNT: usize = 4096;
 /// `summarize_change` ignores further elements of an idempotent array operator.
 const MAX_DISTINCT_COUNT: usize = 4096;
 /// Set only in the hash of an array operator on a path, whose count is a number of elements, in that of a
-/// path's first save, whose count comes from `summarize_change`, and by `compute_version_hash`, whose count is the `__v`
-/// in a document's first versioned filter.
+/// path's first save, whose count comes from `summarize_change`, by `compute_version_hash`, whose count is the `__v`
+/// in a document's first versioned filter, and by `compute_assignment_hash`.
 const ARRAY_OPERATOR_BIT: u64 = 1;
 
 /// The maps count writes by their hash.
@@ -50,6 +51,8 @@ pub struct DocumentWrites {
     inserted_documents: BTreeSet<u64>,
     /// Empty unless there are `required_counts`.
     loaded_documents: BTreeSet<u64>,
+    /// The documents whose `__v` `connection.transaction()` has reset for this rerun.
+    restored_documents: BTreeSet<u64>,
     has_untracked_writes: bool,
     /// A save has both the restored changes of an earlier attempt and those of this one.
     has_doubled_changes: bool,
@@ -63,6 +66,10 @@ fn compute_hash(parts: &[&[u8]]) -> u64 {
     parts.iter().fold(0, |hash, part| xxh3_64_with_seed(part, hash))
 }
 
+fn compute_write_hash(parts: &[&[u8]]) -> u64 {
+    compute_hash(parts) & !ARRAY_OPERATOR_BIT
+}
+
 /// Returns the key of the `_id` field, unless it is missing or a condition. Equal numbers of any type have the same key.
 fn find_id(document: Document<'_>) -> Option<KeyBuffer> {
     let id = document.get("_id");
@@ -74,8 +81,36 @@ fn find_filter_version(entry: Document<'_>) -> Option<u32> {
     entry.get("q").as_document()?.get("__v").as_integer()?.try_into().ok()
 }
 
-fn compute_version_hash(document_hash: u64) -> u64 {
-    compute_hash(&[&document_hash.to_le_bytes(), b"__v", b"first filter"]) | ARRAY_OPERATOR_BIT
+/// Returns whether `entry` has the form of a save of a path with an array index: it filters on `__v` and does not write it.
+fn is_positional_save(entry: Document<'_>) -> bool {
+    let filter = entry.get("q").as_document().unwrap_or_default();
+    let update = entry.get("u").as_document().unwrap_or_default();
+    let iterate_changes = || update.iter_values().filter_map(Value::as_document).flat_map(Document::iter);
+    let has_index = |path: &[u8]| path.split(|byte| *byte == b'.').any(|name| name.iter().all(u8::is_ascii_digit));
+    // `__t` is the default discriminator key. An update with any other condition may rightly match nothing.
+    filter.iter().all(|(name, _)| matches!(name, b"_id" | b"__v" | b"__t"))
+        && iterate_changes().any(|(path, _)| has_index(path))
+        && iterate_changes().all(|(path, _)| path != b"__v")
+}
+
+fn has_version_increment(update: Document<'_>) -> bool {
+    update.get("$inc").as_document().is_some_and(|paths| paths.get("__v").is_number())
+}
+
+/// Returns the `__v` in the filter of the update `entry`, if `entry` has the form of a save.
+fn find_save_version(entry: Document<'_>) -> Option<u32> {
+    find_filter_version(entry)
+        .filter(|_| entry.get("u").as_document().is_some_and(has_version_increment) || is_positional_save(entry))
+}
+
+fn compute_version_hash(document_hash: u64, entry: Document<'_>) -> u64 {
+    let label: &[u8] = if is_positional_save(entry) { b"first positional filter" } else { b"first filter" };
+    compute_hash(&[&document_hash.to_le_bytes(), b"__v", label]) | ARRAY_OPERATOR_BIT
+}
+
+/// Returns the hash that marks a document whose `__v` the callback itself assigns.
+fn compute_assignment_hash(document_hash: u64) -> u64 {
+    compute_hash(&[&document_hash.to_le_bytes(), b"__v", b"assignment"]) | ARRAY_OPERATOR_BIT
 }
 
 /// Mongoose sends such a `find` for the `save` of an unchanged document.
@@ -101,6 +136,18 @@ fn count_elements(operand: Value<'_>) -> u32 {
     find_elements(operand).map_or(1, |array| array.iter_elements().count() as u32)
 }
 
+/// Hashes the lengths of all arrays in `value`, at any depth.
+fn hash_array_lengths(seed: u64, value: Value<'_>) -> u64 {
+    match value {
+        Value::Array(array) => {
+            let seed = xxh3_64_with_seed(&count_elements(value).to_le_bytes(), seed);
+            array.iter_values().fold(seed, hash_array_lengths)
+        }
+        Value::Document(document) => document.iter_values().fold(seed, hash_array_lengths),
+        _ => seed,
+    }
+}
+
 /// Returns a number that differs if Mongoose adds an effective change to `operand`, or `None` if it would replace `operand`.
 /// It sends `pop`, `shift`, `unshift` and `splice` as a `$set` of the whole array.
 fn summarize_change(operator: &[u8], operand: Value<'_>) -> Option<u32> {
@@ -108,7 +155,7 @@ fn summarize_change(operator: &[u8], operand: Value<'_>) -> Option<u32> {
     match operator {
         b"$inc" => Some(hash_value(operand) as u32),
         b"$push" => Some(count_elements(operand)),
-        b"$set" if operand.as_array().is_some() => Some(count_elements(operand)),
+        b"$set" if operand.as_array().is_some() => Some(hash_array_lengths(0, operand) as u32),
         _ if is_array_operator(operator) => {
             let elements = find_elements(operand)?.iter_values().take(MAX_DISTINCT_COUNT);
             Some(BTreeSet::from_iter(elements.map(hash_value)).len() as u32)
@@ -175,7 +222,7 @@ impl DocumentWrites {
     /// Records the documents in the `reply` to a statement. A mapper has no unsaved changes of a document that it loads.
     pub fn record_reply(&mut self, command: &[u8], reply: &[u8]) {
         let (command, reply) = (Document::new(command), Document::new(reply));
-        if self.required_counts.is_empty() || is_existence_check(command) {
+        if is_existence_check(command) {
             return;
         }
         let collection = command.get(command.get_first_name()).as_str().or_else(|| command.get("collection").as_str());
@@ -184,6 +231,14 @@ impl DocumentWrites {
             let iterate_entries = || updates.iter_values().take(MAX_WRITE_BATCH_SIZE).filter_map(Value::as_document);
             self.has_unmatched_save |= matched_count < iterate_entries().count() as i64
                 && iterate_entries().any(|entry| self.has_aborted_version(collection, entry));
+            if matched_count == 0 && !self.has_untracked_writes {
+                iterate_entries()
+                    .take(MAX_TRACKED_COUNT)
+                    .for_each(|entry| self.record_unmatched_entry(collection, entry));
+            }
+        }
+        if self.required_counts.is_empty() {
+            return;
         }
         let batch = reply.get("cursor").as_document().and_then(|cursor| cursor.iter_values().find_map(Value::as_array));
         let documents = batch.into_iter().flat_map(Document::iter_values).chain([reply.get("value")]);
@@ -200,10 +255,21 @@ impl DocumentWrites {
             return false;
         };
         let document_hash = compute_hash(&[collection, &id]);
-        let version_hash = compute_version_hash(document_hash);
+        let version_hash = compute_version_hash(document_hash, entry);
         self.required_counts.get(&version_hash).is_some_and(|first_version| version > *first_version)
             && !self.element_counts.contains_key(&version_hash)
             && !self.loaded_documents.contains(&document_hash)
+    }
+
+    /// Lets a rerun require any `__v` if `entry`, which matched nothing, is the first versioned save of its document.
+    /// Mongoose 6.13 sends such a save after a `bulkSave()`, even for a newly loaded document.
+    fn record_unmatched_entry(&mut self, collection: &[u8], entry: Document<'_>) {
+        let Some(id) = find_save_version(entry).and(entry.get("q").as_document()).and_then(find_id) else { return };
+        let document_hash = compute_hash(&[collection, &id]);
+        let version_hash = compute_version_hash(document_hash, entry);
+        if !self.required_counts.contains_key(&version_hash) && !self.inserted_documents.contains(&document_hash) {
+            self.element_counts.entry(version_hash).or_insert(u32::MAX);
+        }
     }
 
     /// Returns whether a mapper's document may have caused `entry`.
@@ -231,18 +297,32 @@ impl DocumentWrites {
             .filter(|update| update.starts_with_operator());
         let Some(update) = update else { return true };
         // Only this tells Mongoose's `save` of an array from an `updateOne`, whose elements may rightly differ.
-        let increments_version = update.get("$inc").as_document().is_some_and(|paths| paths.get("__v").is_number());
+        let increments_version = has_version_increment(update);
         // `connection.transaction()` resets `__v` for the rerun, which turns its `$inc` into a `$set`.
         let sets_version = update.get("$set").as_document().is_some_and(|paths| paths.get("__v").is_number());
-        let changes = update.iter().flat_map(|(operator, paths)| {
-            paths.as_document().into_iter().flat_map(Document::iter).map(move |change| (operator, change))
-        });
+        let iterate_changes = || {
+            let changes = update.iter().flat_map(|(operator, paths)| {
+                paths.as_document().into_iter().flat_map(Document::iter).map(move |change| (operator, change))
+            });
+            changes.take(MAX_TRACKED_COUNT + 1)
+        };
         let document_hash = compute_hash(&[collection, &id]);
         let filter_version = find_filter_version(entry);
-        if increments_version && let Some(version) = filter_version {
-            self.element_counts.entry(compute_version_hash(document_hash)).or_insert(version);
+        if let Some(version) = find_save_version(entry) {
+            self.element_counts.entry(compute_version_hash(document_hash, entry)).or_insert(version);
         }
-        for (operator, (path, operand)) in changes.take(MAX_TRACKED_COUNT + 1) {
+        let assignment_hash = compute_assignment_hash(document_hash);
+        let resets_version = sets_version && !self.required_counts.contains_key(&assignment_hash);
+        let is_required =
+            |path| self.required_counts.contains_key(&compute_write_hash(&[&document_hash.to_le_bytes(), path]));
+        if resets_version && self.is_rerun && iterate_changes().any(|(_, (path, _))| is_required(path)) {
+            self.restored_documents.insert(document_hash);
+        } else if sets_version {
+            self.element_counts.insert(assignment_hash, 1);
+        }
+        let has_stale_arrays = resets_version
+            || (self.restored_documents.contains(&document_hash) && !self.loaded_documents.contains(&document_hash));
+        for (operator, (path, operand)) in iterate_changes() {
             let write_hash = self.add_write(&[&document_hash.to_le_bytes(), path]);
             let mut is_save = increments_version;
             if (increments_version || sets_version)
@@ -252,14 +332,15 @@ impl DocumentWrites {
                 && let Some(summary) = summarize_change(operator, operand)
             {
                 let hash = compute_hash(&[&write_hash.to_le_bytes(), operator, b"first save"]) | ARRAY_OPERATOR_BIT;
-                if increments_version {
-                    self.element_counts.entry(hash).or_insert(summary);
-                } else if let Some(first_summary) = self.required_counts.get(&hash) {
+                let may_be_doubled = if operator == b"$set" { has_stale_arrays } else { !increments_version };
+                if may_be_doubled && let Some(first_summary) = self.required_counts.get(&hash) {
                     // Only the attempt's first save of the path has restored changes.
                     if let Entry::Vacant(entry) = self.element_counts.entry(hash) {
                         self.has_doubled_changes |= summary != *entry.insert(*first_summary);
                     }
                     is_save = true;
+                } else if increments_version {
+                    self.element_counts.entry(hash).or_insert(summary);
                 }
             }
             if is_save && is_array_operator(operator) {
@@ -271,7 +352,7 @@ impl DocumentWrites {
 
     /// Returns the write's hash.
     fn add_write(&mut self, parts: &[&[u8]]) -> u64 {
-        let hash = compute_hash(parts) & !ARRAY_OPERATOR_BIT;
+        let hash = compute_write_hash(parts);
         if self.counts.len() < MAX_TRACKED_COUNT || self.counts.contains_key(&hash) {
             *self.counts.entry(hash).or_default() += 1;
         } else {
