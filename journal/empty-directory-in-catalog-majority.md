@@ -32,11 +32,12 @@ catalog, which cannot tell its disks from old copies.
 **Failed attempt.** The first version kept a directory's empty report for the whole round, so it never saw the copy finish,
 and blocked with one of three regions down. Such a directory is now asked again at every tick.
 
-**Refuted lead.** `moved_database_of_surviving_region` still failed in some runs. The logged reports showed that the second
+**Open bug.** `moved_database_of_surviving_region` still failed in some runs. The logged reports showed that the second
 region's directory was at sequence 0 too: the case destroyed the first region before the just added one had pulled the feeds.
-No directory held the name.
+No directory held the name. `lost_first_region.move_into_loading_region` shows it.
 
-**Remains.** These follow from the code, and have no fault case.
+**Remains.** The cases `undeclared_loss_beside_paused_directory`, `users_after_copy_of_lagging_directory` and
+`catalog_copy_without_added_region` show these.
 
 - If the catalog and a majority of the regions start empty without `--lost-nodes`, and the others are silent for 5 s,
   nothing differs from a first start. The same holds if the configuration omits the others. A new cluster is founded, and the
@@ -44,3 +45,5 @@ No directory held the name.
 - A recreated directory counts once it has copied from a peer. If that peer lagged, or failed during the copy before the
   leader's first claim, and the catalog's disks are lost too, a new user that only an unreachable region holds is lost.
   Excluding such directories would block the recovery of one of two lost regions out of three.
+- A catalog on disks from before `add-region` asks only the regions of its stored topology. If those are empty and the added
+  one is unreachable, revoked passwords work again.

@@ -19,6 +19,8 @@ pub const METADATA_KEY: &[u8] = b"metadata";
 /// The history, and a directory's topology, have rows of their own in `Table::Metadata`: they are large and rarely change.
 pub const HISTORY_KEY: &[u8] = b"history";
 pub const TOPOLOGY_KEY: &[u8] = b"topology";
+/// Holds `Replica::is_awaiting_first_push` while that is true.
+pub const AWAITING_FIRST_PUSH_KEY: &[u8] = b"awaiting_first_push";
 
 /// A type that is the value of a row.
 pub trait Row: Layout {
@@ -29,6 +31,8 @@ pub trait Row: Layout {
         None
     }
 }
+
+impl Row for bool {}
 
 /// Selects a keyspace.
 #[derive(Clone, Copy, Debug)]

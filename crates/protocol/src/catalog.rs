@@ -543,7 +543,8 @@ pub struct DirectoryPosition {
     pub sequences: FeedSequences,
     /// It holds, and has ever confirmed, no change after these.
     pub highest_sequences: FeedSequences,
-    /// Placement may have replaced the directory, so the receiver counts it toward no majority for the control feed.
+    /// Placement may have replaced the directory, or it may have confirmed changes after `highest_sequences` and lost
+    /// them. The receiver counts it toward no majority for the control feed.
     pub is_unconfirmed: bool,
 }
 

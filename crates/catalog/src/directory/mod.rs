@@ -9,6 +9,8 @@
 //! - A group that placement has replaced can elect a leader again once all its stores restart. So until placement has
 //!   confirmed the leader, the directory acknowledges no revocation, and answers no lookup and supports no proof before
 //!   it has caught up with the catalog.
+//! - A directory that started empty may replace one that acknowledged revocations. It counts toward no proof, its own or
+//!   a peer's, until a push has told it the catalog's control sequence.
 
 mod peers;
 mod replicator;
@@ -16,7 +18,9 @@ mod replicator;
 use crate::quorum::{get_last_override_term, should_adopt_topology};
 use crate::reader::Reader;
 use crate::replica::Replica;
-use crate::rows::{HISTORY_KEY, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value, encode_value, read_value};
+use crate::rows::{
+    AWAITING_FIRST_PUSH_KEY, HISTORY_KEY, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value, encode_value, read_value,
+};
 use crate::startup::{LoadingService, ServiceLoader};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, JobId, JobOutput, ShardId};
@@ -55,7 +59,11 @@ impl ServiceLoader for DirectoryLoader {
     ) -> impl FnOnce() -> Result<Replica, ReadError> + Send + 'static {
         let metadata = context.get_snapshot(Table::Metadata.get_keyspace());
         move || {
-            let mut state: Replica = read_value(&*metadata, METADATA_KEY, ReadMode::Blocking)?.unwrap_or_default();
+            let stored_state: Option<Replica> = read_value(&*metadata, METADATA_KEY, ReadMode::Blocking)?;
+            let is_empty = stored_state.is_none();
+            let mut state = stored_state.unwrap_or_default();
+            state.is_awaiting_first_push =
+                read_value(&*metadata, AWAITING_FIRST_PUSH_KEY, ReadMode::Blocking)?.unwrap_or(is_empty);
             state.topology = read_value(&*metadata, TOPOLOGY_KEY, ReadMode::Blocking)?.flatten();
             state.history = Arc::new(read_value(&*metadata, HISTORY_KEY, ReadMode::Blocking)?.unwrap_or_default());
             Ok(state)
@@ -155,7 +163,8 @@ impl Directory {
             return None;
         }
         let topology = self.applied_state.topology.as_ref().filter(|_| self.applied_state.is_exact(Feed::Control))?;
-        self.peers.get_proof_age(topology, context.get_shard().region, context.get_time())
+        let local_region = (!self.applied_state.is_awaiting_first_push).then(|| context.get_shard().region);
+        self.peers.get_proof_age(topology, local_region, context.get_time())
     }
 
     fn build_proof(&self, context: &dyn LeaderContext, history_number: u64, front_sequence: u64) -> RevocationProof {
@@ -262,9 +271,11 @@ impl Directory {
         }
         if push.history.number == self.proposed_state.history.get_number() {
             let (now, override_term) = (context.get_time(), get_last_override_term(context));
-            if self.proposed_state.verified_override_term < override_term {
+            if self.proposed_state.verified_override_term < override_term || self.proposed_state.is_awaiting_first_push
+            {
                 self.propose_update(context, |state, _| {
                     state.verified_override_term = override_term;
+                    state.is_awaiting_first_push = false;
                     state.require_control_sequence(push.sequences.control);
                     Ok(())
                 });
@@ -345,6 +356,7 @@ impl Directory {
         let (id, writes) = context.extend_proposal();
         let state = &mut self.proposed_state;
         let (previous_topology, previous_number) = (state.topology.clone(), state.history.get_number());
+        let was_awaiting_first_push = state.is_awaiting_first_push;
         if let Err(error) = update(state, writes) {
             tracing::error!(%error, "cannot apply the catalog's changes");
             return false;
@@ -356,6 +368,11 @@ impl Directory {
             writes.put(Table::Metadata.get_keyspace(), HISTORY_KEY, &encode_value(&*state.history));
         }
         writes.put(Table::Metadata.get_keyspace(), METADATA_KEY, &encode_value(state));
+        if state.is_awaiting_first_push {
+            writes.put(Table::Metadata.get_keyspace(), AWAITING_FIRST_PUSH_KEY, &encode_value(&true));
+        } else if was_awaiting_first_push {
+            writes.delete(Table::Metadata.get_keyspace(), AWAITING_FIRST_PUSH_KEY);
+        }
         if state.topology != previous_topology {
             writes.put(Table::Metadata.get_keyspace(), TOPOLOGY_KEY, &encode_value(&state.topology));
         }
@@ -389,9 +406,11 @@ impl ShardService for Directory {
                 let proof = self.build_proof(context, history_number, control_sequence);
                 context.send_unconfirmed_response(caller, Response::Directory(DirectoryResponse::Proof(proof)));
             }
-            DirectoryRequest::GetPosition { .. } if self.is_unverified(context) => {}
             DirectoryRequest::GetPosition { history_number } => {
-                let position = self.applied_state.build_position(history_number, self.may_be_outdated(context));
+                // A peer can copy from an unconfirmed directory, but counts it toward no proof.
+                let is_unconfirmed =
+                    state.is_awaiting_first_push || self.is_unverified(context) || self.may_be_outdated(context);
+                let position = state.build_position(history_number, is_unconfirmed);
                 context.send_unconfirmed_response(caller, Response::Directory(DirectoryResponse::Position(position)));
             }
             DirectoryRequest::Push(push) => self.handle_push(context, caller, *push),

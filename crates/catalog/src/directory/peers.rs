@@ -66,10 +66,10 @@ impl Peers {
         }
     }
 
-    /// The local region counts as read `now`, so the caller must have its own term confirmed.
-    pub fn get_proof_age(&self, topology: &Topology, local_region: RegionId, now: Instant) -> Option<Duration> {
+    /// `local_region`, if any, counts as read `now`, so the caller must have its own term confirmed.
+    pub fn get_proof_age(&self, topology: &Topology, local_region: Option<RegionId>, now: Instant) -> Option<Duration> {
         let get_reached_time =
-            |region| if region == local_region { Some(now) } else { self.peers.get(&region)?.reached_time };
+            |region| if Some(region) == local_region { Some(now) } else { self.peers.get(&region)?.reached_time };
         Some(now - find_majority_value(&topology.regions, get_reached_time)??)
     }
 }

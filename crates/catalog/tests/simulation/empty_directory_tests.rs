@@ -2,7 +2,9 @@
 
 use crate::cluster::Cluster;
 use crate::recovery_tests::{list_names, stop_catalog};
-use crate::requests::{build_create, build_create_user, build_drop, build_move, build_password_change, get_password};
+use crate::requests::{
+    build_create, build_create_user, build_drop, build_drop_user, build_move, build_password_change, get_password,
+};
 use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::catalog::{DirectoryRequest, Feed};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
@@ -162,4 +164,76 @@ fn a_lost_database_gets_its_name_back_although_its_first_home_does_not_know_it()
     cluster.isolated_regions.clear();
     cluster.run_for_ms(20_000);
     assert_eq!(list_names(&mut cluster), ["moved"]);
+}
+
+/// Returns a cluster without a catalog, in which region 1 is recreated and only the isolated region 2 has a user's drop.
+fn recreate_region_beside_lagging_directory() -> Cluster {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.run_command(1, build_create_user("app", 1)).unwrap();
+    cluster.run_for_ms(1000);
+    cluster.isolated_regions = [3].into();
+    cluster.run_command(1, build_drop_user("app")).unwrap();
+    stop_catalog(&mut cluster);
+    cluster.run_for_ms(15_000);
+    cluster.isolated_regions = [2].into();
+    cluster.start_region(1, 3);
+    cluster
+}
+
+fn check_dropped_user(cluster: &mut Cluster, expected_regions: &[u16]) {
+    cluster.run_for_ms(10_000);
+    assert_eq!(cluster.list_serving_regions(), expected_regions);
+    for region in expected_regions {
+        assert!(!matches!(cluster.resolve_user(*region, "app"), Ok(Some(_))));
+    }
+}
+
+#[test]
+fn a_recreated_directory_counts_toward_no_proof_without_the_catalog() {
+    let mut cluster = recreate_region_beside_lagging_directory();
+    check_dropped_user(&mut cluster, &[]);
+    cluster.elect_leader(ShardId::for_directory(RegionId(1)));
+    check_dropped_user(&mut cluster, &[]);
+    // The other two are a majority without it.
+    cluster.isolated_regions.clear();
+    check_dropped_user(&mut cluster, &[1, 2, 3]);
+}
+
+#[test]
+fn a_recreated_directory_counts_toward_proofs_once_it_has_reached_the_catalog() {
+    let mut cluster = recreate_region_beside_lagging_directory();
+    // The directories receive the catalog's pushes, but cannot pull the drop.
+    cluster.filter_request = Box::new(|shard, _| shard != ShardId::CATALOG);
+    cluster.elect_leader(ShardId::CATALOG);
+    check_dropped_user(&mut cluster, &[]);
+    cluster.filter_request = Box::new(|_, _| true);
+    check_dropped_user(&mut cluster, &[1, 3]);
+    stop_catalog(&mut cluster);
+    cluster.elect_leader(ShardId::for_directory(RegionId(1)));
+    cluster.run_for_ms(20_000);
+    check_dropped_user(&mut cluster, &[1, 3]);
+}
+
+#[test]
+fn an_intact_catalog_serves_beside_a_recreated_and_an_overridden_directory() {
+    let mut cluster = recreate_region_beside_lagging_directory();
+    let shard = ShardId::for_directory(RegionId(3));
+    cluster.roll_back(shard, cluster.get_applied_index(shard));
+    check_dropped_user(&mut cluster, &[]);
+    cluster.elect_leader(ShardId::CATALOG);
+    check_dropped_user(&mut cluster, &[1, 3]);
+}
+
+#[test]
+fn a_recreated_directory_serves_although_the_sequence_of_its_first_push_is_lost() {
+    let mut cluster = recreate_region_beside_lagging_directory();
+    cluster.filter_request = Box::new(|shard, _| shard != ShardId::CATALOG);
+    cluster.elect_leader(ShardId::CATALOG);
+    check_dropped_user(&mut cluster, &[]);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.start_region(2, 3);
+    cluster.isolated_regions.clear();
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.run_for_ms(30_000);
+    assert_eq!(cluster.list_serving_regions(), [1, 2, 3]);
 }
