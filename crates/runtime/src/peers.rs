@@ -23,7 +23,7 @@ use hearthdb_protocol::message::{Channel, Message};
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Event;
 use metrics::{Counter, counter};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
 use std::mem;
@@ -135,8 +135,8 @@ pub struct Peers {
     /// The latest address of each registered node in each region, the last registered first. A name has several if it
     /// has been reused in another region, and the order of the registrations does not show which store still runs.
     socket_addresses: FxHashMap<NodeId, Vec<RegisteredAddress>>,
-    /// The nodes with an address probe in flight.
-    probed_nodes: FxHashSet<NodeId>,
+    /// The nodes with an address probe in flight, and the `start_id` to which each was connected when it began.
+    probed_nodes: FxHashMap<NodeId, u64>,
     links: FxHashMap<LinkKey, Link>,
     connections: Slab<Connection>,
     /// Connections to write to at the end of this iteration.
@@ -152,7 +152,7 @@ impl Peers {
             local_address,
             connector,
             socket_addresses: FxHashMap::default(),
-            probed_nodes: FxHashSet::default(),
+            probed_nodes: FxHashMap::default(),
             links: FxHashMap::default(),
             connections: Slab::new(),
             pending_indexes: Vec::new(),
@@ -264,15 +264,26 @@ impl Peers {
         for (_, connection @ Connection { link, remote, .. }) in &self.connections {
             let Some(entries) = self.socket_addresses.get(&link.address.node) else { continue };
             let entry = entries.iter().find(|entry| entry.region == remote.region).unwrap_or(&entries[0]);
-            if connection.needs_address_probe(now, &entry.address) && self.probed_nodes.insert(link.address.node) {
+            if connection.needs_address_probe(now, &entry.address)
+                && !self.probed_nodes.contains_key(&link.address.node)
+            {
+                self.probed_nodes.insert(link.address.node, remote.start_id);
                 self.connector.start_address_probe(self.local_address.worker, *link, entry.address.clone());
             }
         }
     }
 
     pub fn handle_address_probe(&mut self, node: NodeId, address: &str, start_id: Option<u64>) {
-        self.probed_nodes.remove(&node);
+        let probed_start_id = self.probed_nodes.remove(&node);
         let Some(start_id) = start_id else { return };
+        // A process that has connected since the probe began may be newer than the one that answered.
+        if self
+            .connections
+            .iter()
+            .any(|(_, other)| other.link.address.node == node && Some(other.remote.start_id) != probed_start_id)
+        {
+            return;
+        }
         self.close_outdated_connections(node, start_id);
         for (_, connection) in self.connections.iter_mut().filter(|(_, other)| other.link.address.node == node) {
             address.clone_into(&mut connection.confirmed_address);
