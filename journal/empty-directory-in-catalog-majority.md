@@ -47,3 +47,8 @@ No directory held the name. `lost_first_region.move_into_loading_region` shows i
   Excluding such directories would block the recovery of one of two lost regions out of three.
 - A catalog on disks from before `add-region` asks only the regions of its stored topology. If those are empty and the added
   one is unreachable, revoked passwords work again.
+- Only the running process knows `--lost-nodes`, so a restart without it during the wait counts as a first start
+  (`first_pushes.restart_without_lost_nodes_flag`).
+- The fix added an outage, which is milder than the loss: a new catalog leader waits for a directory's snapshot load that only
+  the catalog could continue, if another region is down and the third lags (`first_pushes.snapshot_load_*`). No fix of these
+  two was attempted. One could store the declared loss in a row, and count a loading directory while no loss is evident.
