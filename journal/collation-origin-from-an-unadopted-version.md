@@ -9,4 +9,5 @@
   from its collection's does not inherit.
 - **Tests:** `keep_a_unique_index_uncollated_unless_it_is_known_to_inherit`, and the fault case `dumped_collations.dump_with_violated_collation`.
 - **Cost:** In an upgraded or restored database with a `schemaError`, an uncollated index gets a new collection's collation only at the next adoption.
-- **Fixed later:** The same guess for [an index that has its collection's collation](drop-beside-an-unadopted-collation.md).
+- **Open:** For an index that has its collection's collation, an unadopted version still decides, because nothing else records the origin.
+  If that version has removed an explicit equal collation, `drop` applies the removal early.

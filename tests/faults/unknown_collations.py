@@ -12,17 +12,7 @@ from pymongo.collection import Collection
 
 from admin_tools import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
 from administration import create_deployment
-from harness import (
-    Cluster,
-    Verdict,
-    capture_status,
-    define_case,
-    get_time,
-    is_refusal,
-    require_condition,
-    run_cases,
-    wait_until,
-)
+from harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition, run_cases, wait_until
 from operations_deployment import Deployment
 
 GROUP = "unknown_collations"
@@ -82,16 +72,7 @@ def drop_after_failed_adoption(cluster: Cluster, is_restored: bool) -> Verdict:
     if is_restored:
         cluster.run_cli("backup", "--all", "--output", path)
         cluster.run_cli("restore", "--drop", "--input", path)
-    definitions = entries.options(), entries.index_information()
-    status = capture_status(entries.drop)
-    if status != "ok":
-        # Only a restored database cannot know whether its indexes inherit. It must know after an adoption.
-        is_unchanged = (entries.options(), entries.index_information()) == definitions
-        if not (is_restored and is_refusal(status, "collation") and is_unchanged):
-            return False, f"drop: {status}, {is_unchanged=}"
-        database.tags.delete_many({})
-        apply_schema(cluster, entries=[DRAFT_TTL, UNIQUE_INDEX])
-        entries.drop()
+    entries.drop()
     indexes = entries.index_information()
     ttl_seconds, has_collation = indexes["ttl"].get("expireAfterSeconds"), "collation" in indexes["name"]
     is_correct = ttl_seconds == DRAFT_TTL["expireAfterSeconds"] and not has_collation

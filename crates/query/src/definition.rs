@@ -44,7 +44,7 @@ fn check_collation_origins(record: &CollectionRecord) -> Result<()> {
     if let Some(index) = record.indexes.iter().find(is_ambiguous) {
         fail!(
             IllegalOperation,
-            "cannot drop collection {:?} until the database adopts its schema's newest version, because it is unknown whether \
+            "cannot drop collection {:?} until the database adopts its schema's newest version, which does not show whether \
              index {:?} inherits the collection's collation; delete the documents instead, or correct the schemaError \
              of describeDatabase",
             record.name,

@@ -219,10 +219,7 @@ impl Statement<'_> {
     /// Takes each unknown `CollationOrigin` of `record` from `StatementContext::schema_definition`, if that declares the index.
     pub fn resolve_collation_origins(&self, record: &mut CollectionRecord) -> Result<()> {
         let Some(definition) = self.context.schema_definition else { return Ok(()) };
-        // An unadopted version may have added or removed an index's own collation.
-        if self.context.pending_schema_version.is_some()
-            || !record.indexes.iter().any(IndexRecord::has_unknown_collation_origin)
-        {
+        if !record.indexes.iter().any(IndexRecord::has_unknown_collation_origin) {
             return Ok(());
         }
         self.environment.charge_work(10 * definition.len())?;
@@ -231,6 +228,10 @@ impl Statement<'_> {
         for index in record.indexes.iter_mut().filter(|index| index.has_unknown_collation_origin()) {
             self.environment.charge_work(500 * declared.len())?;
             let has_name = |other: &IndexRecord| other.get_name() == index.get_name();
+            // An unadopted version may have removed `locale: "simple"`, and the documents may violate any other collation.
+            if self.context.pending_schema_version.is_some() && index.get_collation().is_missing() {
+                continue;
+            }
             // A stale collation matches no inheriting index. It must remain, because dumped documents were written under it.
             let candidates = declared.iter().map(|(_, other)| other).filter(|other| other.has_same_signature(index));
             if let Some(other) = candidates.max_by_key(|other| has_name(other)) {

@@ -88,17 +88,9 @@ fn take_an_unknown_collation_origin_from_the_schema_in_a_drop() {
 
 /// A known issue: the collection was already dropped under an earlier release.
 #[test]
-#[should_panic(expected = "the TTL has the wrong collation")]
+#[should_panic(expected = "the TTL has the wrong collation\n  left: 0")]
 fn remove_a_stale_collation_in_a_drop() {
     check_expiry_after_drop("", false);
-}
-
-#[test]
-fn take_no_collation_origin_from_an_unadopted_version() {
-    let mut database = restore_database(COLLATION, 1);
-    database.context.schema_definition = Some(build_schema("").leak());
-    database.context.pending_schema_version = Some(2);
-    database.check_error("{drop: 'notes'}", 20, "inherits the collection's collation");
 }
 
 fn check_expiry_after_drop(options: &str, is_declared: bool) {
