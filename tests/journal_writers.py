@@ -2,7 +2,7 @@
 
 import contextlib
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -50,12 +50,14 @@ class Writers:
 
 
 @contextlib.contextmanager
-def run_writers(databases: Sequence[Database]) -> Iterator[Writers]:
+def run_writers(
+    databases: Sequence[Database], write_function: Callable[[Database], Entry] = write_entry
+) -> Iterator[Writers]:
     """Writes to `databases` during the block. Afterwards, asserts that no call failed and checks every entry."""
     acknowledged: dict[str, list[Entry]] = {database.name: [] for database in databases}
 
     def append_entry(database: Database) -> None:
-        acknowledged[database.name].append(write_entry(database))
+        acknowledged[database.name].append(write_function(database))
 
     with run_loops([partial(append_entry, database) for database in databases], interval_s=0) as loops:
         writers = Writers(loops, acknowledged)

@@ -10,7 +10,8 @@ import pytest
 from pymongo.errors import PyMongoError
 
 from harness import REGIONS, Cluster, Database, Node, run_cluster
-from journal_writers import check_entries, run_writers, write_entry
+from journal_writers import Entry, check_entries, run_writers, write_entry
+from store_outage import StoreOutage
 
 REGION = "us-east"
 # Several election timeouts, in which replicas that trusted their disks would elect a leader and answer.
@@ -82,11 +83,28 @@ def test_replace_every_disk_in_turn_under_load(region_cluster: Cluster, tmp_path
             region_cluster.wait_for_replicas(REGION)
 
 
+@pytest.mark.parametrize("disk_kind", ["old", "empty"])
+def test_restart_all_stores_with_one_bad_disk(region_cluster: Cluster, disk_kind: str, tmp_path: Path) -> None:
+    stores, outage = region_cluster.list_nodes("store"), StoreOutage(region_cluster)
+
+    def write_entry_across_outage(database: Database) -> Entry:
+        return outage.retry_on_expired_proof(lambda: write_entry(database))
+
+    with run_writers([region_cluster.create_database() for _ in range(8)], write_entry_across_outage) as writers:
+        prepare_bad_disk(region_cluster, stores[0], disk_kind, tmp_path)
+        writers.wait_for_commits()
+        outage.kill_stores()
+        replace_disk(stores[0], tmp_path)
+        outage.restart_stores_sequentially()
+        writers.wait_for_commits()
+        region_cluster.wait_for_replicas(REGION)
+
+
 # The bad disk runs alone, and then with one good disk, for `interval_s` each. In a single region the fronts' revocation
 # proofs expire 8 s after the kill, which two intervals of 3 s can exceed. Other regions' directories renew them.
 @pytest.mark.parametrize(("regions", "interval_s"), [([REGION], 1.5), (REGIONS, 3)])
 @pytest.mark.parametrize("disk_kind", ["old", "empty"])
-def test_restart_all_stores_with_one_bad_disk(
+def test_restart_all_stores_with_one_bad_disk_and_valid_proofs(
     regions: Sequence[str], interval_s: float, disk_kind: str, tmp_path: Path
 ) -> None:
     with run_cluster(regions) as cluster:

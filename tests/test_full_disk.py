@@ -12,7 +12,8 @@ import pytest
 from pymongo.errors import OperationFailure
 
 from harness import Document, wait_until
-from region_helpers import REGION, list_stores, run_region
+from region_helpers import REGION, run_region
+from store_outage import StoreOutage
 
 OUT_OF_DISK_SPACE = 14031
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
@@ -44,11 +45,12 @@ def generate_document(id: int) -> Document:
 def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_free_disk_bytes: int) -> None:
     settings = [f"raft_log.{key}={1 << 20}" for key in ("max_segment_bytes", "checkpoint_log_bytes")]
     with run_region(f"storage.min_free_disk_bytes={min_free_disk_bytes}", *settings) as cluster:
-        cluster.kill_nodes(*list_stores(cluster))
+        outage = StoreOutage(cluster)
+        outage.kill_stores()
         for store in cluster.list_nodes("store"):
             Path(store.data_dir).symlink_to(shutil.move(store.data_dir, small_disk / store.name))
-        cluster.restart_nodes(*list_stores(cluster))
-        documents = cluster.create_database().documents
+        outage.restart_stores_sequentially()
+        documents = outage.retry_on_expired_proof(cluster.create_database).documents
         acknowledged: list[Document] = []
 
         def insert_next_document() -> bool:
@@ -74,7 +76,7 @@ def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_f
             wait_until(insert_next_document, "writes resume")
         cluster.wait_for_replicas(REGION)
         assert cluster.list_nodes("store") == stores
-        cluster.kill_nodes(*list_stores(cluster))
-        cluster.restart_nodes(*list_stores(cluster))
-        cluster.wait_for_replicas(REGION)
-        assert documents.find().to_list() == acknowledged
+        outage.kill_stores()
+        outage.restart_stores_sequentially()
+        outage.retry_on_expired_proof(lambda: cluster.wait_for_replicas(REGION))
+        assert outage.retry_on_expired_proof(lambda: documents.find().to_list()) == acknowledged
