@@ -153,6 +153,7 @@ def test_withhold_long_statement_only_after_two_leaders_die() -> None:
             read.result()
         with expect_error(11601, "identical statement"):
             database.entries.find_one(SLOW_FILTER)
+        assert database.entries.find_one() is not None
 
 
 def test_withhold_large_statement_after_its_leader_dies() -> None:
@@ -170,3 +171,4 @@ def test_withhold_large_statement_after_its_leader_dies() -> None:
         with expect_error(11601, "identical statement"):
             entries.aggregate(pipeline)
         assert entries.find_one() is not None
+        assert len(entries.aggregate([{"$limit": 1}]).to_list()) == 1
