@@ -11,7 +11,8 @@
   that is silent, or knows nothing of the transaction, and the database has no record, the answer is 50940 with
   `TransientTransactionError`: nothing was written, and no abort is claimed.
 - **Its tests.** `test_other_region_knows_the_commit_of_a_transaction_without_changes`,
-  `test_commit_without_changes_is_not_reported_as_aborted`. The simulator accepts the new answer only with its label.
+  `test_commit_without_changes_is_not_reported_as_aborted`. The simulator accepts the new answer only with its label,
+  and only for a commit without writes.
 - **Its cost.** The Rust clients' commits without changes are announced too. A recovery through another region takes a round
   trip to the first one, of at most 1 s. After a front's crash, a Rust transaction without writes gets 50940 instead of 251.
 - **Rejected.** Answering such a token with success would lose writes, because a driver may hold the token of a statement

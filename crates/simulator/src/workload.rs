@@ -41,6 +41,8 @@ pub struct Client {
     /// The session fields of the next command.
     fields: Document,
     recovery_token: Option<Bson>,
+    /// Whether the last transaction that reached its commit has no writes.
+    is_commit_read_only: bool,
 }
 
 pub fn parse_lists<'a>(documents: impl IntoIterator<Item = &'a Bson>, lists: &mut Lists) {
@@ -60,7 +62,16 @@ impl Client {
     pub fn new(mut driver: Driver, profile: Profile) -> Self {
         driver.socket_timeout = driver.simulation.choose_value(&[400 * MILLISECOND, 2 * SECOND, 10 * SECOND]);
         let (database, session_id) = (String::new(), draw_session_id(&driver));
-        Self { driver, profile, database, session_id, transaction_number: 0, fields: doc! {}, recovery_token: None }
+        Self {
+            driver,
+            profile,
+            database,
+            session_id,
+            transaction_number: 0,
+            fields: doc! {},
+            recovery_token: None,
+            is_commit_read_only: false,
+        }
     }
 
     /// Uses one of the databases `names` at a time.
@@ -126,7 +137,11 @@ impl Client {
             Ok(reply) => self.recovery_token = reply.get("recoveryToken").cloned().or(self.recovery_token.take()),
             Err(failure) => {
                 let is_expected = |code| match code {
-                    UNRECORDED_COMMIT => is_admin && failure.has_label("TransientTransactionError"),
+                    UNRECORDED_COMMIT => {
+                        command.contains_key("commitTransaction")
+                            && self.is_commit_read_only
+                            && failure.has_label("TransientTransactionError")
+                    }
                     _ => self.is_error_expected(code),
                 };
                 assert!(failure.get_code().is_none_or(is_expected), "unexpected {failure:?}");
@@ -223,6 +238,7 @@ impl Client {
                 return None;
             }
         };
+        self.is_commit_read_only = !operations.iter().any(|operation| matches!(operation, Operation::Append(..)));
         let command = doc! {"commitTransaction": 1};
         let outcome = self.send_until_decided(&command).await.0;
         if outcome == Outcome::Committed {
