@@ -174,6 +174,13 @@ impl MemoryFileSystem {
         self.read_files().into_iter().filter(|(_, contents)| contains_marker(contents)).map(|(path, _)| path).collect()
     }
 
+    /// Returns the number of files that have no name, but whose contents an open handle keeps on the disk.
+    pub fn count_unlinked_open_files(&self) -> usize {
+        let disk = self.lock_disk();
+        let linked_ids: BTreeSet<_> = disk.names.values().collect();
+        disk.inodes.iter().filter(|(id, inode)| inode.handle_count > 0 && !linked_ids.contains(id)).count()
+    }
+
     /// Sets how often `read_cached_at` returns `false`.
     pub fn set_cache_miss_probability(&self, probability: f64) {
         self.lock_disk().cache_miss_probability = probability;

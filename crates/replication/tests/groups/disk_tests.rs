@@ -339,6 +339,24 @@ fn keep_the_entries_after_a_snapshot_until_its_transfer_has_ended() {
     }
 }
 
+#[test]
+fn close_held_segments_after_their_transfer_has_ended() {
+    // C either stays down, or catches up from the held segments.
+    for should_start_follower in [false, true] {
+        let mut cluster = hold_markers_for_a_transfer(32);
+        cluster.advance_time(ERASURE_DEADLINE_MS / 2);
+        let has_unlinked_files = [A, B].map(|node| cluster.get_node(node).disk.files.count_unlinked_open_files() > 0);
+        assert_eq!(has_unlinked_files, [true, false]);
+        if should_start_follower {
+            cluster.start_node(C);
+        }
+        cluster.advance_time(ERASURE_DEADLINE_MS);
+        let unlinked_file_count = cluster.get_node(A).disk.files.count_unlinked_open_files();
+        assert_eq!(unlinked_file_count, 0, "should_start_follower={should_start_follower}");
+        assert_eq!([A, B, C].map(|node| count_marked_files(&mut cluster, node)), [0; 3]);
+    }
+}
+
 #[track_caller]
 fn assert_restart_keeps_the_log(cluster: &mut Cluster, node: NodeId) {
     let last_index = cluster.get_status(node, SHARD).unwrap().last_index;
@@ -396,4 +414,19 @@ fn stop_rotating_recycled_segments_in_an_idle_log() {
         cluster.advance_time(2 * ERASURE_DEADLINE_MS);
         assert_eq!(cluster.counts.sync_count, sync_count, "an idle log keeps syncing: marker_count={marker_count}");
     }
+}
+
+#[test]
+fn restart_after_the_release_of_a_replaced_entry_that_followed_the_base() {
+    let mut cluster = create_aging_cluster(34);
+    cluster.commit_entries(SHARD, 1);
+    cluster.advance_time(ERASURE_DEADLINE_MS);
+    cluster.isolate_node(A);
+    cluster.propose_entry(A, SHARD, 100).unwrap();
+    cluster.advance_time(MAX_LOG_AGE_MS / 2);
+    cluster.blocked_links.clear();
+    cluster.wait_for_convergence(SHARD);
+    cluster.commit_entries(SHARD, 1);
+    cluster.advance_time(1000);
+    assert_restart_keeps_the_log(&mut cluster, A);
 }
