@@ -12,7 +12,7 @@ use crate::inbox::{Command, Inbox};
 
 use crate::settings::{MAX_DEFAULT_READ_THREADS, RuntimeSettings};
 use hearthdb_base::{DatabaseId, Job, JobClass, JobId, WorkClock};
-use queue::JobQueue;
+use queue::{JobQueue, Owner};
 use rustix::time::{ClockId, clock_gettime};
 use std::num::NonZeroU16;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -210,7 +210,8 @@ impl JobPool {
         stack_bytes: usize,
     ) {
         self.job_counter.increment(1);
-        let is_admitted = state.queue.push_job(owner, job);
+        let blocks_commits = matches!(&job, QueuedJob::Run { job, .. } if job.blocks_commits);
+        let is_admitted = state.queue.push_job(Owner { database: owner, blocks_commits }, job);
         self.queue_length_gauge.increment(1);
         if state.thread_count < state.queue.get_admitted_count() {
             state.thread_count += 1;
@@ -306,6 +307,29 @@ mod tests {
                 std::thread::sleep(Duration::from_millis(10));
             }
         }
+    }
+
+    #[test]
+    fn run_a_job_that_blocks_commits_while_its_database_fills_the_query_pool() {
+        let (settings, database) = (RuntimeSettings::default(), DatabaseId(1));
+        let pools = JobPools::create_for_workers(&settings).next().unwrap();
+        let (sender, receiver) = mpsc::sync_channel(0);
+        for _ in 0..settings.query_threads.get() {
+            pools.query.submit_job(Some(database), QueuedJob::Drop(Box::new(BlockingValue(sender.clone()))));
+        }
+        // Unless the CPUs are saturated, the idle class becomes available after two samples of their load.
+        let deadline = clock::get_time() + Duration::from_secs(1);
+        while !can_use_idle_class() && clock::get_time() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let (completion_sender, completion_receiver) = mpsc::channel();
+        let mut job = Job::new(JobClass::Query, move || completion_sender.send(())).with_owner(database);
+        job.blocks_commits = true;
+        pools.submit_job(JobId(1), job, Arc::new(Inbox::new().unwrap()));
+        let completion = completion_receiver.recv_timeout(Duration::from_secs(30));
+        (0..settings.query_threads.get()).for_each(|_| receiver.recv().unwrap());
+        assert_eq!(completion, Ok(()));
+        assert_eq!(pools.query.lock_state().thread_count, usize::from(settings.query_threads.get()) + 1);
     }
 
     #[test]

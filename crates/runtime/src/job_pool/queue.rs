@@ -4,13 +4,18 @@ use hearthdb_base::DatabaseId;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
 
-type Owner = Option<DatabaseId>;
+/// The jobs that block a database's commits are counted apart from its other jobs, so that they never wait for those.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Owner {
+    pub database: Option<DatabaseId>,
+    pub blocks_commits: bool,
+}
 
 /// A job is *admitted* from the moment that it may have a thread until it has finished.
 pub struct JobQueue<T> {
     /// Up to this many jobs are admitted whoever owns them.
     shared_count: usize,
-    /// Up to this many are admitted if each further one is its owner's only admitted job.
+    /// Up to this many are admitted if each further one blocks commits or is its owner's only admitted job.
     max_count: usize,
     admitted_count: usize,
     admitted_counts: FxHashMap<Owner, usize>,
@@ -62,8 +67,9 @@ impl<T> JobQueue<T> {
             1 => self.admitted_counts.remove(&owner),
             count => self.admitted_counts.insert(owner, count - 1),
         };
-        let next = self.waiting.iter().min_by_key(|(owner, jobs)| (self.get_owner_count(**owner), jobs[0].0));
-        let Some(owner) = next.map(|(owner, _)| *owner).filter(|owner| self.can_admit(*owner)) else { return };
+        let admissible = self.waiting.iter().filter(|(owner, _)| self.can_admit(**owner));
+        let next = admissible.min_by_key(|(owner, jobs)| (self.get_owner_count(**owner), jobs[0].0));
+        let Some(owner) = next.map(|(owner, _)| *owner) else { return };
         let jobs = self.waiting.get_mut(&owner).expect("the owner was found above");
         let (_, job) = jobs.pop_front().expect("no queue in `waiting` is empty");
         if jobs.is_empty() {
@@ -78,7 +84,7 @@ impl<T> JobQueue<T> {
 
     fn can_admit(&self, owner: Owner) -> bool {
         self.admitted_count < self.shared_count
-            || (self.admitted_count < self.max_count && self.get_owner_count(owner) == 0)
+            || (self.admitted_count < self.max_count && (owner.blocks_commits || self.get_owner_count(owner) == 0))
     }
 
     fn admit_job(&mut self, owner: Owner, job: T) {
@@ -92,14 +98,23 @@ impl<T> JobQueue<T> {
 mod tests {
     use super::*;
 
-    const FIRST: Owner = Some(DatabaseId(1));
-    const SECOND: Owner = Some(DatabaseId(2));
+    const FIRST: Owner = Owner { database: Some(DatabaseId(1)), blocks_commits: false };
+    const SECOND: Owner = Owner { database: Some(DatabaseId(2)), blocks_commits: false };
 
     #[test]
     fn admit_a_new_owner_while_another_fills_the_pool() {
         let mut queue = JobQueue::new(2, 3);
-        let admissions = [FIRST, FIRST, FIRST, SECOND, SECOND, None].map(|owner| queue.push_job(owner, ()));
+        let admissions = [FIRST, FIRST, FIRST, SECOND, SECOND, Owner::default()].map(|owner| queue.push_job(owner, ()));
         assert_eq!(admissions, [true, true, false, true, false, false]);
+    }
+
+    #[test]
+    fn admit_jobs_that_block_commits_up_to_max_count() {
+        let (mut queue, blocking_owner) = (JobQueue::new(2, 4), Owner { blocks_commits: true, ..FIRST });
+        let owners = [FIRST, FIRST, FIRST, blocking_owner, blocking_owner, blocking_owner];
+        assert_eq!(owners.map(|owner| queue.push_job(owner, ())), [true, true, false, true, true, false]);
+        queue.finish_job(FIRST);
+        assert_eq!([FIRST, blocking_owner].map(|owner| queue.get_owner_count(owner)), [1, 3]);
     }
 
     #[test]
