@@ -7,5 +7,4 @@
 - **Fix.** It continues past them, for conditions on top-level fields that they do not write.
 - **Test.** `crates/query/tests/unusual_values.rs`, `query_results.match_after_unwind`.
 - **Cost.** None for a statement without an error.
-- **Open,** without an attempt: a condition with `$expr`. It needs an analysis of the fields that an expression reads, and a mistake
-  there would omit documents where there is now an error. `query_results.match_with_expression` is an expected failure.
+- **Follow-up.** [Conditions with `$expr`](failures-on-excluded-documents.md).

@@ -8,6 +8,4 @@
 - **Test.** `crates/query/tests/unusual_values.rs`, `late_skips.conversion_between_limit_and_skip`,
   `late_skips.large_result_with_skip_after_limit`.
 - **Cost.** Such a cursor now reads batch by batch, so it can show its transaction's later writes, as that of a `find` does.
-- **Open,** without an attempt: the failure of a `$set` between `$unwind` and `$skip` on a skipped document, and that of a `$lookup`'s
-  `let` on a document that the next `$match` excludes. Both need stages to be reordered outside the scan.
-  `late_skips.conversion_between_unwind_and_skip` and `late_skips.lookup_variable_before_match` are expected failures.
+- **Follow-up.** [A `$skip` after `$unwind`, and a `$match` after `$lookup`](failures-on-excluded-documents.md).

@@ -18,7 +18,7 @@ mod strings;
 use smallvec::SmallVec;
 
 use crate::filter::{try_all, try_any};
-use crate::path::follow_path;
+use crate::path::{follow_path, split_path};
 use crate::{ArrayBuilder, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
 pub(crate) use date_arithmetic::TimeUnit;
 pub(crate) use objects::merge_fields;
@@ -77,6 +77,15 @@ impl<'a> Expression<'a> {
         self.0.reads_document()
     }
 
+    /// Returns whether the variables and the top-level fields for which `is_allowed` returns true determine the result.
+    pub(crate) fn uses_only_fields(
+        &self,
+        is_allowed: &dyn Fn(&[u8]) -> Result<bool>,
+        scope: &Scope<'_>,
+    ) -> Result<bool> {
+        self.0.uses_only_fields(is_allowed, scope)
+    }
+
     pub(crate) fn is_constant(&self) -> bool {
         matches!(self.0, Node::Constant(_))
     }
@@ -88,6 +97,26 @@ impl<'a> Expression<'a> {
 }
 
 impl Node<'_> {
+    fn uses_only_fields(&self, is_allowed: &dyn Fn(&[u8]) -> Result<bool>, scope: &Scope<'_>) -> Result<bool> {
+        scope.environment.charge_work(10)?;
+        let check_node = |node: &Self| node.uses_only_fields(is_allowed, scope);
+        match self {
+            Self::Root => Ok(false),
+            Self::Call(operator, _) if operator.name == "$rand" => Ok(false),
+            Self::Field(path) => is_allowed(split_path(path).0),
+            Self::Constant(_) | Self::Absent | Self::Now | Self::Variable { .. } => Ok(true),
+            Self::Fallback(node) => check_node(node),
+            Self::Object(fields) => try_all(fields, |field| check_node(&field.1)),
+            Self::Array(nodes) | Self::Call(_, nodes) | Self::And(nodes) | Self::Or(nodes) | Self::IfNull(nodes) => {
+                try_all(nodes, check_node)
+            }
+            Self::Compare(_, nodes) | Self::Map(_, nodes) => try_all(&nodes[..], check_node),
+            Self::Filter(_, nodes) | Self::Reduce(nodes) => try_all(&nodes[..], check_node),
+            Self::Switch(branches, default) => try_all(branches.iter().flatten().chain([&**default]), check_node),
+            Self::Let(definitions, body) => try_all(definitions.iter_nodes().chain([&**body]), check_node),
+        }
+    }
+
     fn reads_document(&self) -> bool {
         let has_reader = |nodes: &[Self]| nodes.iter().any(Self::reads_document);
         match self {

@@ -41,6 +41,10 @@ impl<'a> VariableDefinitions<'a> {
         Ok(variables)
     }
 
+    pub(super) fn iter_nodes(&self) -> impl Iterator<Item = &Node<'a>> {
+        self.0.iter().map(|(_, node)| node)
+    }
+
     pub(super) fn reads_document(&self) -> bool {
         self.0.iter().any(|(_, node)| node.reads_document())
     }

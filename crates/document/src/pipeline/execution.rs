@@ -106,13 +106,23 @@ fn push_document<'s>(
     let accepts_more = match (step.stage, &mut step.state) {
         (Stage::Match(filter), _) => !filter.matches_document(Document::new(&document), scope)? || emit(document)?,
         (Stage::Transform(transform), _) => {
-            // The input is dropped first. Otherwise each stage would hold a document that no reservation covers.
-            let output = apply_transform(transform, document, later_steps, scope)?;
-            output.map_or(Ok(true), |output| push_document(later_steps, output, context, sink))?
+            match transform.apply(Document::new(&document), scope) {
+                Ok(output) => {
+                    // Otherwise each stage would hold a document that no reservation covers.
+                    drop(document);
+                    emit(output)?
+                }
+                Err(error) => discard_failed_input(step.stage, &document, later_steps, scope)?.ok_or(error)?,
+            }
         }
         (Stage::Lookup(lookup), State::Join(strategy)) => {
-            let output = lookup.join_document(Document::new(&{ document }), strategy, context)?;
-            emit(output)?
+            match lookup.join_document(Document::new(&document), strategy, context) {
+                Ok(output) => {
+                    drop(document);
+                    emit(output)?
+                }
+                Err(error) => discard_failed_input(step.stage, &document, later_steps, scope)?.ok_or(error)?,
+            }
         }
         (Stage::Unwind(unwind), _) => unwind.apply(Document::new(&document), scope, &mut emit)?,
         (stage, State::Count(count)) => {
@@ -130,19 +140,23 @@ fn push_document<'s>(
     Ok(accepts_more)
 }
 
-/// Returns `None` if `transform` fails on a document that a later `$match` rejects by unchanged fields. MongoDB applies
-/// such a condition first.
+/// Discards the `input` on which `stage`, a transform or a `$lookup`, has failed, if a later stage would discard any output
+/// for it. MongoDB runs that stage first. Returns whether `later_steps` accept more input, or `None` if the output is needed.
 #[inline(never)]
-fn apply_transform(
-    transform: &Transform<'_>,
-    input: Bytes,
-    later_steps: &[Step<'_>],
+fn discard_failed_input(
+    stage: &Stage<'_>,
+    input: &[u8],
+    later_steps: &mut [Step<'_>],
     scope: &Scope<'_>,
-) -> Result<Option<Bytes>> {
-    let document = Document::new(&input);
-    let (error, projection) = match (transform.apply(document, scope), transform) {
-        (Err(error), Transform::Project(projection)) => (error, projection),
-        (result, _) => return result.map(Some),
+) -> Result<Option<bool>> {
+    // Returns the result of a `condition` of the step at `index`, if `input` determines it and it does not fail.
+    let evaluate_condition = |condition: &Filter<'_>, index: usize| -> Result<Option<bool>> {
+        let is_unchanged = |name: &[u8]| {
+            Ok(commutes_with_match(stage, name, scope)?
+                && try_all(&later_steps[..index], |step| commutes_with_match(step.stage, name, scope))?)
+        };
+        let is_determined = uses_only_fields(condition, &is_unchanged, scope)?;
+        Ok(if is_determined { condition.matches_document(Document::new(input), scope).ok() } else { None })
     };
     for (index, step) in later_steps.iter().enumerate() {
         scope.environment.charge_work(3)?;
@@ -151,17 +165,37 @@ fn apply_transform(
             Stage::Transform(Transform::Project(_)) | Stage::Sort(_) | Stage::Unwind(_) | Stage::Lookup(_) => continue,
             _ => break,
         };
-        let is_unchanged = |name: &[u8]| {
-            Ok(projection.keeps_field(name, scope)?
-                && try_all(&later_steps[..index], |step| commutes_with_match(step.stage, name, scope))?)
-        };
         for condition in filter.get_conjuncts() {
-            if uses_only_fields(condition, &is_unchanged, scope)? && !condition.matches_document(document, scope)? {
-                return Ok(None);
+            if evaluate_condition(condition, index)? == Some(false) {
+                return Ok(Some(true));
             }
         }
     }
-    Err(error)
+    // Each step before the `$skip` must emit exactly one document for `input`.
+    for (index, step) in later_steps.iter().enumerate() {
+        scope.environment.charge_work(3)?;
+        match (step.stage, &step.state) {
+            (Stage::Skip(skipped_count), State::Count(count)) if count < skipped_count => {
+                return Ok(Some(count_skipped_document(&mut later_steps[..=index])));
+            }
+            (Stage::Transform(_) | Stage::Lookup(_) | Stage::Skip(_) | Stage::Limit(_), _) => {}
+            (Stage::Match(filter), _) if evaluate_condition(filter, index)? == Some(true) => {}
+            _ => break,
+        }
+    }
+    Ok(None)
+}
+
+/// Counts one input document in each `$skip` and `$limit` of `steps`, and returns whether they accept more.
+fn count_skipped_document(steps: &mut [Step<'_>]) -> bool {
+    let mut accepts_more = true;
+    for step in steps {
+        if let State::Count(count) = &mut step.state {
+            *count += 1;
+            accepts_more &= !matches!(*step.stage, Stage::Limit(limit) if *count >= limit);
+        }
+    }
+    accepts_more
 }
 
 /// Returns whether a condition on the top-level field `name` has the same effect before `stage` as after it.
@@ -189,7 +223,8 @@ fn uses_only_fields(
             try_all(filters, |filter| uses_only_fields(filter, is_allowed, scope))
         }
         Filter::Not(filter) => uses_only_fields(filter, is_allowed, scope),
-        Filter::Expression(_) | Filter::Schema(_) => Ok(false),
+        Filter::Expression(expression) => expression.uses_only_fields(is_allowed, scope),
+        Filter::Schema(_) => Ok(false),
     }
 }
 

@@ -105,7 +105,8 @@ impl<'a> Pipeline<'a> {
                 Stage::Skip(count) if selection.limit == usize::MAX => {
                     selection.skip = selection.skip.saturating_add(count)
                 }
-                Stage::Skip(count) if count < selection.limit => {
+                Stage::Skip(count) => {
+                    let count = count.min(selection.limit);
                     selection.skip = selection.skip.saturating_add(count);
                     selection.limit -= count;
                 }
