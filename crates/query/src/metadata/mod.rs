@@ -27,6 +27,8 @@ const FORMAT_VERSION: u8 = 1;
 const HOLD_FORMAT_VERSION: u8 = 2;
 /// Every statement reads the definitions.
 const MAX_METADATA_BYTES: usize = 1 << 20;
+/// For `Progress::dropped_ids` and `Progress::statistics`. One `drop` adds at most 64 positions of 16 KiB.
+const MAX_MAINTENANCE_STATE_BYTES: usize = 2 << 20;
 const MAX_CACHE_BYTES: usize = 32 << 20;
 /// Testing a few names for equality is faster than ordering them.
 const MAX_LINEAR_SEARCH_LENGTH: usize = 16;
@@ -120,7 +122,30 @@ pub(crate) struct Definitions {
 }
 
 impl Definitions {
+    /// The state of maintenance has its own limit, so that a database at `MAX_METADATA_BYTES` can still drop definitions.
     pub fn encode(&self) -> Result<Vec<u8>> {
+        let encoded = self.encode_with_progress(&self.progress)?;
+        if encoded.len() <= MAX_METADATA_BYTES {
+            return Ok(encoded);
+        }
+        let builds = Progress { index_builds: self.progress.index_builds.clone(), ..Progress::default() };
+        let definition_bytes = self.encode_with_progress(&builds)?.len();
+        if definition_bytes > MAX_METADATA_BYTES {
+            fail!(
+                InvalidOptions,
+                "the database's definitions would have {definition_bytes} bytes; the limit is {MAX_METADATA_BYTES}"
+            );
+        }
+        if encoded.len() > definition_bytes + MAX_MAINTENANCE_STATE_BYTES {
+            fail!(
+                InvalidOptions,
+                "the state of the database's unfinished drops would exceed {MAX_MAINTENANCE_STATE_BYTES} bytes"
+            );
+        }
+        Ok(encoded)
+    }
+
+    fn encode_with_progress(&self, progress: &Progress) -> Result<Vec<u8>> {
         let has_restore_state =
             !self.expiry_holds.is_empty() || !self.restored_versions.is_empty() || !self.timed_out_holds.is_empty();
         let indexes = self.collections.iter().flat_map(|record| &record.indexes);
@@ -130,28 +155,19 @@ impl Definitions {
         let all_fields = (
             HOLD_FORMAT_VERSION,
             &self.collections,
-            &self.progress,
+            progress,
             &self.expiry_holds,
             &self.restored_versions,
             &self.timed_out_holds,
             &origins,
         );
-        let encoded = match self.progress == Progress::default() {
+        let encoded = match *progress == Progress::default() {
             _ if suspensions.contains(&true) => postcard::to_stdvec(&(all_fields, suspensions)),
             _ if has_restore_state || has_origin => postcard::to_stdvec(&all_fields),
             true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
-            false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, &self.progress)),
+            false => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections, progress)),
         };
-        let encoded = encoded
-            .map_err(|error| build_error!(InternalError, "cannot encode the collection definitions: {error}"))?;
-        if encoded.len() > MAX_METADATA_BYTES {
-            fail!(
-                InvalidOptions,
-                "the database's definitions would have {} bytes; the limit is {MAX_METADATA_BYTES}",
-                encoded.len()
-            );
-        }
-        Ok(encoded)
+        encoded.map_err(|error| build_error!(InternalError, "cannot encode the collection definitions: {error}"))
     }
 
     fn decode(encoded: &[u8]) -> Result<Self> {
