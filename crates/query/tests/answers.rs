@@ -272,3 +272,15 @@ fn match_caseless_letters_whose_other_case_is_not_ascii() {
         assert_eq!(count_matches(&mut database, pattern), Ok(expected_count), "{pattern}");
     }
 }
+
+#[test]
+fn accept_a_regular_expression_of_the_documented_size() {
+    let mut database = Database::default();
+    database.run_command("{insert: 'rows', documents: [{_id: 'A'}, {_id: 'B'}]}");
+    let build_command = |pattern_bytes: usize| {
+        let pattern = format!("a(?#{})", "x".repeat(pattern_bytes - 5));
+        format!("{{find: 'rows', filter: {{_id: {{$regex: '{pattern}', $options: 'i'}}}}}}")
+    };
+    database.check_results(&build_command(32_764), "[{_id: 'A'}]");
+    database.check_error(&build_command(32_765), 2, "32764 bytes");
+}

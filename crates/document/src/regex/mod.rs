@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::{Environment, ErrorCode, Result, to_text};
 use program::Program;
 
-const MAX_PATTERN_BYTES: usize = 32_761;
+const MAX_PATTERN_BYTES: usize = 32_764;
 const MAX_CACHE_BYTES: usize = 1 << 20;
 /// The memory of a cache entry besides its key and its code.
 const ENTRY_OVERHEAD_BYTES: usize = 512;
@@ -44,7 +44,7 @@ pub(crate) fn split_regex(source: &[u8]) -> (&[u8], &[u8]) {
 impl Regex {
     pub(crate) fn compile(pattern: &[u8], options: &[u8], environment: &Environment<'_>) -> Result<Self> {
         let is_stored = environment.is_parsing_stored_definitions();
-        if !is_stored && (pattern.len() + options.len() > MAX_PATTERN_BYTES || pattern.contains(&0)) {
+        if !is_stored && (pattern.len().max(options.len()) > MAX_PATTERN_BYTES || pattern.contains(&0)) {
             fail!(BadValue, "a regular expression must have at most {MAX_PATTERN_BYTES} bytes and no null byte");
         }
         if options.contains(&0) {
