@@ -160,3 +160,15 @@ fn apply_a_skip_after_a_limit_before_a_set() {
         database.check_results(&command, expected);
     }
 }
+
+#[test]
+fn keep_the_sign_of_nan_in_an_implicit_conversion() {
+    let mut database = Database::default();
+    let insert =
+        bson::doc! {"insert": "rows", "documents": [{"_id": 0, "value": -f64::NAN}, {"_id": 1, "value": f64::NAN}]};
+    database.execute_command(&insert).unwrap();
+    database.check_results(
+        "{aggregate: 'rows', pipeline: [{$project: {_id: 0, texts: [{$toLower: '$value'}, {$toString: '$value'}]}}]}",
+        "[{texts: ['-nan', 'NaN']}, {texts: ['nan', 'NaN']}]",
+    );
+}

@@ -58,6 +58,7 @@ pub(super) fn build_string(text: impl Into<String>) -> OwnedValue {
 fn coerce_to_string<'a>(call: &Call<'a>, index: usize) -> Result<Cow<'a, str>> {
     match call.get(index) {
         Value::String(text) | Value::Symbol(text) | Value::Code(text) => Ok(to_text(text).into()),
+        Value::Double(number) if number.is_nan() && number.is_sign_negative() => Ok("-nan".into()),
         // Unlike `$toString`, an implicit conversion keeps six significant digits.
         Value::Double(number) => {
             Ok(format_double(format!("{number:.5e}").parse().unwrap_or(number), 6).to_lowercase().into())
