@@ -7,5 +7,4 @@
 - **Fix.** A `$skip` or `$limit` after leading projections or replacements becomes part of the scan.
 - **Test.** `crates/query/tests/unusual_values.rs`, `query_results.large_result_with_late_skip`.
 - **Cost.** None. As in MongoDB, those stages no longer run on the skipped documents.
-- **Open,** without an attempt: `$unionWith`, and a `$skip` or `$limit` after `$unwind`, `$lookup` or a later `$match`. The cursor
-  would have to keep the state of stages and of a second scan. `query_results.large_result_with_union` is an expected failure.
+- **Follow-up.** [`$unionWith`, and a `$skip` or `$limit` after other stages](large-result-with-a-union.md).

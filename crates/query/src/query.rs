@@ -110,7 +110,11 @@ fn build_natural_order_error() -> CommandError {
 }
 
 impl<'s, 'a> Source<'s, 'a> {
-    fn without_hint(statement: &'s Statement<'a>, collection: Option<&'s Collection<'s>>, scope: &Scope<'s>) -> Self {
+    pub fn without_hint(
+        statement: &'s Statement<'a>,
+        collection: Option<&'s Collection<'s>>,
+        scope: &Scope<'s>,
+    ) -> Self {
         Self { statement, collection, scope: *scope, hint: Hint::None, ignores_order: false }
     }
 
@@ -138,7 +142,7 @@ impl<'s, 'a> Source<'s, 'a> {
     }
 
     #[inline(always)]
-    fn plan_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
+    pub fn plan_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
         let plan = match self.collection {
             Some(collection) => {
                 self.scope.environment.run_scoped(|| plan_selection(collection, selection, self.hint, &self.scope))?

@@ -1,7 +1,9 @@
 //! Executes a plan: reads its ranges, fetches and filters the documents, then sorts, skips and limits them.
 
 use bytes::Bytes;
-use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, Sorter, detach_document};
+use hearthdb_document::{
+    Document, DocumentSink, MemoryReservation, Result, Selection, Sorter, StreamPosition, detach_document,
+};
 
 use crate::keyspace::{KeyRange, RowVersion};
 use crate::planner::{Order, Plan};
@@ -21,6 +23,8 @@ pub(crate) struct Scan {
     pub is_resumed: bool,
     pub examined_key_count: usize,
     pub examined_document_count: usize,
+    /// The state of the pipeline that reads the scan, while a cursor keeps both.
+    pub stream_position: Option<Box<StreamPosition>>,
     remaining_skip: usize,
     remaining_limit: usize,
     /// The keys of the visited documents, if the plan has duplicates. Clones share this set's structure.
@@ -37,6 +41,7 @@ impl Scan {
             is_resumed: false,
             examined_key_count: 0,
             examined_document_count: 0,
+            stream_position: None,
             remaining_skip: selection.skip,
             remaining_limit: selection.limit,
             visited_keys: None,
@@ -54,7 +59,8 @@ impl Scan {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.visited_bytes + self.get_range_bytes()
+        let position_bytes = self.stream_position.as_ref().map_or(0, |position| position.get_memory_bytes());
+        size_of::<Self>() + position_bytes + self.visited_bytes + self.get_range_bytes()
     }
 
     #[inline]

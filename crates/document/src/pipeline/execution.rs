@@ -83,6 +83,15 @@ impl<'s> Execution<'s> {
         push_document(&mut self.steps, document, self.context, sink)
     }
 
+    /// Exchanges the input counts of the `$skip` and `$limit` steps with `input_counts`, which has an entry for each step.
+    pub fn swap_input_counts(&mut self, input_counts: &mut [usize]) {
+        for (step, input_count) in self.steps.iter_mut().zip(input_counts) {
+            if let State::Count(count) = &mut step.state {
+                std::mem::swap(count, input_count);
+            }
+        }
+    }
+
     pub fn finish(mut self, sink: &mut DocumentSink<'_>) -> Result<()> {
         let (context, mut steps) = (self.context, &mut self.steps[..]);
         while let Some((step, later_steps)) = steps.split_first_mut() {

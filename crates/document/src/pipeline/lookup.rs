@@ -22,8 +22,8 @@ const MAX_JOIN_TABLE_BYTES: usize = 32 << 20;
 
 /// A pipeline over another collection of the same database.
 pub(super) struct Subquery<'a> {
-    collection_name: &'a str,
-    selection: Selection<'a>,
+    pub collection_name: &'a str,
+    pub selection: Selection<'a>,
     pub pipeline: Pipeline<'a>,
 }
 

@@ -7,9 +7,11 @@ mod execution;
 mod group;
 mod lookup;
 mod parser;
+mod stream;
 mod window;
 
 use bytes::Bytes;
+pub use stream::{PipelineStream, StreamPosition};
 
 use crate::path::{get_nested_field, set_nested_field};
 use crate::{Document, Expression, Filter, KeyPattern, Projection, Result, Scope, Value, Writer};

@@ -4,7 +4,8 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use hearthdb_document::{
-    Document, DocumentSink, OwnedValue, Pipeline, Projection, Result, Value, Writer, detach_document,
+    Document, DocumentSink, OwnedValue, Pipeline, PipelineStream, Projection, Result, Selection, Value, Writer,
+    detach_document,
 };
 
 use super::{check_option_names, get_command_name, get_option, iter_options, statistics};
@@ -199,6 +200,11 @@ impl<'a> ReadRequest<'a> {
         let source = &Source { ignores_order: pipeline.ignores_documents(), ..*source };
         let mut scan = source.resume_scan(scan, &selection)?;
         scan.needs_documents = !pipeline.ignores_documents();
+        // A transaction gets the whole result at once, because a resumed scan would see its later writes.
+        let starts_stream = !statement.context.in_transaction && !pipeline.is_stateless() && pipeline.is_streamable();
+        if starts_stream || scan.stream_position.is_some() {
+            return run_stream(PipelineStream::new(pipeline), source, selection, scan, expected_count, &is_full, sink);
+        }
         let is_resumable = scan.is_resumable() && pipeline.is_stateless();
         // The scan pauses only between input documents, so all results of one input are in the batch or pending.
         let read_input = &mut |sink: &mut DocumentSink<'_>| {
@@ -209,4 +215,44 @@ impl<'a> ReadRequest<'a> {
         pipeline.run(read_input, *statement, scope, sink)?;
         Ok((is_resumable && !scan.is_exhausted()).then(|| Box::new(scan)))
     }
+}
+
+/// Pushes the results of `stream` into `sink` until `is_full` is set. Returns the scan that yields the remaining ones.
+fn run_stream<'a>(
+    mut stream: PipelineStream<'a>,
+    source: &Source<'_, '_>,
+    selection: Selection<'a>,
+    mut scan: Scan,
+    expected_count: usize,
+    is_full: &Cell<bool>,
+    sink: &mut DocumentSink<'_>,
+) -> Result<Option<Box<Scan>>> {
+    let Source { statement, scope, .. } = source;
+    let metadata = statement.get_metadata();
+    let union_input = scan.stream_position.take().and_then(|position| stream.restore_position(*position));
+    let (collection, mut selection) = union_input
+        .map_or((source.collection, selection), |(name, selection)| (metadata.find_collection(name), selection));
+    let mut source = Source::without_hint(statement, collection, scope);
+    loop {
+        if stream.accepts_input() {
+            let is_resumable = scan.is_resumable();
+            let read_input = &mut |sink: &mut DocumentSink<'_>| {
+                scan.run(&source, &selection, expected_count, &mut |document| {
+                    Ok(sink(document)? && !(is_resumable && is_full.get()))
+                })
+            };
+            stream.process_input(read_input, *statement, scope, sink)?;
+            if is_resumable && !scan.is_exhausted() && stream.accepts_input() {
+                break;
+            }
+        }
+        let Some((collection_name, next_selection)) = stream.start_next_input() else { return Ok(None) };
+        (source.collection, selection) = (metadata.find_collection(collection_name), next_selection);
+        scan = source.plan_scan(&selection)?;
+        if is_full.get() && !scan.is_exhausted() && stream.accepts_input() {
+            break;
+        }
+    }
+    scan.stream_position = Some(Box::new(stream.into_position()));
+    Ok(Some(Box::new(scan)))
 }
