@@ -9,3 +9,5 @@
   that needs a new operation of the data shards. Deferring only the lost shard's drop would let a front with the other route use a dropped database.
 - **Tests.** The expected failures `a_drop_frees_the_name_of_a_database_whose_undecided_move_has_lost_its_source` and
   `a_drop_frees_the_name_of_a_database_whose_decided_move_has_lost_its_target`. Their control is `a_drop_frees_the_name_of_a_moving_database`.
+- **Decision.** It stays open. The fix changes the protocol of the data shards and the catalog's handling of every move state, and the last
+  shortcut for a missing shard [gave a database two homes](drop-on-a-returned-shard.md). The present error loses nothing.

@@ -3,7 +3,7 @@
 import sys
 
 from harness import Cluster, Verdict, capture_outcome, define_case, run_cases
-from query_results import LARGE_DOCUMENT_COUNT, Stages, run_large_export
+from query_results import LARGE_DOCUMENT_BYTES, LARGE_DOCUMENT_COUNT, Stages, run_large_export
 
 GROUP = "late_skips"
 
@@ -74,6 +74,66 @@ def check_lookup_variable_before_match(cluster: Cluster) -> Verdict:
 def check_lookup_variable_before_match_control(cluster: Cluster) -> Verdict:
     """The same with the `$match` first."""
     return run_lookup_with_match(cluster, is_match_first=True)
+
+
+def run_union_with_match(cluster: Cluster, is_match_first: bool) -> Verdict:
+    rows = cluster.create_database().rows
+    rows.insert_many([{"_id": 0, "text": "header"}, {"_id": 1, "text": "1"}])
+    later_stages: Stages = [{"$unionWith": "archived_rows"}, {"$match": {"_id": 1}}]
+    if is_match_first:
+        later_stages.reverse()
+    pipeline: Stages = [{"$set": {"value": {"$toInt": "$text"}}}, *later_stages]
+    values = capture_outcome(lambda: [row["value"] for row in rows.aggregate(pipeline)])
+    return values == [1], f"{values=}"
+
+
+@define_case(GROUP)
+def check_match_after_union(cluster: Cluster) -> Verdict:
+    """A `$set` does not fail on a document that a `$match` after a `$unionWith` excludes."""
+    return run_union_with_match(cluster, is_match_first=False)
+
+
+@define_case(GROUP)
+def check_match_after_union_control(cluster: Cluster) -> Verdict:
+    """The same with the `$match` before the `$unionWith`."""
+    return run_union_with_match(cluster, is_match_first=True)
+
+
+def run_large_export_in_transaction(cluster: Cluster, pipeline: Stages) -> Verdict:
+    entries = cluster.create_database().entries
+    entries.insert_many({"_id": index, "body": bytes(LARGE_DOCUMENT_BYTES)} for index in range(LARGE_DOCUMENT_COUNT))
+    with cluster.client.start_session() as session:
+        session.start_transaction()
+        result_count = capture_outcome(lambda: sum(1 for _ in entries.aggregate(pipeline, session=session)))
+    return result_count == LARGE_DOCUMENT_COUNT, f"{result_count=}"
+
+
+@define_case(GROUP)
+def check_large_union_in_transaction(cluster: Cluster) -> Verdict:
+    """A transaction's pipeline with `$unionWith` returns 120 MB through its cursor."""
+    return run_large_export_in_transaction(cluster, [{"$unionWith": "archived_entries"}])
+
+
+@define_case(GROUP)
+def check_large_union_in_transaction_control(cluster: Cluster) -> Verdict:
+    """The same without the `$unionWith`."""
+    return run_large_export_in_transaction(cluster, [])
+
+
+@define_case(GROUP)
+def check_snapshot_of_streamed_union(cluster: Cluster) -> Verdict:
+    """A cursor reads the collection of a `$unionWith` at its snapshot, although it is replaced between batches."""
+    database = cluster.create_database()
+    database.rows.insert_many({"_id": index} for index in range(3))
+    database.archived_rows.insert_many({"_id": index, "rank": index} for index in range(3, 6))
+    database.archived_rows.create_index("rank")
+    union = {"coll": "archived_rows", "pipeline": [{"$sort": {"rank": 1}}]}
+    cursor = database.rows.aggregate([{"$unionWith": union}, {"$skip": 1}], batchSize=1)
+    database.archived_rows.drop()
+    database.archived_rows.insert_one({"_id": 6})
+    database.rows.delete_many({})
+    ids = capture_outcome(lambda: [row["_id"] for row in cursor])
+    return ids == [1, 2, 3, 4, 5], f"{ids=}"
 
 
 if __name__ == "__main__":
