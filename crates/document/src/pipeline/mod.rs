@@ -7,9 +7,11 @@ mod execution;
 mod group;
 mod lookup;
 mod parser;
+mod stream;
 mod window;
 
 use bytes::Bytes;
+pub use stream::{PipelineStream, StreamPosition};
 
 use crate::path::{get_nested_field, set_nested_field};
 use crate::{Document, Expression, Filter, KeyPattern, Projection, Result, Scope, Value, Writer};
@@ -105,7 +107,8 @@ impl<'a> Pipeline<'a> {
                 Stage::Skip(count) if selection.limit == usize::MAX => {
                     selection.skip = selection.skip.saturating_add(count)
                 }
-                Stage::Skip(count) if count < selection.limit => {
+                Stage::Skip(count) => {
+                    let count = count.min(selection.limit);
                     selection.skip = selection.skip.saturating_add(count);
                     selection.limit -= count;
                 }
