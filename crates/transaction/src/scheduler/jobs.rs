@@ -4,7 +4,7 @@
 //! disk, on a query thread if it needs time, and once more after each wait for memory.
 
 use super::{Entry, MEMORY_POLL_INTERVAL, TaskScheduler, TaskState};
-use crate::execution::{Execution, Interruption, StatementControl};
+use crate::execution::{Execution, Interruption, ProgramKind, StatementControl};
 use crate::memory::{MemoryGrant, MemoryRequest};
 use crate::shard::{JobContinuation, Shard, Validity};
 use crate::task::{Reservation, Task, TaskId};
@@ -72,6 +72,11 @@ impl Entry {
         let TaskState::Job(JobStage::QueuedStatement(_, reservation)) = &self.state else { return false };
         reservation.has_write_priority
     }
+
+    fn can_use_extra_thread(&self) -> bool {
+        let TaskState::Job(JobStage::QueuedStatement(execution, _)) = &self.state else { return false };
+        matches!(execution.program.kind, ProgramKind::Encode | ProgramKind::Maintain(_) | ProgramKind::ApplySchema)
+    }
 }
 
 pub(super) fn has_large_output(task: &Task) -> bool {
@@ -89,6 +94,8 @@ pub(super) struct JobQueues {
     running_read_count: usize,
     /// Each with the time up to which `used_time` includes it.
     running_queries: Vec<(TaskId, Instant)>,
+    /// The task that does not count toward `MAX_RUNNING_QUERY_COUNT`. See `start_extra_job`.
+    extra_task: Option<TaskId>,
     /// The number of tasks for which `has_large_output` is true.
     pub held_output_count: usize,
     pub poll_at: Option<Instant>,
@@ -113,7 +120,8 @@ impl JobQueues {
         match class {
             JobClass::Read => self.running_read_count < MAX_RUNNING_READ_COUNT,
             _ => {
-                self.running_queries.len() + self.memory_queue.len() + self.held_output_count < MAX_RUNNING_QUERY_COUNT
+                self.running_queries.len() + self.memory_queue.len() + self.held_output_count
+                    < MAX_RUNNING_QUERY_COUNT + usize::from(self.extra_task.is_some())
             }
         }
     }
@@ -149,6 +157,7 @@ impl TaskScheduler {
             return;
         }
         self.jobs.poll_at = None;
+        self.jobs.extra_task = self.jobs.extra_task.filter(|id| self.counts_as_running_query(*id));
         for id in std::mem::take(&mut self.jobs.memory_queue) {
             let TaskState::Job(JobStage::WaitingForMemory(execution, _, request)) = &mut self.get_entry(id).state
             else {
@@ -176,10 +185,29 @@ impl TaskScheduler {
                 }
             }
         }
+        self.start_extra_job(shard);
         if has_skipped_task || !self.jobs.memory_queue.is_empty() {
             self.jobs.poll_at = Some(shard.now + MEMORY_POLL_INTERVAL);
         } else if !self.jobs.running_queries.is_empty() {
             self.jobs.poll_at = Some(shard.now + LONG_STATEMENT_POLL_INTERVAL);
+        }
+    }
+
+    fn counts_as_running_query(&self, id: TaskId) -> bool {
+        self.jobs.running_queries.iter().any(|(other, _)| *other == id)
+            || self.jobs.memory_queue.contains(&id)
+            || self.tasks.get(&id).is_some_and(|entry| has_large_output(&entry.task))
+    }
+
+    /// Commits, maintenance and schema adoption share one more query thread, so that they do not wait for the end of
+    /// clients' statements.
+    fn start_extra_job(&mut self, shard: &mut Shard<'_>) {
+        if self.jobs.extra_task.is_none()
+            && let Some(index) = self.jobs.query_queue.iter().position(|id| self.tasks[id].can_use_extra_thread())
+            && let Some(id) = self.jobs.query_queue.remove(index)
+        {
+            self.jobs.extra_task = Some(id);
+            self.start_job(shard, id, JobClass::Query);
         }
     }
 
@@ -263,6 +291,7 @@ impl TaskScheduler {
     }
 
     fn start_job(&mut self, shard: &mut Shard<'_>, id: TaskId, class: JobClass) {
+        let is_extra_job = self.jobs.extra_task == Some(id);
         let entry = self.get_entry(id);
         let (mut job, stage) = match entry.replace_state(TaskState::Ready, shard.now) {
             TaskState::Job(JobStage::QueuedPrefetch(job)) => (job, JobStage::RunningPrefetch),
@@ -281,8 +310,8 @@ impl TaskScheduler {
             }
             _ => unreachable!("only a queued task starts a job"),
         };
-        job.blocks_commits =
-            matches!(&stage, JobStage::RunningStatement(.., reservation) if reservation.has_write_priority);
+        job.blocks_commits = is_extra_job
+            || matches!(&stage, JobStage::RunningStatement(.., reservation) if reservation.has_write_priority);
         entry.state = TaskState::Job(stage);
         match class {
             JobClass::Read => self.jobs.running_read_count += 1,

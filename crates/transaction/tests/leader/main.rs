@@ -10,6 +10,7 @@ mod harness;
 mod isolation;
 mod large_commits;
 mod limits;
+mod long_reads;
 mod memory;
 mod moves;
 mod old_versions;

@@ -1,0 +1,72 @@
+//! Commits, expiry and snapshots of a database while its statements occupy query threads.
+
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::{DateTime, Document, doc};
+use hearthdb_base::{Job, JobId};
+use hearthdb_protocol::data::DataOperation;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::worker::Environment;
+use std::time::Duration;
+
+fn build_scan() -> Document {
+    build_find(doc! {"count": -1})
+}
+
+/// Returns the job of `operation`, which counts as running until it is passed to `finish_jobs`.
+fn start_long_statement(shard: &mut TestShard, operation: DataOperation) -> (Caller, (JobId, Job)) {
+    shard.advance_time(Duration::from_millis(10));
+    let caller = shard.send_operation(operation);
+    (caller, shard.context.jobs.pop_front().expect("the statement has started a job"))
+}
+
+fn finish_jobs(shard: &mut TestShard, jobs: impl IntoIterator<Item = (JobId, Job)>) {
+    shard.context.jobs.extend(jobs);
+    shard.run_until_idle();
+}
+
+fn occupy_query_threads(shard: &mut TestShard) -> [(JobId, Job); 2] {
+    [(); 2].map(|()| start_long_statement(shard, build_read(&build_scan())).1)
+}
+
+#[test]
+fn encode_large_commits_on_one_extra_thread_beside_long_reads() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let commits = [1, 2].map(|seed| {
+        let mut session = Session::new(seed);
+        session.begin_transaction(shard, &build_insert([doc! {"text": "x".repeat(1_200_000)}]));
+        session.build_commit()
+    });
+    let [first_job, _second_job] = occupy_query_threads(shard);
+    let queued_read = shard.send_operation(build_read(&build_scan()));
+    shard.advance_time(Duration::from_millis(10));
+    let callers = commits.map(|commit| shard.send_operation(commit));
+    let list_job_flags =
+        |shard: &TestShard| Vec::from_iter(shard.context.jobs.iter().map(|(_, job)| job.blocks_commits));
+    assert_eq!(list_job_flags(shard), [true]);
+
+    // The extra thread does not count toward the threads of statements, so the queued read starts.
+    shard.context.jobs.push_front(first_job);
+    shard.run_next_job();
+    assert_eq!(list_job_flags(shard), [true, false]);
+    let _third_job = shard.context.jobs.pop_back();
+    shard.advance_time(Duration::from_millis(500));
+    assert_eq!(callers.map(|caller| get_error_code(&shard.get_response(caller).unwrap())), [None, None]);
+    assert!(shard.get_response(queued_read).is_none());
+}
+
+#[test]
+fn delete_expired_documents_beside_long_reads() {
+    let (shard, mut writer) = (&mut create_habits(Limits::default(), 10_000), Session::new(1));
+    let index = doc! {"key": {"until": 1}, "expireAfterSeconds": 0};
+    writer.run_write(shard, &doc! {"createIndexes": "tokens", "indexes": [index]});
+    let until = DateTime::from_millis(shard.context.get_unix_time_ms() + 500);
+    let tokens = Vec::from_iter((0..2000).map(|id| doc! {"_id": id, "until": until}));
+    assert_eq!(get_error_code(&writer.run_write(shard, &doc! {"insert": "tokens", "documents": tokens})), None);
+    let _jobs = occupy_query_threads(shard);
+    shard.advance_time(Duration::from_secs(3));
+    let caller = shard.send_operation(build_read(&doc! {"find": "tokens", "filter": {"_id": 1999}}));
+    shard.advance_time(Duration::from_secs(2));
+    assert_eq!(decode_documents(&shard.get_response(caller).unwrap()), []);
+}
