@@ -181,6 +181,9 @@ impl Database {
             self.record_cpu_usage(shard.state, shard.database, shard.now);
             if let Some(copy) = &mut self.copy {
                 copy.remove_expired(shard);
+                if copy.exceeds_version_limit(shard) {
+                    self.scheduler.cancel_oldest_statements(shard.now);
+                }
                 copy.request_due_expiry(shard);
             }
             self.check_stalled_tasks(shard);
@@ -319,6 +322,9 @@ impl Database {
             Cancellation::Abandoned => return true,
             Cancellation::Superseded => {
                 serving::build_no_such_transaction("its session has started another transaction")
+            }
+            Cancellation::VersionLimit => {
+                serving::build_version_limit_response(&request.operation, &shard.resources.limits)
             }
             Cancellation::Killed if !has_aborted && matches!(request.operation, DataOperation::Commit { .. }) => {
                 return false;

@@ -75,6 +75,8 @@ pub(crate) enum Cancellation {
     Killed,
     /// A later request of its session has taken its position in a retry queue.
     Superseded,
+    /// Its snapshot is the oldest, and the old versions exceed `max_database_version_bytes`.
+    VersionLimit,
 }
 
 /// The state at a task's first check for expired documents.

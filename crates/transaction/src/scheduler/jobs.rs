@@ -44,6 +44,15 @@ impl JobStage {
         }
     }
 
+    pub fn get_reservation(&self) -> Option<&Reservation> {
+        match self {
+            Self::QueuedStatement(_, reservation)
+            | Self::WaitingForMemory(_, reservation, _)
+            | Self::RunningStatement(.., reservation) => Some(reservation),
+            Self::QueuedPrefetch(_) | Self::RunningPrefetch => None,
+        }
+    }
+
     pub fn is_disk_read(&self) -> bool {
         matches!(self, Self::RunningPrefetch | Self::RunningStatement(JobClass::Read, ..))
     }

@@ -36,6 +36,8 @@ const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_TASK_COUNT: usize = 4096;
 /// More than twice the router's longest resend interval.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(10);
+/// A younger statement is not cancelled at the version limit, which a single large deletion can exceed.
+const MIN_EVICTED_STATEMENT_AGE: Duration = Duration::from_secs(1);
 /// Further reads from the disk for one task are spaced, because they probably fail.
 const MAX_IMMEDIATE_PREFETCH_COUNT: u8 = 16;
 
@@ -291,6 +293,21 @@ impl TaskScheduler {
         };
         let ids: Vec<_> = self.tasks.iter().filter(|(_, entry)| is_abandoned(entry)).map(|(id, _)| *id).collect();
         ids.into_iter().for_each(|id| self.cancel_task(id, Cancellation::Abandoned, now));
+    }
+
+    /// Cancels the reads and the statements of transactions that have the oldest snapshot. Writes and commits continue,
+    /// because another delivery of one could succeed after its error.
+    pub fn cancel_oldest_statements(&mut self, now: Instant) {
+        let is_evicted = |entry: &Entry| {
+            let TaskState::Job(stage) = &entry.state else { return false };
+            stage.get_reservation().is_some_and(|reservation| reservation.pin.is_oldest())
+                && now - entry.task.progress.timer.received_at >= MIN_EVICTED_STATEMENT_AGE
+                && entry.task.get_data_operation().is_some_and(|operation| {
+                    !matches!(operation, DataOperation::Write { .. } | DataOperation::Commit { .. })
+                })
+        };
+        let ids: Vec<_> = self.tasks.iter().filter(|(_, entry)| is_evicted(entry)).map(|(id, _)| *id).collect();
+        ids.into_iter().for_each(|id| self.cancel_task(id, Cancellation::VersionLimit, now));
     }
 
     /// Discards all work on a copy that no longer serves. Requests start again, and the copy's own tasks end.

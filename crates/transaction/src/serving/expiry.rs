@@ -1,10 +1,13 @@
 //! Reclaims abandoned transactions and cursors, and aborts the oldest snapshots at the memory limits.
 
-use super::ServingCopy;
 use super::read::OpenCursor;
-use super::transaction::Transaction;
+use super::transaction::{Transaction, build_lost_transaction_response};
+use super::{ServingCopy, build_rejection};
 use crate::shard::Shard;
 use hearthdb_base::Instant;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::limits::Limits;
 use std::time::Duration;
 
 /// Freeing this many snapshots takes about half a millisecond.
@@ -14,6 +17,18 @@ fn free_snapshots(allocations: impl Iterator<Item = impl Send + 'static>) {
     let allocations = Vec::from_iter(allocations);
     if allocations.len() > MAX_INLINE_SNAPSHOT_COUNT {
         hearthdb_base::drop_in_background(allocations);
+    }
+}
+
+/// Returns the error of an `operation` that ends with `Cancellation::VersionLimit`.
+pub(crate) fn build_version_limit_response(operation: &DataOperation, limits: &Limits) -> DataResponse {
+    match operation {
+        DataOperation::Begin { .. } | DataOperation::Continue { .. } => build_lost_transaction_response(limits),
+        _ => {
+            let limit_bytes = limits.max_database_version_bytes;
+            let message = format!("the read's snapshot retained more than max_database_version_bytes={limit_bytes}");
+            build_rejection(CommandError::new(ErrorCode::CursorNotFound, message))
+        }
     }
 }
 
@@ -79,6 +94,12 @@ impl ServingCopy {
         self.abort_transactions(shard, |open| shard.now - open.started_at >= max_age);
     }
 
+    /// Returns false until a pass of pruning has shown what the snapshots really retain.
+    pub fn exceeds_version_limit(&self, shard: &Shard<'_>) -> bool {
+        !self.versions.is_pruning()
+            && self.versions.get_version_bytes() > shard.resources.limits.max_database_version_bytes
+    }
+
     pub(super) fn enforce_version_limit(&mut self, shard: &Shard<'_>) {
         if self.versions.get_version_bytes() > shard.resources.limits.max_database_version_bytes {
             self.versions.prune_history();
@@ -91,6 +112,12 @@ impl ServingCopy {
         let limit_bytes = shard.resources.limits.max_database_version_bytes;
         // Going well below the limit, and in steps of several snapshots, amortizes the cost of pruning.
         while !self.versions.is_pruning() && self.versions.get_version_bytes() > limit_bytes / 8 * 7 {
+            // If only statements have the oldest snapshot, the history stays whichever later snapshots end.
+            if !self.transactions.values().any(|open| open.pin.is_oldest())
+                && !self.cursors.values().any(OpenCursor::has_oldest_snapshot)
+            {
+                return;
+            }
             let transaction_starts = self.transactions.values().map(|open| open.started_at);
             let Some(oldest) = transaction_starts.chain(self.cursors.values().map(|open| open.opened_at)).min() else {
                 return;

@@ -27,6 +27,7 @@ pub(super) struct OpenCursor {
     /// The position that `last_reply` is the batch for. `None` if that is the first batch.
     previous_position: Option<CursorPosition>,
     last_reply: Bytes,
+    /// The arrival of the first statement, whose snapshot the cursor keeps.
     pub opened_at: Instant,
     pub last_used_at: Instant,
     pub memory: Charge,
@@ -34,6 +35,10 @@ pub(super) struct OpenCursor {
 }
 
 impl OpenCursor {
+    pub fn has_oldest_snapshot(&self) -> bool {
+        self.next_batch.as_ref().is_some_and(|next_batch| next_batch.pin.is_oldest())
+    }
+
     /// Releases the pin and the charges, and returns the parts that any thread can free.
     pub fn into_allocations(self) -> impl Send + 'static {
         (self.next_batch.map(|next_batch| (next_batch.view, next_batch.cursor)), self.last_reply)
@@ -88,7 +93,7 @@ impl ServingCopy {
             let open = OpenCursor {
                 previous_position: None,
                 last_reply: reply.clone(),
-                opened_at: shard.now,
+                opened_at: progress.timer.received_at,
                 last_used_at: shard.now,
                 memory: shard.resources.transaction_bytes.add_charge(cursor.get_memory_bytes() + reply.len()),
                 _count: shard.resources.open_cursors.add_charge(1),

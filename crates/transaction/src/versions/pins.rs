@@ -55,6 +55,13 @@ pub(crate) struct Pin {
     pins: Pins,
 }
 
+impl Pin {
+    /// Returns whether no pin of the database has an earlier state.
+    pub fn is_oldest(&self) -> bool {
+        self.pins.get_oldest_sequence() == Some(self.sequence)
+    }
+}
+
 impl Clone for Pin {
     fn clone(&self) -> Self {
         self.pins.create_pin(self.sequence)

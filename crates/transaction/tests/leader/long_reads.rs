@@ -70,3 +70,53 @@ fn delete_expired_documents_beside_long_reads() {
     shard.advance_time(Duration::from_secs(2));
     assert_eq!(decode_documents(&shard.get_response(caller).unwrap()), []);
 }
+
+fn create_limited_shard() -> TestShard {
+    create_habits(Limits { max_database_version_bytes: 4_000_000, ..Limits::default() }, 10_000)
+}
+
+fn insert_megabytes(shard: &mut TestShard, writer: &mut Session, megabyte_count: usize) {
+    for _ in 0..5 * megabyte_count {
+        let response = writer.run_write(shard, &build_insert([doc! {"text": "x".repeat(200_000)}]));
+        assert_eq!(get_error_code(&response), None);
+    }
+}
+
+#[test]
+fn end_the_oldest_statement_instead_of_later_transactions_at_the_version_limit() {
+    let delete = doc! {"delete": "habits", "deletes": [{"q": {"_id": {"$gt": 0}, "count": -1}, "limit": 0}]};
+    for (operation, duration_ms, expected_error) in [
+        (build_read(&build_scan()), 500, None),
+        (build_read(&build_scan()), 2500, Some(43)),
+        (Session::new(3).build_begin(&build_scan()), 2500, Some(251)),
+        (Session::new(3).build_write(&delete, Default::default()), 2500, None),
+    ] {
+        let (shard, mut writer, mut session) = (&mut create_limited_shard(), Session::new(1), Session::new(2));
+        // The next cleanup is then within the shortest `duration_ms`.
+        shard.advance_time(Duration::from_millis(700));
+        let (caller, job) = start_long_statement(shard, operation);
+        insert_megabytes(shard, &mut writer, 5);
+        session.begin_transaction(shard, &build_increment(0));
+        insert_megabytes(shard, &mut writer, 1);
+        let (later_caller, later_job) = start_long_statement(shard, build_read(&build_scan()));
+        shard.advance_time(Duration::from_millis(duration_ms));
+        assert_eq!(session.commit_transaction(shard), None);
+        finish_jobs(shard, [job, later_job]);
+        let errors = [caller, later_caller].map(|caller| get_error_code(&shard.get_response(caller).unwrap()));
+        assert_eq!(errors, [expected_error, None]);
+    }
+}
+
+#[test]
+fn end_the_cursor_of_a_long_read_before_transactions_that_began_during_the_read() {
+    let (shard, mut writer, mut session) = (&mut create_limited_shard(), Session::new(1), Session::new(2));
+    let find = doc! {"find": "habits", "sort": {"count": 1}, "batchSize": 1};
+    let (_, job) = start_long_statement(shard, build_read(&find));
+    insert_megabytes(shard, &mut writer, 3);
+    shard.advance_time(Duration::from_secs(1));
+    session.begin_transaction(shard, &build_increment(0));
+    shard.advance_time(Duration::from_secs(1));
+    finish_jobs(shard, [job]);
+    insert_megabytes(shard, &mut writer, 2);
+    assert_eq!(session.commit_transaction(shard), None);
+}
