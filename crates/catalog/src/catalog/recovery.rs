@@ -11,6 +11,7 @@
 //! - A claim is sent only after it is committed, so a replaced leader cannot claim a higher number than its successor.
 //! - A directory that reported an empty feed may have been created again, and may have lost what it acknowledged. It
 //!   counts toward the majority only once it has the newest reported position, or if all directories have reported.
+//!   A snapshot of that position need not be complete if the catalog holds all its changes.
 
 use super::state::{Metadata, read_metadata};
 use crate::quorum::{find_majority_value, get_last_override_term};
@@ -70,6 +71,17 @@ impl ReportSummary {
     fn is_incomplete(&self, region: RegionId, report: &ClaimReport) -> bool {
         let is_behind = |feed| report.sequences[feed] == 0 || get_position(report, feed) < self.newest_positions[feed];
         self.empty_regions.contains(&region) && Feed::ALL.into_iter().any(is_behind)
+    }
+
+    /// Returns whether the directory would be complete after its snapshot loads, and `replica` holds all that it would
+    /// then report. Waiting reveals nothing in that case, and `replica` may be the only source of the remaining pages.
+    fn is_load_covered(&self, report: &ClaimReport, replica: &Replica) -> bool {
+        let is_covered = |feed| {
+            let sequence = report.highest_sequences[feed];
+            (1..=replica.get_sequences()[feed]).contains(&sequence)
+                && (report.history.get_number(), sequence) >= self.newest_positions[feed]
+        };
+        replica.history.continues(&report.history, report.highest_sequences) && Feed::ALL.into_iter().all(is_covered)
     }
 }
 
@@ -263,7 +275,11 @@ impl Recovery {
             let is_loss_evident = has_lost_commits || self.metadata.has_lost_commits;
             let is_existing_cluster =
                 is_loss_evident || summary.is_existing_cluster || replica.get_sequences().names > ROOT_USER_SEQUENCE;
-            if is_existing_cluster && !has_majority(&|region, report| !summary.is_incomplete(region, report)) {
+            let is_counted = |region, report: &ClaimReport| {
+                !summary.is_incomplete(region, report)
+                    || (!is_loss_evident && summary.is_load_covered(report, &replica))
+            };
+            if is_existing_cluster && !has_majority(&is_counted) {
                 return;
             }
             if !has_majority(&|region, report| !report.is_unverified && !summary.empty_regions.contains(&region))

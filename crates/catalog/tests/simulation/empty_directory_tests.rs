@@ -237,3 +237,52 @@ fn a_recreated_directory_serves_although_the_sequence_of_its_first_push_is_lost(
     cluster.run_for_ms(30_000);
     assert_eq!(cluster.list_serving_regions(), [1, 2, 3]);
 }
+
+/// Returns a cluster without a catalog, in which region 3 has one page of a snapshot from the isolated region 1, and
+/// region 2 lags behind that page. Also returns the catalog's applied index before the change that region 2 lacks.
+fn interrupt_snapshot_load() -> (Cluster, u64) {
+    let mut cluster = Cluster::new(3, 1);
+    for index in 0..9000 {
+        cluster.start_command(1, build_create_user(&format!("{index:0200}"), 0));
+    }
+    cluster.run_for_ms(3000);
+    // The directories trim their feeds with these changes.
+    for name in ["first", "second"] {
+        cluster.run_command(1, build_create(name, 1)).unwrap();
+    }
+    cluster.run_for_ms(1000);
+    let old_index = cluster.get_applied_index(ShardId::CATALOG);
+    cluster.isolated_regions = [2].into();
+    cluster.run_command(1, build_create_user("app", 1)).unwrap();
+    cluster.filter_request = Box::new(|_, request| match request {
+        Request::Directory(DirectoryRequest::ReadSnapshot { start_key, .. }) => start_key.is_empty(),
+        _ => true,
+    });
+    cluster.start_region(3, 3);
+    cluster.run_for_ms(3000);
+    stop_catalog(&mut cluster);
+    cluster.isolated_regions = [1].into();
+    cluster.run_for_ms(1000);
+    cluster.filter_request = Box::new(|_, _| true);
+    (cluster, old_index)
+}
+
+#[test]
+fn an_intact_catalog_continues_a_snapshot_load_that_no_directory_can() {
+    let (mut cluster, _) = interrupt_snapshot_load();
+    cluster.elect_leader(ShardId::CATALOG);
+    cluster.run_for_ms(30_000);
+    cluster.run_command(2, build_create_user("other", 1)).unwrap();
+    cluster.stop_leader(ShardId::CATALOG);
+    assert!(cluster.resolve_user(3, "app").unwrap().is_some());
+}
+
+#[test]
+fn a_catalog_behind_a_snapshot_load_waits_for_its_source() {
+    let (mut cluster, old_index) = interrupt_snapshot_load();
+    restore_catalog_disks(&mut cluster, old_index);
+    cluster.run_for_ms(30_000);
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(30_000);
+    assert!(cluster.resolve_user(2, "app").unwrap().is_some());
+}
