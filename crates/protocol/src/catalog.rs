@@ -566,7 +566,7 @@ pub struct ClaimReport {
     /// The changes of users that the directory has only from the control feed.
     pub early_user_changes: Vec<Change>,
     /// The directory may have lost changes in a quorum override, and no catalog has answered since. Also set if it is
-    /// empty and its store was started with `--lost-nodes`.
+    /// empty and one of its leaders has run with `--lost-nodes`.
     pub is_unverified: bool,
 }
 

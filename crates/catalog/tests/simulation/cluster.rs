@@ -154,6 +154,10 @@ impl Cluster {
         self.shards.get_mut(&id).unwrap().0.is_confirmed_by_placement = is_confirmed;
     }
 
+    pub fn set_lost_nodes_flag(&mut self, id: ShardId, is_set: bool) {
+        self.shards.get_mut(&id).unwrap().0.has_declared_lost_nodes = is_set;
+    }
+
     pub fn copy_log(&self, id: ShardId) -> Vec<Bytes> {
         self.shards[&id].0.applied_batches.clone()
     }

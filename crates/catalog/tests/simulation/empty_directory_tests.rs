@@ -286,3 +286,20 @@ fn a_catalog_behind_a_snapshot_load_waits_for_its_source() {
     cluster.run_for_ms(30_000);
     assert!(cluster.resolve_user(2, "app").unwrap().is_some());
 }
+
+#[test]
+fn a_declared_loss_survives_a_restart_without_the_flag_before_the_first_claim() {
+    let (mut cluster, _) = create_populated_cluster(2);
+    let shard = ShardId::for_directory(RegionId(1));
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    cluster.set_lost_nodes_flag(shard, true);
+    cluster.run_for_ms(100);
+    cluster.set_lost_nodes_flag(shard, false);
+    cluster.elect_leader(shard);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}

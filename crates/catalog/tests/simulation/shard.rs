@@ -55,6 +55,7 @@ pub struct Shard {
     topology: Topology,
     pub applied_batches: Vec<Bytes>,
     pub is_confirmed_by_placement: bool,
+    pub has_declared_lost_nodes: bool,
     pub quorum_overrides: Vec<QuorumOverride>,
     last_id: u64,
     last_proposal: u64,
@@ -87,6 +88,7 @@ impl Shard {
             topology,
             applied_batches: Vec::new(),
             is_confirmed_by_placement: true,
+            has_declared_lost_nodes: false,
             quorum_overrides: Vec::new(),
             last_id: seed >> 1,
             last_proposal: 0,
@@ -170,6 +172,10 @@ impl LeaderContext for Shard {
 
     fn is_confirmed_by_placement(&self) -> bool {
         self.is_confirmed_by_placement
+    }
+
+    fn has_declared_lost_nodes(&self) -> bool {
+        self.has_declared_lost_nodes
     }
 
     fn get_write_pressure(&self) -> WritePressure {
