@@ -289,6 +289,10 @@ impl Catalog {
         }
         self.release_waiters(context, Condition::InMajority, self.regions.get_majority_names_sequence());
         self.acknowledge_control_changes(context);
+        // A queued move may have waited for this directory.
+        if self.state.metadata.move_queues.values().any(|positions| !positions.is_empty()) {
+            context.set_timer(context.get_time());
+        }
     }
 
     /// No catalog node connects to a front, so a front learns their new addresses only from the topology.

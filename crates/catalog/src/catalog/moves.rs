@@ -6,6 +6,8 @@
 //! # Invariants
 //! - A database with unfinished moves has a task, or a queue row for its first move.
 //! - A queue row whose move is no longer the database's first, or is already running, is skipped.
+//! - A move starts only once a directory outside its source holds the database's creation. Otherwise the loss of the
+//!   source and the catalog would leave the moved database without a name.
 
 use super::Catalog;
 use super::commands::{CommandResult, Failure, build_refusal, refuse_command};
@@ -296,6 +298,13 @@ impl Catalog {
         }
     }
 
+    fn is_known_outside_home(&self, route: &Route) -> bool {
+        let sequence = self.state.metadata.history.get_creation_sequence(route.database);
+        self.state.metadata.topology.regions.iter().any(|region| {
+            region.id != route.home.shard.region && self.regions.get_sequences(region.id).names >= sequence
+        })
+    }
+
     /// Starts moves from the queue of `regions` while both regions are reachable and the pair has capacity.
     pub(super) fn start_queued_moves(
         &mut self,
@@ -317,6 +326,9 @@ impl Catalog {
                 && moves.first().is_some_and(|first_move| first_move.id == move_id)
                 && self.tasks.find_task(route.database).is_none()
             {
+                if !self.is_known_outside_home(&route) {
+                    break;
+                }
                 let Some(target) = self.regions.choose_shard(regions.1) else { break };
                 // From this change in the directories, a catalog on old disks can tell that it has lost the move.
                 self.state.publish_entry(EntryKey::Route(name.clone()), Some(Entry::Route(route.clone())));

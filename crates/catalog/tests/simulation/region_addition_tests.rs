@@ -1,9 +1,13 @@
 //! A new region counts in every majority before its stores run.
 
 use crate::cluster::Cluster;
+use crate::recovery_tests::list_names;
 use crate::replication_tests::build_add_region;
+use crate::requests::{build_create, build_move};
+use hearthdb_base::ShardId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::Command;
+use hearthdb_protocol::catalog::{Command, DirectoryRequest, Feed};
+use hearthdb_protocol::message::Request;
 use hearthdb_protocol::topology::NodeDescriptor;
 
 #[test]
@@ -43,4 +47,47 @@ fn a_region_is_added_during_an_outage_only_if_the_others_remain_a_majority() {
         cluster.run_for_ms(10_000);
         assert_eq!(cluster.list_serving_regions(), serving_regions);
     }
+}
+
+/// Returns a cluster with the database "journal" in region 1, whose added last region cannot load the names feed.
+fn add_loading_region(region_count: u16) -> Cluster {
+    let mut cluster = Cluster::new(region_count - 1, 1);
+    cluster.run_command(1, build_create("journal", 1)).unwrap();
+    cluster.run_command(1, build_add_region(region_count)).unwrap();
+    cluster.filter_request = Box::new(|_, request| {
+        !matches!(request, Request::Directory(DirectoryRequest::ReadFeed { feed: Feed::Names, .. }))
+    });
+    cluster.start_region(region_count, region_count);
+    cluster.run_for_ms(3000);
+    cluster
+}
+
+/// Runs `command` while region 2 needs 3 s more to load. Erases region 1 and the catalog as soon as it has succeeded.
+fn lose_first_region_after_command(command: Command) -> Cluster {
+    let mut cluster = add_loading_region(2);
+    let ticket = cluster.start_command(1, command);
+    cluster.run_for_ms(3000);
+    if !cluster.get_front(1).results.contains_key(&ticket) {
+        cluster.filter_request = Box::new(|_, _| true);
+    }
+    cluster.wait_for_reply(1, ticket).unwrap();
+    cluster.start_region(1, 2);
+    cluster.restore_former_group(ShardId::CATALOG, Vec::new());
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.run_for_ms(30_000);
+    cluster
+}
+
+#[test]
+fn a_database_that_has_moved_into_a_loading_region_keeps_its_name() {
+    let mut cluster = lose_first_region_after_command(build_move("journal", 2, true));
+    assert_eq!(list_names(&mut cluster), ["journal"]);
+    assert_eq!(cluster.list_databases("", 10)[0].region, "2");
+}
+
+#[test]
+fn a_move_does_not_wait_for_a_loading_target_if_a_third_region_holds_the_name() {
+    let mut cluster = add_loading_region(3);
+    cluster.run_command(1, build_move("journal", 3, true)).unwrap();
+    assert_eq!(cluster.list_databases("", 10)[0].region, "3");
 }

@@ -65,6 +65,15 @@ impl History {
         DatabaseId(self.build_id(self.start.get_database_counter_base() + names_sequence - self.start.sequences.names))
     }
 
+    /// Returns a position of the names feed that includes the creation of `database`. It is exact for the ids of
+    /// `build_database_id`, and this history's start for all others.
+    pub fn get_creation_sequence(&self, database: DatabaseId) -> u64 {
+        let (number, counter) = split_id(database.0);
+        let offset =
+            counter.checked_sub(self.start.get_database_counter_base()).filter(|_| number == self.start.number);
+        self.start.sequences.names + offset.unwrap_or(0)
+    }
+
     pub fn build_successor(&self, start: HistoryStart) -> Self {
         assert!(start.number > self.start.number, "{start:?} does not follow {:?}", self.start);
         let skipped_count = (self.earlier_starts.len() + 1).saturating_sub(MAX_RETAINED_STARTS);
