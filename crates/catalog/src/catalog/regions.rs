@@ -123,9 +123,11 @@ impl Regions {
         self.links.get(&region).map(|link| link.sequences).unwrap_or_default()
     }
 
-    /// Returns how much of the names feed `region` holds, or can obtain from any majority of the regions.
+    /// Returns how much of the names feed `region` holds, or can obtain from any majority of the regions. The majority
+    /// of two regions does not count: it is the first region alone, which may be lost together with the catalog.
     pub fn get_available_names_sequence(&self, region: RegionId) -> u64 {
-        self.get_sequences(region).names.max(self.majority_names_sequence)
+        let majority_sequence = if self.links.len() == 2 { 0 } else { self.majority_names_sequence };
+        self.get_sequences(region).names.max(majority_sequence)
     }
 
     pub fn get_majority_names_sequence(&self) -> u64 {

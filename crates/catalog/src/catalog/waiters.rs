@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     TaskFinished(TaskId),
-    /// The names feed up to this sequence number is in the region's directory, or in a majority of the directories.
+    /// The names feed up to this sequence number is in the region's directory, or in a majority of at least three.
     /// Either way the region can obtain it without the catalog; the majority avoids waiting for a snapshot load.
     InDirectory(RegionId, u64),
     /// The names feed up to this sequence number is in a majority of the directories. A recovering catalog finds it there.

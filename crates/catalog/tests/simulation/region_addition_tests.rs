@@ -91,3 +91,9 @@ fn a_move_does_not_wait_for_a_loading_target_if_a_third_region_holds_the_name() 
     cluster.run_command(1, build_move("journal", 3, true)).unwrap();
     assert_eq!(cluster.list_databases("", 10)[0].region, "3");
 }
+
+#[test]
+fn a_database_that_was_created_in_a_loading_region_keeps_its_name() {
+    let mut cluster = lose_first_region_after_command(build_create("habits", 2));
+    assert_eq!(list_names(&mut cluster), ["habits", "journal"]);
+}
