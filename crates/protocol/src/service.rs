@@ -85,6 +85,11 @@ pub trait LeaderContext: Environment {
         false
     }
 
+    /// Returns the number of regions in this node's configuration, which may be newer than `get_topology`.
+    fn get_configured_region_count(&self) -> usize {
+        self.get_topology().regions.len()
+    }
+
     /// Returns `None` where work takes no real time.
     fn get_work_clock(&self) -> Option<WorkClock> {
         None

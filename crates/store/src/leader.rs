@@ -154,6 +154,10 @@ impl LeaderContext for ServiceContext<'_> {
         !self.host.settings.lost_nodes.is_empty()
     }
 
+    fn get_configured_region_count(&self) -> usize {
+        self.host.settings.topology.regions.len()
+    }
+
     fn is_confirmed_by_placement(&self) -> bool {
         let ServiceId { shard, term } = self.state.id;
         self.state.has_placement_response

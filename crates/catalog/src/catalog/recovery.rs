@@ -153,8 +153,10 @@ impl Recovery {
             let awaited_regions = topology.regions.iter().filter(|region| is_awaited(region.id));
             tracing::warn!(
                 awaited_regions = ?Vec::from_iter(awaited_regions.map(|region| &region.name)),
+                configured_region_count = context.get_configured_region_count(),
+                stored_region_count = self.metadata.topology.regions.len(),
                 "the catalog serves once it has caught up with the directories of a majority of the regions; an empty \
-                 directory counts only if all regions answer"
+                 directory counts only if all regions answer, including those that only the configuration lists"
             );
         }
         self.send_requests(context);
@@ -265,7 +267,10 @@ impl Recovery {
         let newer_history =
             newest_history.filter(|history| history.get_number() > replica.history.get_number()).cloned();
         let has_lost_commits = newer_history.is_some() || find_source(&replica, reports).is_some();
-        if topology.regions.iter().any(|region| !reports.contains_key(&region.id)) {
+        // The disks may be from before the addition of a region. The catalog cannot address that region, but the empty
+        // directories copy from it.
+        let has_unknown_region = context.get_configured_region_count() > topology.regions.len();
+        if has_unknown_region || topology.regions.iter().any(|region| !reports.contains_key(&region.id)) {
             let summary = &self.report_summary;
             let has_majority = |is_counted: &dyn Fn(RegionId, &ClaimReport) -> bool| {
                 let has_report = |region| reports.get(&region).is_some_and(|report| is_counted(region, report));

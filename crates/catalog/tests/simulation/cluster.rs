@@ -158,6 +158,10 @@ impl Cluster {
         self.shards.get_mut(&id).unwrap().0.has_declared_lost_nodes = is_set;
     }
 
+    pub fn set_configured_region_count(&mut self, id: ShardId, region_count: usize) {
+        self.shards.get_mut(&id).unwrap().0.configured_region_count = region_count;
+    }
+
     pub fn copy_log(&self, id: ShardId) -> Vec<Bytes> {
         self.shards[&id].0.applied_batches.clone()
     }

@@ -2,6 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::recovery_tests::{list_names, stop_catalog};
+use crate::replication_tests::build_add_region;
 use crate::requests::{
     build_create, build_create_user, build_drop, build_drop_user, build_move, build_password_change, get_password,
 };
@@ -302,4 +303,43 @@ fn a_declared_loss_survives_a_restart_without_the_flag_before_the_first_claim() 
     assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
     cluster.isolated_regions.clear();
     check_recovered_entries(&mut cluster);
+}
+
+/// Returns a cluster whose catalog has disks from before the addition of region 2, which is isolated. Region 1 is empty.
+fn restore_catalog_without_added_region() -> Cluster {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.run_command(1, build_create("moved", 1)).unwrap();
+    cluster.run_command(1, build_create_user("app", 1)).unwrap();
+    let old_index = cluster.get_applied_index(ShardId::CATALOG);
+    cluster.run_command(1, build_add_region(2)).unwrap();
+    cluster.start_region(2, 2);
+    cluster.run_for_ms(3000);
+    for command in [build_move("moved", 2, true), build_password_change("app", 2)] {
+        cluster.run_command(1, command).unwrap();
+    }
+    cluster.run_for_ms(1000);
+    stop_catalog(&mut cluster);
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    cluster.set_configured_region_count(ShardId::CATALOG, 2);
+    restore_catalog_disks(&mut cluster, old_index);
+    cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+    cluster
+}
+
+#[test]
+fn a_catalog_on_old_disks_waits_for_a_region_that_only_its_configuration_lists() {
+    let mut cluster = restore_catalog_without_added_region();
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+#[test]
+fn a_catalog_on_old_disks_serves_once_its_configuration_omits_the_lost_region() {
+    let mut cluster = restore_catalog_without_added_region();
+    cluster.set_configured_region_count(ShardId::CATALOG, 1);
+    cluster.elect_leader(ShardId::CATALOG);
+    cluster.run_for_ms(10_000);
+    assert_eq!(cluster.list_serving_regions(), [1]);
 }

@@ -56,6 +56,7 @@ pub struct Shard {
     pub applied_batches: Vec<Bytes>,
     pub is_confirmed_by_placement: bool,
     pub has_declared_lost_nodes: bool,
+    pub configured_region_count: usize,
     pub quorum_overrides: Vec<QuorumOverride>,
     last_id: u64,
     last_proposal: u64,
@@ -85,6 +86,7 @@ impl Shard {
             id,
             engine: create_engine(id, seed),
             random: StdRng::seed_from_u64(seed),
+            configured_region_count: topology.regions.len(),
             topology,
             applied_batches: Vec::new(),
             is_confirmed_by_placement: true,
@@ -176,6 +178,10 @@ impl LeaderContext for Shard {
 
     fn has_declared_lost_nodes(&self) -> bool {
         self.has_declared_lost_nodes
+    }
+
+    fn get_configured_region_count(&self) -> usize {
+        self.configured_region_count
     }
 
     fn get_write_pressure(&self) -> WritePressure {
