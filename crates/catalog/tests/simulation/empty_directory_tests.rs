@@ -343,3 +343,29 @@ fn a_catalog_on_old_disks_serves_once_its_configuration_omits_the_lost_region() 
     cluster.run_for_ms(10_000);
     assert_eq!(cluster.list_serving_regions(), [1]);
 }
+
+/// An open bug: see `journal/undeclared-loss-beside-a-silent-region.md`.
+#[test]
+#[should_panic(expected = "a new cluster was founded")]
+fn an_empty_catalog_waits_for_an_unreachable_directory_after_an_undeclared_loss() {
+    let (mut cluster, _) = create_populated_cluster(2);
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(60_000);
+    assert!(cluster.list_serving_regions().is_empty(), "a new cluster was founded");
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+/// An open bug: see `journal/recovery-from-a-lagging-directory.md`.
+#[test]
+#[should_panic(expected = "the dropped user exists again")]
+fn a_dropped_user_stays_dropped_after_a_recovery_from_a_lagging_directory() {
+    let mut cluster = recreate_region_beside_lagging_directory();
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(20_000);
+    for region in cluster.list_serving_regions() {
+        assert!(!matches!(cluster.resolve_user(region, "app"), Ok(Some(_))), "the dropped user exists again");
+    }
+}
