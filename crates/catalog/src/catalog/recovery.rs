@@ -12,6 +12,7 @@
 //! - A directory that reported an empty feed may have been created again, and may have lost what it acknowledged. It
 //!   counts toward the majority only once it has the newest reported position, or if all directories have reported.
 //!   A snapshot of that position need not be complete if the catalog holds all its changes.
+//!   A first start looks the same as such a loss, so it needs all directories.
 
 use super::state::{Metadata, read_metadata};
 use crate::quorum::{find_majority_value, get_last_override_term};
@@ -41,8 +42,6 @@ const REMAINING_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
 /// than the election of a directory's leader.
 const UNVERIFIED_MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// The change of the names feed that creates a new cluster's root user.
-const ROOT_USER_SEQUENCE: u64 = 1;
 
 /// Summarizes the answers to all claims of this term, including the rejections.
 #[derive(Default)]
@@ -51,8 +50,6 @@ struct ReportSummary {
     newest_positions: PerFeed<(u64, u64)>,
     /// The regions whose directories have reported an empty feed.
     empty_regions: BTreeSet<RegionId>,
-    /// A report has shown that this is not the cluster's first start.
-    is_existing_cluster: bool,
 }
 
 impl ReportSummary {
@@ -64,7 +61,6 @@ impl ReportSummary {
                 self.newest_positions[feed] = self.newest_positions[feed].max(get_position(report, feed));
             }
         }
-        self.is_existing_cluster |= report.is_unverified || report.sequences.names > ROOT_USER_SEQUENCE;
     }
 
     /// Returns whether the directory of `region` was empty, and has not copied all that any directory has reported.
@@ -278,13 +274,11 @@ impl Recovery {
             };
             // A round that follows a pull can show no loss although another feed is still missing.
             let is_loss_evident = has_lost_commits || self.metadata.has_lost_commits;
-            let is_existing_cluster =
-                is_loss_evident || summary.is_existing_cluster || replica.get_sequences().names > ROOT_USER_SEQUENCE;
             let is_counted = |region, report: &ClaimReport| {
                 !summary.is_incomplete(region, report)
                     || (!is_loss_evident && summary.is_load_covered(report, &replica))
             };
-            if is_existing_cluster && !has_majority(&is_counted) {
+            if !has_majority(&is_counted) {
                 return;
             }
             if !has_majority(&|region, report| !report.is_unverified && !summary.empty_regions.contains(&region))

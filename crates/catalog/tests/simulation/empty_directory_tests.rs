@@ -114,12 +114,15 @@ fn an_intact_catalog_fills_the_directories_if_all_are_empty() {
 }
 
 #[test]
-fn a_new_cluster_starts_with_a_majority_of_its_regions() {
+fn a_new_cluster_starts_once_all_its_regions_answer() {
     for (region_count, should_elect) in [(2, false), (2, true), (3, false), (3, true)] {
         let (mut cluster, _) = create_populated_cluster(region_count);
         (1..=region_count).for_each(|region| cluster.start_region(region, region_count));
         cluster.isolated_regions.insert(region_count);
         restore_catalog_disks(&mut cluster, 0);
+        cluster.run_for_ms(20_000);
+        assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+        cluster.isolated_regions.clear();
         if should_elect {
             // The first leader commits the root user, and no directory receives it.
             cluster.filter_request =
@@ -130,7 +133,7 @@ fn a_new_cluster_starts_with_a_majority_of_its_regions() {
             cluster.elect_leader(ShardId::CATALOG);
         }
         cluster.run_for_ms(8000);
-        assert_eq!(cluster.list_serving_regions(), Vec::from_iter(1..region_count));
+        assert_eq!(cluster.list_serving_regions(), Vec::from_iter(1..=region_count));
         assert_eq!(cluster.list_users().len(), 1);
     }
 }
@@ -344,9 +347,7 @@ fn a_catalog_on_old_disks_serves_once_its_configuration_omits_the_lost_region() 
     assert_eq!(cluster.list_serving_regions(), [1]);
 }
 
-/// An open bug: see `journal/undeclared-loss-beside-a-silent-region.md`.
 #[test]
-#[should_panic(expected = "a new cluster was founded")]
 fn an_empty_catalog_waits_for_an_unreachable_directory_after_an_undeclared_loss() {
     let (mut cluster, _) = create_populated_cluster(2);
     cluster.isolated_regions.insert(2);

@@ -15,7 +15,6 @@ fn elect_catalog_leaders(cluster: &mut Cluster, election_count: usize) {
 fn found_new_cluster(cluster: &mut Cluster, wiped_regions: &[u16]) {
     stop_catalog(cluster);
     for region in wiped_regions {
-        // A quorum override would show that the cluster is not new.
         cluster.restore_former_group(ShardId::for_directory(RegionId(*region)), Vec::new());
     }
     cluster.roll_back(ShardId::CATALOG, 0);
@@ -57,8 +56,14 @@ fn a_region_of_the_previous_cluster_is_not_used() {
         let mut cluster = Cluster::new(3, 2);
         elect_catalog_leaders(&mut cluster, old_election_count);
         cluster.run_command(1, build_create("old", 3)).unwrap();
+        let old_shard = ShardId::for_directory(RegionId(3));
+        let (old_log, old_front) = (cluster.copy_log(old_shard), cluster.fronts.remove(&RegionId(3)).unwrap());
+        cluster.restart_front(3, 3);
+        found_new_cluster(&mut cluster, &[1, 2, 3]);
         cluster.isolated_regions.insert(3);
-        found_new_cluster(&mut cluster, &[1, 2]);
+        cluster.restore_former_group(old_shard, old_log);
+        cluster.restart_front(3, 3);
+        cluster.fronts.insert(RegionId(3), old_front);
         cluster.data_shards.databases.clear();
         (1..=2).for_each(|region| cluster.restart_front(region, 3));
         cluster.run_for_ms(1000);
