@@ -32,6 +32,9 @@ catalog, which cannot tell its disks from old copies.
 **Failed attempt.** The first version kept a directory's empty report for the whole round, so it never saw the copy finish,
 and blocked with one of three regions down. Such a directory is now asked again at every tick.
 
+**Later fixes.** Of the bugs below, only the [recovery from a lagging directory](recovery-from-a-lagging-directory.md) is still
+open. The exception for a first start [is removed](undeclared-loss-beside-a-silent-region.md).
+
 **Open bug.** `moved_database_of_surviving_region` still failed in some runs. The logged reports showed that the second
 region's directory was at sequence 0 too: the case destroyed the first region before the just added one had pulled the feeds.
 No directory held the name. `lost_first_region.move_into_loading_region` shows it.
