@@ -11,6 +11,8 @@
 //! - A claim is sent only after it is committed, so a replaced leader cannot claim a higher number than its successor.
 //! - A directory that reported an empty feed may have been created again, and may have lost what it acknowledged. It
 //!   counts toward the majority only once it has the newest reported position, or if all directories have reported.
+//!   A snapshot of that position need not be complete if the catalog holds all its changes.
+//!   A first start looks the same as such a loss, so it needs all directories.
 
 use super::state::{Metadata, read_metadata};
 use crate::quorum::{find_majority_value, get_last_override_term};
@@ -40,8 +42,6 @@ const REMAINING_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
 /// than the election of a directory's leader.
 const UNVERIFIED_MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// The change of the names feed that creates a new cluster's root user.
-const ROOT_USER_SEQUENCE: u64 = 1;
 
 /// Summarizes the answers to all claims of this term, including the rejections.
 #[derive(Default)]
@@ -50,8 +50,6 @@ struct ReportSummary {
     newest_positions: PerFeed<(u64, u64)>,
     /// The regions whose directories have reported an empty feed.
     empty_regions: BTreeSet<RegionId>,
-    /// A report has shown that this is not the cluster's first start.
-    is_existing_cluster: bool,
 }
 
 impl ReportSummary {
@@ -63,13 +61,23 @@ impl ReportSummary {
                 self.newest_positions[feed] = self.newest_positions[feed].max(get_position(report, feed));
             }
         }
-        self.is_existing_cluster |= report.is_unverified || report.sequences.names > ROOT_USER_SEQUENCE;
     }
 
     /// Returns whether the directory of `region` was empty, and has not copied all that any directory has reported.
     fn is_incomplete(&self, region: RegionId, report: &ClaimReport) -> bool {
         let is_behind = |feed| report.sequences[feed] == 0 || get_position(report, feed) < self.newest_positions[feed];
         self.empty_regions.contains(&region) && Feed::ALL.into_iter().any(is_behind)
+    }
+
+    /// Returns whether the directory would be complete after its snapshot loads, and `replica` holds all that it would
+    /// then report. Waiting reveals nothing in that case, and `replica` may be the only source of the remaining pages.
+    fn is_load_covered(&self, report: &ClaimReport, replica: &Replica) -> bool {
+        let is_covered = |feed| {
+            let sequence = report.highest_sequences[feed];
+            (1..=replica.get_sequences()[feed]).contains(&sequence)
+                && (report.history.get_number(), sequence) >= self.newest_positions[feed]
+        };
+        replica.history.continues(&report.history, report.highest_sequences) && Feed::ALL.into_iter().all(is_covered)
     }
 }
 
@@ -141,8 +149,10 @@ impl Recovery {
             let awaited_regions = topology.regions.iter().filter(|region| is_awaited(region.id));
             tracing::warn!(
                 awaited_regions = ?Vec::from_iter(awaited_regions.map(|region| &region.name)),
+                configured_region_count = context.get_configured_region_count(),
+                stored_region_count = self.metadata.topology.regions.len(),
                 "the catalog serves once it has caught up with the directories of a majority of the regions; an empty \
-                 directory counts only if all regions answer"
+                 directory counts only if all regions answer, including those that only the configuration lists"
             );
         }
         self.send_requests(context);
@@ -253,7 +263,10 @@ impl Recovery {
         let newer_history =
             newest_history.filter(|history| history.get_number() > replica.history.get_number()).cloned();
         let has_lost_commits = newer_history.is_some() || find_source(&replica, reports).is_some();
-        if topology.regions.iter().any(|region| !reports.contains_key(&region.id)) {
+        // The disks may be from before the addition of a region. The catalog cannot address that region, but the empty
+        // directories copy from it.
+        let has_unknown_region = context.get_configured_region_count() > topology.regions.len();
+        if has_unknown_region || topology.regions.iter().any(|region| !reports.contains_key(&region.id)) {
             let summary = &self.report_summary;
             let has_majority = |is_counted: &dyn Fn(RegionId, &ClaimReport) -> bool| {
                 let has_report = |region| reports.get(&region).is_some_and(|report| is_counted(region, report));
@@ -261,9 +274,11 @@ impl Recovery {
             };
             // A round that follows a pull can show no loss although another feed is still missing.
             let is_loss_evident = has_lost_commits || self.metadata.has_lost_commits;
-            let is_existing_cluster =
-                is_loss_evident || summary.is_existing_cluster || replica.get_sequences().names > ROOT_USER_SEQUENCE;
-            if is_existing_cluster && !has_majority(&|region, report| !summary.is_incomplete(region, report)) {
+            let is_counted = |region, report: &ClaimReport| {
+                !summary.is_incomplete(region, report)
+                    || (!is_loss_evident && summary.is_load_covered(report, &replica))
+            };
+            if !has_majority(&is_counted) {
                 return;
             }
             if !has_majority(&|region, report| !report.is_unverified && !summary.empty_regions.contains(&region))

@@ -2,6 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::recovery_tests::{list_names, stop_catalog};
+use crate::replication_tests::build_add_region;
 use crate::requests::{
     build_create, build_create_user, build_drop, build_drop_user, build_move, build_password_change, get_password,
 };
@@ -113,12 +114,15 @@ fn an_intact_catalog_fills_the_directories_if_all_are_empty() {
 }
 
 #[test]
-fn a_new_cluster_starts_with_a_majority_of_its_regions() {
+fn a_new_cluster_starts_once_all_its_regions_answer() {
     for (region_count, should_elect) in [(2, false), (2, true), (3, false), (3, true)] {
         let (mut cluster, _) = create_populated_cluster(region_count);
         (1..=region_count).for_each(|region| cluster.start_region(region, region_count));
         cluster.isolated_regions.insert(region_count);
         restore_catalog_disks(&mut cluster, 0);
+        cluster.run_for_ms(20_000);
+        assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+        cluster.isolated_regions.clear();
         if should_elect {
             // The first leader commits the root user, and no directory receives it.
             cluster.filter_request =
@@ -129,7 +133,7 @@ fn a_new_cluster_starts_with_a_majority_of_its_regions() {
             cluster.elect_leader(ShardId::CATALOG);
         }
         cluster.run_for_ms(8000);
-        assert_eq!(cluster.list_serving_regions(), Vec::from_iter(1..region_count));
+        assert_eq!(cluster.list_serving_regions(), Vec::from_iter(1..=region_count));
         assert_eq!(cluster.list_users().len(), 1);
     }
 }
@@ -236,4 +240,133 @@ fn a_recreated_directory_serves_although_the_sequence_of_its_first_push_is_lost(
     cluster.filter_request = Box::new(|_, _| true);
     cluster.run_for_ms(30_000);
     assert_eq!(cluster.list_serving_regions(), [1, 2, 3]);
+}
+
+/// Returns a cluster without a catalog, in which region 3 has one page of a snapshot from the isolated region 1, and
+/// region 2 lags behind that page. Also returns the catalog's applied index before the change that region 2 lacks.
+fn interrupt_snapshot_load() -> (Cluster, u64) {
+    let mut cluster = Cluster::new(3, 1);
+    for index in 0..9000 {
+        cluster.start_command(1, build_create_user(&format!("{index:0200}"), 0));
+    }
+    cluster.run_for_ms(3000);
+    // The directories trim their feeds with these changes.
+    for name in ["first", "second"] {
+        cluster.run_command(1, build_create(name, 1)).unwrap();
+    }
+    cluster.run_for_ms(1000);
+    let old_index = cluster.get_applied_index(ShardId::CATALOG);
+    cluster.isolated_regions = [2].into();
+    cluster.run_command(1, build_create_user("app", 1)).unwrap();
+    cluster.filter_request = Box::new(|_, request| match request {
+        Request::Directory(DirectoryRequest::ReadSnapshot { start_key, .. }) => start_key.is_empty(),
+        _ => true,
+    });
+    cluster.start_region(3, 3);
+    cluster.run_for_ms(3000);
+    stop_catalog(&mut cluster);
+    cluster.isolated_regions = [1].into();
+    cluster.run_for_ms(1000);
+    cluster.filter_request = Box::new(|_, _| true);
+    (cluster, old_index)
+}
+
+#[test]
+fn an_intact_catalog_continues_a_snapshot_load_that_no_directory_can() {
+    let (mut cluster, _) = interrupt_snapshot_load();
+    cluster.elect_leader(ShardId::CATALOG);
+    cluster.run_for_ms(30_000);
+    cluster.run_command(2, build_create_user("other", 1)).unwrap();
+    cluster.stop_leader(ShardId::CATALOG);
+    assert!(cluster.resolve_user(3, "app").unwrap().is_some());
+}
+
+#[test]
+fn a_catalog_behind_a_snapshot_load_waits_for_its_source() {
+    let (mut cluster, old_index) = interrupt_snapshot_load();
+    restore_catalog_disks(&mut cluster, old_index);
+    cluster.run_for_ms(30_000);
+    cluster.isolated_regions.clear();
+    cluster.run_for_ms(30_000);
+    assert!(cluster.resolve_user(2, "app").unwrap().is_some());
+}
+
+#[test]
+fn a_declared_loss_survives_a_restart_without_the_flag_before_the_first_claim() {
+    let (mut cluster, _) = create_populated_cluster(2);
+    let shard = ShardId::for_directory(RegionId(1));
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    cluster.set_lost_nodes_flag(shard, true);
+    cluster.run_for_ms(100);
+    cluster.set_lost_nodes_flag(shard, false);
+    cluster.elect_leader(shard);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+/// Returns a cluster whose catalog has disks from before the addition of region 2, which is isolated. Region 1 is empty.
+fn restore_catalog_without_added_region() -> Cluster {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.run_command(1, build_create("moved", 1)).unwrap();
+    cluster.run_command(1, build_create_user("app", 1)).unwrap();
+    let old_index = cluster.get_applied_index(ShardId::CATALOG);
+    cluster.run_command(1, build_add_region(2)).unwrap();
+    cluster.start_region(2, 2);
+    cluster.run_for_ms(3000);
+    for command in [build_move("moved", 2, true), build_password_change("app", 2)] {
+        cluster.run_command(1, command).unwrap();
+    }
+    cluster.run_for_ms(1000);
+    stop_catalog(&mut cluster);
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    cluster.set_configured_region_count(ShardId::CATALOG, 2);
+    restore_catalog_disks(&mut cluster, old_index);
+    cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+    cluster
+}
+
+#[test]
+fn a_catalog_on_old_disks_waits_for_a_region_that_only_its_configuration_lists() {
+    let mut cluster = restore_catalog_without_added_region();
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+#[test]
+fn a_catalog_on_old_disks_serves_once_its_configuration_omits_the_lost_region() {
+    let mut cluster = restore_catalog_without_added_region();
+    cluster.set_configured_region_count(ShardId::CATALOG, 1);
+    cluster.elect_leader(ShardId::CATALOG);
+    cluster.run_for_ms(10_000);
+    assert_eq!(cluster.list_serving_regions(), [1]);
+}
+
+#[test]
+fn an_empty_catalog_waits_for_an_unreachable_directory_after_an_undeclared_loss() {
+    let (mut cluster, _) = create_populated_cluster(2);
+    cluster.isolated_regions.insert(2);
+    cluster.start_region(1, 2);
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(60_000);
+    assert!(cluster.list_serving_regions().is_empty(), "a new cluster was founded");
+    cluster.isolated_regions.clear();
+    check_recovered_entries(&mut cluster);
+}
+
+/// An open bug: see `journal/recovery-from-a-lagging-directory.md`.
+#[test]
+#[should_panic(expected = "the dropped user exists again")]
+fn a_dropped_user_stays_dropped_after_a_recovery_from_a_lagging_directory() {
+    let mut cluster = recreate_region_beside_lagging_directory();
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(20_000);
+    for region in cluster.list_serving_regions() {
+        assert!(!matches!(cluster.resolve_user(region, "app"), Ok(Some(_))), "the dropped user exists again");
+    }
 }

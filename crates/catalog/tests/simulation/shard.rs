@@ -55,6 +55,8 @@ pub struct Shard {
     topology: Topology,
     pub applied_batches: Vec<Bytes>,
     pub is_confirmed_by_placement: bool,
+    pub has_declared_lost_nodes: bool,
+    pub configured_region_count: usize,
     pub quorum_overrides: Vec<QuorumOverride>,
     last_id: u64,
     last_proposal: u64,
@@ -84,9 +86,11 @@ impl Shard {
             id,
             engine: create_engine(id, seed),
             random: StdRng::seed_from_u64(seed),
+            configured_region_count: topology.regions.len(),
             topology,
             applied_batches: Vec::new(),
             is_confirmed_by_placement: true,
+            has_declared_lost_nodes: false,
             quorum_overrides: Vec::new(),
             last_id: seed >> 1,
             last_proposal: 0,
@@ -170,6 +174,14 @@ impl LeaderContext for Shard {
 
     fn is_confirmed_by_placement(&self) -> bool {
         self.is_confirmed_by_placement
+    }
+
+    fn has_declared_lost_nodes(&self) -> bool {
+        self.has_declared_lost_nodes
+    }
+
+    fn get_configured_region_count(&self) -> usize {
+        self.configured_region_count
     }
 
     fn get_write_pressure(&self) -> WritePressure {
