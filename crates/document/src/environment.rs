@@ -137,9 +137,12 @@ impl<'a> Environment<'a> {
     #[cold]
     #[inline(never)]
     fn report_work(&self, duration_ns: usize) -> Result<()> {
-        self.unreported_work_ns.set(0);
+        // After an interruption every charge is reported and fails, so a caller that discards one error still stops.
+        self.unreported_work_ns.set(WORK_REPORT_INTERVAL_NS);
         self.check_blocking_duration(duration_ns)?;
-        self.meter.charge_work_ns(duration_ns as u64)
+        self.meter.charge_work_ns(duration_ns as u64)?;
+        self.unreported_work_ns.set(0);
+        Ok(())
     }
 
     /// Precedes work that may run for `duration_ns` without a report.

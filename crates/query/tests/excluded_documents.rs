@@ -77,3 +77,23 @@ fn select_nothing_if_the_skip_reaches_the_limit() {
         }
     }
 }
+
+#[test]
+fn end_an_interrupted_pipeline_whose_later_stage_excludes_every_document() {
+    for later_stage in ["{$match: {slot: -1}}", "{$match: {$expr: {$lt: ['$slot', 0]}}}", "{$skip: 2000000000}"] {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let mut database = Database::default();
+            database.run_command("{insert: 'rows', documents: [{_id: 1}]}");
+            database.keyspace.max_work_us = Some(10_000);
+            // These stages emit 10^10 documents, each with too little work for a report.
+            let expansion = ["year", "month", "day", "hour", "slot"]
+                .map(|name| format!("{{$set: {{{name}: {{$range: [0, 100]}}}}}}, {{$unwind: '${name}'}}"))
+                .join(", ");
+            let computation = "{$set: {total: {$sum: {$range: ['$slot', 50000]}}}}";
+            let command = format!("{{aggregate: 'rows', pipeline: [{expansion}, {computation}, {later_stage}]}}");
+            sender.send(database.execute_command(&support::parse_document(&command)).is_err())
+        });
+        assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(20)), Ok(true), "{later_stage}");
+    }
+}

@@ -50,3 +50,22 @@ fn stream_the_results_that_a_transaction_computes_at_once() {
         }
     }
 }
+
+#[test]
+fn scan_the_collection_of_an_unindexed_lookup_once_for_small_batches() {
+    let mut database = create_collections(1);
+    let stages = "{$lookup: {from: 'archive', localField: 'body', foreignField: 'body', as: 'row'}}, {$unwind: '$row'}, {$skip: 1}";
+    database.execute_command(&support::parse_document(&build_command(stages, 1))).unwrap();
+    let output = database.execute_command(&bson::doc! {"getMore": 1_i64, "collection": "rows", "batchSize": 100});
+    assert!(output.unwrap().cursor.is_some());
+    assert!(database.keyspace.read_count < 40, "read_count={}", database.keyspace.read_count);
+}
+
+#[test]
+fn stream_the_results_of_a_lookup_above_the_memory_limit() {
+    let mut database = create_collections(100_000);
+    database.context.limits.max_memory_bytes = 2 << 20;
+    let stages =
+        "{$lookup: {from: 'rows', localField: '_id', foreignField: '_id', as: 'row'}}, {$unwind: '$row'}, {$skip: 1}";
+    assert_eq!(database.run_command(&build_command(stages, 1)).get_array("results").unwrap().len(), 39);
+}

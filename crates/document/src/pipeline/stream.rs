@@ -71,6 +71,10 @@ impl<'a> PipelineStream<'a> {
         Some((subquery.collection_name, subquery.selection))
     }
 
+    pub fn has_lookup(&self) -> bool {
+        self.pipeline.stages.iter().any(|stage| matches!(stage, Stage::Lookup(_)))
+    }
+
     /// Returns whether the current input passes no exhausted `$limit`.
     pub fn accepts_input(&self) -> bool {
         let mut stages = self.pipeline.stages.iter().zip(&self.position.input_counts);

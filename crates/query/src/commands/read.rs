@@ -233,13 +233,19 @@ fn run_stream<'a>(
     let (collection, mut selection) = union_input
         .map_or((source.collection, selection), |(name, selection)| (metadata.find_collection(name), selection));
     let mut source = Source::without_hint(statement, collection, scope);
+    let result_bytes = Cell::new(0);
+    let sink: &mut DocumentSink<'_> = &mut |result| {
+        result_bytes.set(result_bytes.get() + result.len());
+        sink(result)
+    };
     loop {
         if stream.accepts_input() {
             let is_resumable = scan.is_resumable();
+            // A `$lookup` may rebuild its join table after each pause, so the cursor holds the results of many batches.
+            let min_result_bytes = if stream.has_lookup() { statement.context.limits.max_memory_bytes / 32 } else { 0 };
+            let can_pause = || is_resumable && is_full.get() && result_bytes.get() >= min_result_bytes;
             let read_input = &mut |sink: &mut DocumentSink<'_>| {
-                scan.run(&source, &selection, expected_count, &mut |document| {
-                    Ok(sink(document)? && !(is_resumable && is_full.get()))
-                })
+                scan.run(&source, &selection, expected_count, &mut |document| Ok(sink(document)? && !can_pause()))
             };
             stream.process_input(read_input, *statement, scope, sink)?;
             if is_resumable && !scan.is_exhausted() && stream.accepts_input() {
