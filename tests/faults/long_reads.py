@@ -7,7 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from pymongo.database import Database
 
-from harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition, run_cases
+from harness import Cluster, Verdict, capture_status, define_case, get_time, is_refusal, require_condition, run_cases
 
 GROUP = "long_reads"
 # Takes several milliseconds per document, and matches none.
@@ -15,8 +15,8 @@ SLOW_FILTER = {"$expr": {"$lt": [{"$sum": {"$range": [0, {"$add": [100_000, "$va
 SMALL_VERSION_LIMIT = ("--set", "limits.max_database_version_bytes=16777216")
 
 
-def create_report_database(cluster: Cluster) -> Database:
-    database = cluster.create_database()
+def create_report_database(cluster: Cluster, **options: str) -> Database:
+    database = cluster.create_database(**options)
     database.samples.insert_many([{"value": index} for index in range(60_000)])
     return database
 
@@ -77,6 +77,35 @@ def check_expiry_beside_reads(cluster: Cluster) -> Verdict:
 def check_expiry_beside_reads_control(cluster: Cluster) -> Verdict:
     """The same for one long read."""
     return run_expiry(cluster, read_count=1)
+
+
+def run_adoption(cluster: Cluster, read_count: int) -> Verdict:
+    admin = cluster.client.admin
+    admin.command("applySchema", "journal", collections={"accounts": {}})
+    accounts = create_report_database(cluster, schema="journal").accounts
+    accounts.insert_many([{"email": f"user{index}@example.com"} for index in range(2000)])
+    start_long_reads(cluster, read_count, 7)
+    definition = {
+        "validator": {"email": {"$type": "string"}},
+        "indexes": [{"key": {"email": 1}, "name": "email_1", "unique": True}],
+    }
+    admin.command("applySchema", "journal", collections={"accounts": definition})
+    accounts.find_one()
+    time.sleep(3)
+    status = capture_status(accounts.insert_one, {"email": 0})
+    return is_refusal(status, "validation"), f"over 3 s after applySchema, a violating insert gives {status}"
+
+
+@define_case(GROUP)
+def check_validator_beside_reads(cluster: Cluster) -> Verdict:
+    """A version that adds a validator and a small index applies while two long reads of another collection run."""
+    return run_adoption(cluster, read_count=2)
+
+
+@define_case(GROUP)
+def check_validator_beside_reads_control(cluster: Cluster) -> Verdict:
+    """The same for one long read."""
+    return run_adoption(cluster, read_count=1)
 
 
 def run_short_transaction(database: Database) -> None:
