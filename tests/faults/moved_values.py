@@ -1,0 +1,119 @@
+"""Checks that deleted values leave the target region of an unfinished move. Needs `unshare` on PATH."""
+
+import os
+import secrets
+import sys
+import time
+from collections.abc import Sequence
+
+from pymongo.database import Database
+
+from harness import (
+    REGIONS,
+    Cluster,
+    Verdict,
+    count_files_with_marker,
+    define_case,
+    require_condition,
+    run_cases,
+    wait_until,
+)
+from operations import create_deployment, require_success
+from operations_deployment import Deployment
+from procedures import SMALL_DISK_CONFIGURATION, limit_region_bandwidth, move_to_small_disks
+
+GROUP = "moved_values"
+ERASURE_DEADLINE_S = 15
+ERASURE_TIMEOUT_S = ERASURE_DEADLINE_S + 7
+CONFIGURATION = SMALL_DISK_CONFIGURATION.replace("seconds = 30", f"seconds = {ERASURE_DEADLINE_S}")
+SOURCE_REGION, TARGET_REGION = REGIONS[:2]
+
+
+def create_marked_database(deployment: Deployment, size_mb: int) -> tuple[Database, str]:
+    """Return an incompressible database, and a random value that only its first document contains."""
+    client, marker = deployment.create_client(), secrets.token_urlsafe(16)
+    client.admin.command("createDatabase", "user_a", region=SOURCE_REGION)
+    client.user_a.entries.insert_one({"_id": -1, "text": marker})
+    for start in range(0, size_mb * 100, 100):
+        client.user_a.entries.insert_many({"_id": start + index, "body": os.urandom(10_000)} for index in range(100))
+    return client.user_a, marker
+
+
+def count_marked_files(deployment: Deployment, marker: str, regions: Sequence[str] = REGIONS[:2]) -> dict[str, int]:
+    return {
+        region: sum(
+            count_files_with_marker(deployment.directory / store, marker.encode())
+            for store in deployment.founding_stores[region]
+        )
+        for region in regions
+    }
+
+
+def start_move(deployment: Deployment, database: Database, marker: str) -> None:
+    require_success(deployment, "move-database", database.name, "--to-region", TARGET_REGION, "--no-wait")
+    has_arrived = wait_until(lambda: count_marked_files(deployment, marker, [TARGET_REGION])[TARGET_REGION], 20, 0.02)
+    require_condition(has_arrived, "the target has the first part of the copy")
+
+
+def count_moves(database: Database) -> int:
+    return len(database.client.admin.command("listMoves")["moves"])
+
+
+def erase_marked_document(deployment: Deployment, database: Database, marker: str) -> Verdict:
+    require_condition(database.entries.delete_one({"_id": -1}).deleted_count == 1, "the document is deleted")
+    database.command("compact", "entries")
+    is_erased = wait_until(lambda: not any(count_marked_files(deployment, marker).values()), ERASURE_TIMEOUT_S, 1)
+    return is_erased, (
+        f"files with the value at most {ERASURE_TIMEOUT_S} s after compact: {count_marked_files(deployment, marker)}; "
+        f"unfinished moves: {count_moves(database)}"
+    )
+
+
+def compact_beside_move(cluster: Cluster, awaits_move: bool) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2, extra_configuration=CONFIGURATION)
+    limit_region_bandwidth(cluster, deployment, 2_500_000)
+    database, marker = create_marked_database(deployment, size_mb=8)
+    start_move(deployment, database, marker)
+    wait_until(lambda: not awaits_move or count_moves(database) == 0, 30)
+    require_condition((count_moves(database) == 0) == awaits_move, f"the move has ended only if {awaits_move=}")
+    return erase_marked_document(deployment, database, marker)
+
+
+@define_case(GROUP)
+def check_compact_during_move(cluster: Cluster) -> Verdict:
+    """A document that is deleted and compacted while its database moves leaves the files of both regions."""
+    return compact_beside_move(cluster, awaits_move=False)
+
+
+@define_case(GROUP)
+def check_compact_during_move_control(cluster: Cluster) -> Verdict:
+    """The same holds after the move."""
+    return compact_beside_move(cluster, awaits_move=True)
+
+
+def compact_beside_blocked_move(cluster: Cluster, cancels_move: bool) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2, extra_configuration=CONFIGURATION)
+    move_to_small_disks(cluster, deployment, deployment.founding_stores[TARGET_REGION], 100)
+    database, marker = create_marked_database(deployment, size_mb=60)
+    start_move(deployment, database, marker)
+    time.sleep(5)
+    require_condition(count_moves(database) == 1, "the move waits for disk space")
+    if cancels_move:
+        require_success(deployment, "cancel-move", database.name)
+    return erase_marked_document(deployment, database, marker)
+
+
+@define_case(GROUP)
+def check_compact_during_blocked_move(cluster: Cluster) -> Verdict:
+    """A deleted and compacted document leaves the target of a move that waits for disk space."""
+    return compact_beside_blocked_move(cluster, cancels_move=False)
+
+
+@define_case(GROUP)
+def check_compact_during_blocked_move_control(cluster: Cluster) -> Verdict:
+    """The same holds if the move is cancelled first."""
+    return compact_beside_blocked_move(cluster, cancels_move=True)
+
+
+if __name__ == "__main__":
+    sys.exit(run_cases([sys.modules[__name__]]))
