@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from pymongo.database import Database
 
+from durability_support import RateLimitedLink
 from harness import (
     REGIONS,
     Cluster,
@@ -113,6 +114,39 @@ def check_compact_during_blocked_move(cluster: Cluster) -> Verdict:
 def check_compact_during_blocked_move_control(cluster: Cluster) -> Verdict:
     """The same holds if the move is cancelled first."""
     return compact_beside_blocked_move(cluster, cancels_move=True)
+
+
+def compact_beside_stalled_link(cluster: Cluster, cancels_move: bool) -> Verdict:
+    """Stall the link from the source's stores to the target's. The catalog and the third region still reach both."""
+    deployment = create_deployment(cluster, region_count=3, extra_configuration=CONFIGURATION)
+    link, overrides = RateLimitedLink(2_500_000), []
+    for name in deployment.founding_stores[TARGET_REGION]:
+        port = deployment.ports[name]
+        link.forward_port(cluster, port + 100, port)
+        overrides.append(f"--set=peer_addresses.{name}=127.0.0.1:{port + 100}")
+    deployment.stop_nodes(deployment.founding_stores[SOURCE_REGION])
+    for name in deployment.founding_stores[SOURCE_REGION]:
+        deployment.start_node(name, *overrides)
+    require_condition(deployment.wait_until_healthy(), "the source's stores have restarted")
+    database, marker = create_marked_database(deployment, size_mb=8)
+    start_move(deployment, database, marker)
+    with link.lock:
+        require_condition(count_moves(database) == 1, "the move is unfinished")
+        if cancels_move:
+            require_success(deployment, "cancel-move", database.name)
+        return erase_marked_document(deployment, database, marker)
+
+
+@define_case(GROUP)
+def check_compact_during_stalled_move(cluster: Cluster) -> Verdict:
+    """A deleted and compacted document leaves the target of a move whose source can no longer reach that target."""
+    return compact_beside_stalled_link(cluster, cancels_move=False)
+
+
+@define_case(GROUP)
+def check_compact_during_stalled_move_control(cluster: Cluster) -> Verdict:
+    """The same holds if the move is cancelled first."""
+    return compact_beside_stalled_link(cluster, cancels_move=True)
 
 
 if __name__ == "__main__":
