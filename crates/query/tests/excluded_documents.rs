@@ -79,6 +79,7 @@ fn select_nothing_if_the_skip_reaches_the_limit() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "a statement that does not end must fail the test")]
 fn end_an_interrupted_pipeline_whose_later_stage_excludes_every_document() {
     for later_stage in ["{$match: {slot: -1}}", "{$match: {$expr: {$lt: ['$slot', 0]}}}", "{$skip: 2000000000}"] {
         let (sender, receiver) = std::sync::mpsc::channel();
