@@ -1,11 +1,13 @@
 //! The subcommands that create and change users. A password is never taken from the command line.
 
 use super::run_and_print;
+use crate::input::check_characters;
 use crate::output::print_reply;
 use crate::remote::{Connection, remove_null_fields};
 use bson::{Document, doc};
 use hearthdb_runtime::secret::Secret;
-use std::path::PathBuf;
+use icu_normalizer::ComposingNormalizerBorrowed;
+use std::path::{Path, PathBuf};
 
 const CLUSTER_ROLES: [&str; 4] = ["root", "clusterMonitor", "backup", "restore"];
 
@@ -33,9 +35,17 @@ fn parse_role(text: &str) -> Result<Document, String> {
     Ok(doc! {"role": role, "db": database})
 }
 
+fn read_password(path: &Path) -> anyhow::Result<Secret> {
+    let password = Secret::load(path)?;
+    // SASLprep normalizes a password, so every normalization form is accepted.
+    check_characters(&ComposingNormalizerBorrowed::new_nfc().normalize(password.expose_text()))
+        .map_err(|cause| anyhow::anyhow!("the password in {} {cause}", path.display()))?;
+    Ok(password)
+}
+
 impl UserArgs {
     fn build_command(self, command_name: &str) -> anyhow::Result<Document> {
-        let password = self.password_file.as_deref().map(Secret::load).transpose()?;
+        let password = self.password_file.as_deref().map(read_password).transpose()?;
         let password = password.as_ref().map(Secret::expose_text);
         let mut command = remove_null_fields(doc! {command_name: self.name, "pwd": password, "roles": self.roles});
         if let Some(region) = self.auto_create_region {
