@@ -5,6 +5,9 @@ use bson::raw::RawDocument;
 /// The clients whose API borrows a session exclusively for each request.
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
+/// For each driver, the major and minor version below which it reports the error of a retry despite `NoWritesPerformed`.
+const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 2]); 2] = [("mongoc", [1, 24]), ("mongo-go-driver", [1, 11])];
+
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [
     "c",
@@ -71,6 +74,8 @@ pub struct DriverProperties {
     pub reuses_numbers: bool,
     /// Writes share a `txnNumber` only after an unused one. PyMongo increments it once for all writes that begin a session.
     pub increments_for_each_write: bool,
+    /// The application gets the refusal of a retry, although the first attempt may have been applied.
+    pub reports_retry_refusal: bool,
 }
 
 impl DriverProperties {
@@ -81,7 +86,8 @@ impl DriverProperties {
 
     /// Returns `None` unless `hello` is a connection's first one, which has the driver's metadata.
     pub fn from_handshake(hello: &RawDocument) -> Option<Self> {
-        let name = hello.get_document("client").ok()?.get_document("driver").ok()?.get_str("name").ok()?;
+        let driver = hello.get_document("client").ok()?.get_document("driver").ok()?;
+        let name = driver.get_str("name").ok()?;
         let reuses_numbers = name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor"));
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
@@ -90,8 +96,19 @@ impl DriverProperties {
             reuses_numbers,
             increments_for_each_write: name.split('|').next() == Some("nodejs"),
             mapper: ObjectMapper::from_driver_name(name),
+            reports_retry_refusal: reports_retry_refusal(name, driver.get_str("version").unwrap_or_default()),
         })
     }
+}
+
+/// `name` and `version` begin with those of the driver, and continue with those of the libraries around it.
+fn reports_retry_refusal(name: &str, version: &str) -> bool {
+    let name = name.split(['|', '/']).next().map(str::trim);
+    let mut numbers = version.trim_start_matches('v').split('.').map(str::parse::<u32>);
+    let (Some(Ok(major)), Some(Ok(minor))) = (numbers.next(), numbers.next()) else { return false };
+    MIN_LABEL_AWARE_VERSIONS
+        .into_iter()
+        .any(|(known_name, min_version)| name == Some(known_name) && [major, minor] < min_version)
 }
 
 #[cfg(test)]

@@ -84,6 +84,31 @@ impl Failure {
         if is_refusal && self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
     }
 
+    /// Turns a temporary refusal, after which an application would repeat the write, into an unknown outcome. The front
+    /// cannot distinguish a first attempt from the retry of one that another front has applied.
+    pub fn replace_temporary_refusal(self) -> Self {
+        let is_temporary = matches!(
+            self.error.code,
+            ErrorCode::FailedToSatisfyReadPreference
+                | ErrorCode::IngressRequestRateLimitExceeded
+                | ErrorCode::Interrupted
+                | ErrorCode::OutOfDiskSpace
+                | ErrorCode::ShutdownInProgress
+                | ErrorCode::TooManyLogicalSessions
+        );
+        if !is_temporary || !self.labels.contains(&NO_WRITES_PERFORMED) {
+            return self;
+        }
+        let is_retryable = self.labels.contains(&RETRYABLE_WRITE_ERROR);
+        let kind = if is_retryable { RequestKind::RetryableWrite } else { RequestKind::Write };
+        let cause = format!(
+            "an earlier attempt may have been applied, and this one was refused with code {}: {}",
+            self.error.code.get_number(),
+            self.error.message
+        );
+        Self::for_lost_reply(kind, &cause)
+    }
+
     /// The request cannot be served now, and has had no durable effect.
     pub fn for_outage(kind: RequestKind, cause: &str) -> Self {
         let refusal = Self::new(ErrorCode::FailedToSatisfyReadPreference, cause);

@@ -278,3 +278,28 @@ fn mark_a_retryable_write_as_unwritten_at_max_sessions() {
         (20..1000).map(|index| run_in_session(add_transaction_number(build_insert(), 1), index, build_closed()));
     assert_failure(&replies.find(|reply| reply.contains_key("code")).unwrap(), 261, &["NoWritesPerformed"]);
 }
+
+#[test]
+fn report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label() {
+    let (unknown, refusal) = ((6, &[][..]), (133, &["NoWritesPerformed"][..]));
+    for (name, version, (expected_code, expected_labels)) in [
+        ("mongoc", "1.23.1", unknown),
+        ("mongoc / ext-mongodb:PHP ", "1.23.1 / 1.15.0 ", unknown),
+        ("mongo-go-driver", "v1.8.4", unknown),
+        ("mongoc", "1.24.0", refusal),
+        ("mongo-go-driver", "2.0.0", refusal),
+        ("PyMongo", "4.10.1", refusal),
+    ] {
+        let (mut front, connection) = start_front();
+        let hello = doc! { "hello": 1, "client": { "driver": { "name": name, "version": version } }, "$db": "admin" };
+        assert_success(&front.run_command(connection, hello));
+        front.unreachable_nodes.push("remote");
+        front.send_command(connection, add_transaction_number(build_insert(), 1));
+        front.answer_call(DataResponse::Moved(REMOTE_HOME));
+        front.advance_time(5000);
+        assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
+        let retry_reply = front.run_command(connection, add_transaction_number(build_insert(), 1));
+        assert_failure(&retry_reply, expected_code, expected_labels);
+        assert_failure(&front.run_command(connection, build_insert()), 133, &["NoWritesPerformed"]);
+    }
+}
