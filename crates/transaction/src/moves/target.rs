@@ -55,7 +55,8 @@ impl Database {
         let pressure = shard.context.get_write_pressure();
         if part.seal.is_none() && (pressure != WritePressure::None || !shard.context.has_room_for_moves()) {
             // A move retries indefinitely, so its unfinished copy must not keep the disk full.
-            if pressure == WritePressure::DiskFull
+            // The copy of a failed attempt may also hold values that the source has since deleted and compacted.
+            if (pressure == WritePressure::DiskFull || Some(attempt) > self.record.last_attempt)
                 && self.record.incoming.is_some_and(|copy| copy.prepared_epoch.is_none())
             {
                 self.propose_record(shard, DatabaseRecord { incoming: None, ..self.record.clone() });

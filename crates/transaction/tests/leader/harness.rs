@@ -66,6 +66,7 @@ impl Snapshot for ObservedSnapshot {
 pub struct TestContext {
     pub shard: ShardId,
     pub pressure: WritePressure,
+    pub has_room_for_moves: bool,
     pub now: Instant,
     /// Added to the wall clock.
     pub clock_step_ms: i64,
@@ -126,6 +127,10 @@ impl LeaderContext for TestContext {
 
     fn get_write_pressure(&self) -> WritePressure {
         self.pressure
+    }
+
+    fn has_room_for_moves(&self) -> bool {
+        self.has_room_for_moves
     }
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
@@ -206,6 +211,7 @@ impl TestShard {
         let context = TestContext {
             shard,
             pressure: WritePressure::None,
+            has_room_for_moves: true,
             now: Instant::default(),
             clock_step_ms: 0,
             calls: VecDeque::new(),

@@ -365,3 +365,24 @@ fn delete_an_unfinished_copy_on_a_full_disk() {
     };
     assert!(matches!(responses, [Transfer(Stored), Transfer(Busy), Transfer(Rejected)]), "{responses:?}");
 }
+
+#[test]
+fn delete_the_copy_of_a_failed_attempt_without_room_for_the_next() {
+    use TransferResponse::{Busy, Rejected, Stored};
+    let (source, target) = &mut create_shards();
+    start_move(source, target, 1);
+    let mut requests = source.context.calls.iter().map(|(_, request)| request);
+    let first_part = requests.find(|request| matches!(request, Request::Transfer(_))).unwrap();
+    let steps = [(0, true), (0, false), (0, true), (1, false), (0, true), (1, true)];
+    let responses = steps.map(|(serial_offset, has_room_for_moves)| {
+        target.context.has_room_for_moves = has_room_for_moves;
+        let Request::Transfer(mut request) = first_part.clone() else { unreachable!() };
+        request.attempt.serial += serial_offset;
+        let caller = target.send_request(Request::Transfer(request));
+        target.run_until_idle();
+        let Response::Transfer(response) = target.context.responses[&caller].0.clone() else { unreachable!() };
+        response
+    });
+    // A repeated part is `Stored` while its copy exists, and `Rejected` after the deletion.
+    assert!(matches!(responses, [Stored, Busy, Stored, Busy, Rejected, Stored]), "{responses:?}");
+}
