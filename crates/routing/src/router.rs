@@ -42,6 +42,7 @@ pub struct Router<T> {
     topology: Topology,
     own_region: Option<RegionId>,
     own_store_name: Option<String>,
+    is_name_check_deferred: bool,
     failure: Option<String>,
     /// The first id of this router's calls and probes; 0 until the first use.
     first_id: u64,
@@ -68,6 +69,7 @@ impl<T> Router<T> {
             topology,
             own_region: None,
             own_store_name: None,
+            is_name_check_deferred: false,
             failure: None,
             first_id: 0,
             next_id: 0,
@@ -95,6 +97,12 @@ impl<T> Router<T> {
     /// Makes `get_failure` report a topology from the catalog in which another region has this joining store's name.
     pub fn set_own_store_name(&mut self, name: &str) {
         self.own_store_name = Some(name.to_owned());
+    }
+
+    /// Ignores a topology in which another region has the store's name until the map of the store's region has arrived.
+    /// For a store that has lost its cached map, and so cannot know whether it has joined.
+    pub fn defer_name_check(&mut self) {
+        self.is_name_check_deferred = true;
     }
 
     /// Returns the reason if the node's configuration contradicts the cluster, in which case the process must exit.
@@ -309,7 +317,11 @@ impl<T> Router<T> {
         let get_own_name = |topology: &Topology| Some(topology.get_region(self.own_region?)?.name.clone());
         assert_eq!(get_own_name(topology), get_own_name(&self.topology), "the id of the node's region has changed");
         if checks_store_name && let Some(reason) = self.explain_name_conflict(topology) {
-            return self.failure = Some(reason);
+            let own_map = self.own_region.and_then(|region| self.get_region_map(region));
+            if !self.is_name_check_deferred || own_map.is_some_and(|map| map.version > 0) {
+                self.failure = Some(reason);
+            }
+            return;
         }
         self.topology = topology.clone();
         self.register_topology(context);

@@ -90,3 +90,27 @@ fn try_the_addresses_of_the_map_and_of_the_topology_in_turn() {
     addresses.dedup();
     assert!(addresses.starts_with(&["map:1", "topology:1", "map:1", "topology:1"].map(str::to_owned)), "{addresses:?}");
 }
+
+#[test]
+fn defer_the_name_check_until_the_map_arrives() {
+    let build_topology = |version, stores| {
+        let own_region = RegionDescriptor { id: REGION, name: "region".into(), stores: Vec::new() };
+        let regions = vec![own_region, RegionDescriptor { id: RegionId(2), name: "other".into(), stores }];
+        Topology { version, regions, ..Topology::default() }
+    };
+    for has_joined in [true, false] {
+        let (mut router, mut context) = (Router::<()>::new(build_topology(0, Vec::new())), AddressContext::default());
+        router.set_own_region(REGION);
+        router.set_own_store_name("store");
+        router.defer_name_check();
+        let topology = build_topology(1, vec![build_store("other:1")]);
+        router.update_topology(&mut context, &topology);
+        assert_eq!((router.get_failure(), router.get_topology().version), (None, 0));
+
+        let mut map = build_map("own:1", true);
+        map.changes.stores.retain(|_, _| has_joined);
+        router.update_region_map(&mut context, REGION, map);
+        router.update_topology(&mut context, &topology);
+        assert_eq!((router.get_failure().is_none(), router.get_topology().version), (has_joined, has_joined.into()));
+    }
+}

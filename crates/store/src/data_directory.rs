@@ -173,7 +173,11 @@ pub(crate) struct ViewCache {
 impl ViewCache {
     /// Passes the cached view, if it is readable, to the host's router. Fails if it contradicts the configuration.
     pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
-        if let Ok((topology, changes)) = directory.read_value(VIEW_FILE_NAME).map(StoredView::into_view) {
+        let view = directory.read_value(VIEW_FILE_NAME).map(StoredView::into_view);
+        if view.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound || !host.replicas.is_empty()) {
+            host.router.defer_name_check();
+        }
+        if let Ok((topology, changes)) = view {
             host.check_stored_region(changes.shards.keys().copied())?;
             host.router.restore_view(context, &topology, host.region, changes);
             if let Some(reason) = host.router.get_failure() {
