@@ -115,7 +115,7 @@ impl Statement<'_> {
                 index.collation_origin = CollationOrigin::Declaration;
             }
             index.is_ttl_suspended = declared.is_ttl_suspended;
-            index.inherit_collation(Value::Missing)?;
+            index.apply_collation_change([collation, Value::Missing], self.context.pending_schema_version.is_some())?;
             indexes.push(index);
         }
         self.define_collection(CollectionRecord {

@@ -3,7 +3,7 @@
 mod support;
 
 use hearthdb_query::{Maintenance, SchemaContext, build_validators_only_schema};
-use support::{Database, parse_document};
+use support::{Database, Server, parse_document};
 
 const COLLATION: &str = "collation: {locale: 'en', strength: 2}";
 const ID_INDEX: &str = "idIndex: {key: {_id: 1}, name: '_id_'}";
@@ -243,4 +243,110 @@ fn keep_a_unique_index_uncollated_unless_it_is_known_to_inherit() {
         database.run_command("{insert: 'notes', documents: [{code: 'a'}, {code: 'A'}]}");
         assert_eq!(count_after_expiry(&mut database), 2, "{options:?}, {pending_version:?}");
     }
+}
+
+/// The filter matches "Published" only under the simple collation.
+const RANGE_INDEX: &str = "key: {at: 1}, name: 'range', partialFilterExpression: {state: {$lt: 'b'}}";
+
+#[test]
+fn suspend_a_ttl_whose_collation_is_ambiguous_after_a_drop_until_an_adoption() {
+    for (index, state) in [(TTL_INDEX, "Draft"), (RANGE_INDEX, "Published")] {
+        let inheriting = format!("{index}, expireAfterSeconds: 1");
+        let collated = format!("{inheriting}, {COLLATION}");
+        let expiring = if state == "Draft" { &collated } else { &inheriting };
+        for (adopted, pending) in [(&inheriting, &collated), (&collated, &inheriting)] {
+            for is_origin_known in [false, true] {
+                let mut database = restore_single_index(COLLATION, &collated, pending);
+                if is_origin_known {
+                    database.adopt_schema(&build_single_index_schema(adopted)).unwrap();
+                }
+                database.context.pending_schema_version = Some(2);
+                database.run_command("{drop: 'notes'}");
+                insert_note(&mut database, state);
+                assert_eq!(count_after_expiry(&mut database), 1, "{adopted}, {is_origin_known}");
+                database.adopt_schema(&build_single_index_schema(expiring)).unwrap();
+                assert_eq!(count_after_expiry(&mut database), 0, "{adopted}, {is_origin_known}");
+            }
+        }
+    }
+}
+
+#[test]
+fn suspend_a_ttl_that_inherits_a_collation_in_create_only_beside_a_pending_version() {
+    for (pending_version, expected_count) in [(Some(2), 1), (None, 0)] {
+        let mut database = restore_database(COLLATION, 1);
+        database.adopt_schema(&build_schema("")).unwrap();
+        database.run_command("{drop: 'notes'}");
+        database.context.pending_schema_version = pending_version;
+        database.run_command(&format!("{{create: 'notes', {COLLATION}}}"));
+        insert_note(&mut database, "Draft");
+        assert_eq!(count_after_expiry(&mut database), expected_count);
+    }
+}
+
+#[test]
+fn keep_an_unambiguous_ttl_active_after_a_drop() {
+    for (options, index, state, pending_version) in
+        [("", RANGE_INDEX, "a", Some(2)), (COLLATION, TTL_INDEX, "draft", Some(2)), (COLLATION, RANGE_INDEX, "a", None)]
+    {
+        let index = format!("{index}, expireAfterSeconds: 1");
+        let mut database = restore_single_index(options, &index, &index);
+        database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+        database.context.pending_schema_version = pending_version;
+        database.run_command("{drop: 'notes'}");
+        insert_note(&mut database, state);
+        assert_eq!(count_after_expiry(&mut database), 0, "{options:?}, {index}");
+    }
+}
+
+/// Inserts two documents that violate a unique `RANGE_INDEX` only under the simple collation.
+fn check_unmatched_duplicates(database: &mut Database) {
+    let insert = "{insert: 'notes', documents: [{state: 'Published'}, {state: 'Published'}]}";
+    let reply = database.run_to_completion(&parse_document(insert));
+    assert_eq!(reply.get_i32("n").unwrap(), 2, "the unique index refused a document");
+}
+
+/// A known issue: the pending version decides that the index inherits the collation that the adopted one declares.
+#[test]
+#[should_panic(expected = "the unique index refused a document\n  left: 1")]
+fn keep_the_declared_collation_of_a_unique_index_in_a_drop_beside_a_pending_version() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut database = restore_single_index(COLLATION, &format!("{index}, {COLLATION}"), &index);
+    database.context.pending_schema_version = Some(2);
+    database.run_command("{drop: 'notes'}");
+    check_unmatched_duplicates(&mut database);
+}
+
+/// A known issue: an uncollated index of unknown origin does not inherit while a version is pending.
+#[test]
+#[should_panic(expected = "the unique index refused a document\n  left: 1")]
+fn give_the_collation_of_a_dump_to_a_unique_index_beside_a_pending_version() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut database = restore_single_index("", &index, &index);
+    database.context.pending_schema_version = Some(2);
+    database.run_command("{drop: 'notes'}");
+    database.run_command(&format!("{{create: 'notes', {COLLATION}, {ID_INDEX}}}"));
+    check_unmatched_duplicates(&mut database);
+}
+
+/// A known issue: the documents of a dump arrive before its index, which has a stale collation.
+#[test]
+#[should_panic(expected = "the unique index refused a document\n  left: 1")]
+fn accept_the_documents_of_a_dump_whose_unique_index_has_a_stale_collation() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut database = restore_single_index(COLLATION, &format!("{index}, {COLLATION}"), &index);
+    database.run_command("{drop: 'notes'}");
+    database.run_command(&format!("{{create: 'notes', {ID_INDEX}}}"));
+    check_unmatched_duplicates(&mut database);
+}
+
+/// A known issue: the adoption that follows a restore replaces a stale collation.
+#[test]
+#[should_panic(expected = "the TTL deleted a restored document\n  left: 0")]
+fn keep_the_documents_of_a_backup_whose_ttl_has_a_stale_collation() {
+    let index = format!("{RANGE_INDEX}, expireAfterSeconds: 1");
+    let mut database = restore_single_index("", &format!("{index}, {COLLATION}"), &index);
+    insert_note(&mut database, "Published");
+    database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    assert_eq!(count_after_expiry(&mut database), 1, "the TTL deleted a restored document");
 }

@@ -84,7 +84,10 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
             statement.resolve_collation_origins(&mut record)?;
             record.options = options;
             let collation = collation.as_document().get("collation");
-            record.indexes.iter_mut().try_for_each(|index| index.inherit_collation(collation))?;
+            let has_pending_version = statement.context.pending_schema_version.is_some();
+            for index in &mut record.indexes {
+                index.apply_collation_change([Value::Missing, collation], has_pending_version)?;
+            }
             statement.define_collection(record)?
         }
         Some(existing) => {

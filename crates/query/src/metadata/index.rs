@@ -161,8 +161,29 @@ impl IndexRecord {
         self.is_from_schema && self.collation_origin == CollationOrigin::Unknown
     }
 
-    /// Follows a change of the collation of an empty collection, if the index is known to inherit it.
-    pub fn inherit_collation(&mut self, collation: Value<'_>) -> Result<()> {
+    /// Follows a change of the collation of an empty collection from `previous` to `current`.
+    ///
+    /// Under `previous`, an index that declares it equals one that inherits it, so the adopted version and a pending one
+    /// may disagree only after the change. The TTL is then suspended, unless both collations expire all that it does.
+    pub fn apply_collation_change(
+        &mut self,
+        [previous, current]: [Value<'_>; 2],
+        has_pending_version: bool,
+    ) -> Result<()> {
+        let is_ambiguous = has_pending_version && self.is_from_schema && self.get_collation() == previous;
+        self.inherit_collation(current)?;
+        let scope = self.get_expiry_scope();
+        let is_subset = [previous, current].into_iter().all(|collation| {
+            let mut other = scope;
+            other.collation = collation;
+            scope.is_subset_of(&other)
+        });
+        self.is_ttl_suspended |= is_ambiguous && self.get_ttl_seconds().is_some() && !is_subset;
+        Ok(())
+    }
+
+    /// Sets `collation`, if the index is known to inherit that of its collection.
+    fn inherit_collation(&mut self, collation: Value<'_>) -> Result<()> {
         let is_inherited =
             matches!(self.collation_origin, CollationOrigin::Collection | CollationOrigin::DroppedCollection(_));
         if !is_inherited || self.get_collation() == collation {
