@@ -104,6 +104,22 @@ impl CollectionView<'_> {
         scope == ExpiryScope::from_index(listed)
     }
 
+    /// Returns whether this declaration has a TTL, on the field and filter of `index`, that inherits the simple collation
+    /// and thereby matches documents that a listed TTL excludes. The adoption needs the listed indexes to suspend it.
+    fn has_widened_ttl_beside(&self, index: Document<'_>) -> bool {
+        let mut scope = ExpiryScope::from_index(index);
+        scope.collation = Value::Missing;
+        let is_related_ttl = |other: &Document<'_>| {
+            get_ttl_seconds(*other).is_some() && ExpiryScope::from_index(*other).has_same_path_and_filter(&scope)
+        };
+        to_document(&self.own.options).get("collation").is_missing()
+            && self.iter_declared_indexes().filter(is_related_ttl).any(|other| other.get("collation").is_missing())
+            && self
+                .iter_indexes()
+                .filter(is_related_ttl)
+                .any(|other| !scope.is_subset_of(&ExpiryScope::from_index(other)))
+    }
+
     /// Returns whether a TTL of the collection may exceed one of this declaration, on the field and filter
     /// of `index`. The adoption compares all such indexes with each other, so it needs all of them or none.
     fn has_longer_ttl_beside(&self, index: Document<'_>) -> bool {
@@ -235,7 +251,7 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
     descriptions
 }
 
-/// Returns the database's own definitions, and of its schema's indexes either all or only those that keep a longer TTL
+/// Returns the database's own definitions, and of its schema's indexes either all or only those with a longer or narrower TTL
 /// than the definition `target` declares. The first adoption replaces these indexes. It shortens a TTL only if
 /// `is_target_newer` than the entry's copy, in the same sequence of versions, and has changed that TTL.
 pub fn list_restored_collections<'a>(
@@ -256,7 +272,8 @@ pub fn list_restored_collections<'a>(
         let build_index = |specification: &RawDocumentBuf| {
             let index = to_document(specification);
             let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
-            (is_own || includes_all_indexes || target_view.has_longer_ttl_beside(index)).then(
+            let keeps_documents = target_view.has_longer_ttl_beside(index) || target_view.has_widened_ttl_beside(index);
+            (is_own || includes_all_indexes || keeps_documents).then(
                 || rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own},
             )
         };

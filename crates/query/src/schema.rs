@@ -116,7 +116,11 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
             metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
         let has_ttl_changed = |position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
-        apply_declaration(record, declaration, has_ttl_changed)
+        let is_restored = |index: &&IndexRecord| {
+            statement.context.schema.adopted_version == 0 && index.has_unknown_collation_origin()
+        };
+        let restored: Vec<_> = record.indexes.iter().filter(is_restored).cloned().collect();
+        apply_declaration(record, declaration, has_ttl_changed).map(|record| suspend_widened_ttls(record, &restored))
     };
     let mut records = Vec::new();
     for record in metadata.get_records().iter().filter(|record| !declarations.contains_key(record.name.as_str())) {
@@ -155,6 +159,18 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     }
     records.into_iter().try_for_each(|record| statement.define_collection(record))?;
     Ok(StatementOutput::from_reply(Writer::default()))
+}
+
+/// Suspends each TTL that inherits the simple collation and thereby matches documents that the `restored` TTLs with its
+/// filter exclude. Their collation may be stale, and then no version of the schema has requested these deletions.
+fn suspend_widened_ttls(mut record: CollectionRecord, restored: &[IndexRecord]) -> CollectionRecord {
+    for index in record.indexes.iter_mut().filter(|index| index.get_ttl_seconds().is_some()) {
+        index.is_ttl_suspended |= index.collation_origin == CollationOrigin::Collection
+            && index.get_collation().is_missing()
+            && restored.iter().any(|other| index.is_related_ttl(other))
+            && index.find_superset_ttl(restored).is_none();
+    }
+    record
 }
 
 /// Lengthens, suspends or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.

@@ -340,13 +340,31 @@ fn accept_the_documents_of_a_dump_whose_unique_index_has_a_stale_collation() {
     check_unmatched_duplicates(&mut database);
 }
 
-/// A known issue: the adoption that follows a restore replaces a stale collation.
 #[test]
-#[should_panic(expected = "the TTL deleted a restored document\n  left: 0")]
 fn keep_the_documents_of_a_backup_whose_ttl_has_a_stale_collation() {
     let index = format!("{RANGE_INDEX}, expireAfterSeconds: 1");
     let mut database = restore_single_index("", &format!("{index}, {COLLATION}"), &index);
     insert_note(&mut database, "Published");
     database.adopt_schema(&build_single_index_schema(&index)).unwrap();
     assert_eq!(count_after_expiry(&mut database), 1, "the TTL deleted a restored document");
+    database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    assert_eq!(count_after_expiry(&mut database), 0);
+}
+
+/// A known issue: the listing for a backup does not mark a suspended TTL.
+#[test]
+#[should_panic(expected = "the restored TTL is active\n  left: 0")]
+fn keep_a_ttl_suspended_in_a_restored_backup() {
+    let index = format!("{RANGE_INDEX}, expireAfterSeconds: 1");
+    let mut source = restore_single_index("", &format!("{index}, {COLLATION}"), &index);
+    source.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    let reply = source.run_command("{listIndexes: 'notes', markSchema: false}");
+    let listed_index = &reply.get_array("results").unwrap()[1];
+    let mut target = Database::default();
+    target.run_command(&format!(
+        "{{restoreCollection: 'notes', options: {{}}, indexes: [{{specification: {listed_index}, isFromSchema: true}}]}}"
+    ));
+    insert_note(&mut target, "Published");
+    target.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    assert_eq!(count_after_expiry(&mut target), 1, "the restored TTL is active");
 }
