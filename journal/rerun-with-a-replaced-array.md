@@ -17,3 +17,5 @@
   assigns a longer array, which `tests/node/sessions.test.js` now checks. It is not kept.
 - **Open.** (3), which `pop_before_bulk_save` shows with `MONGOOSE_PACKAGE`. Also doubled changes that keep the length, because a
   rerun's elements may rightly differ, as new subdocument ids do. `second_attempts.pop_and_unshift` is an expected failure.
+- **Tests of (3).** The expected failure `combined_saves.replayed_bulk_save` sends the commands of 6.13.16 and 8.9.7, except for
+  `batchSize: 1` in a `find`. With those versions, `truncation_before_bulk_save` shows a correct program with the same commands.

@@ -5,6 +5,7 @@ MONGOOSE_PACKAGE selects another version of Mongoose, such as the alias mongoose
 
 import os
 import sys
+from typing import Any
 
 from drivers import run_node_script
 from harness import Cluster, Verdict, define_case, require_condition, run_cases
@@ -14,15 +15,31 @@ INITIAL_VALUES = ["created", "paid", "packed"]
 EDITED_VALUES = ["edited", "paid", "packed", "reserved"]
 
 
-def run_transaction(cluster: Cluster, scenario: str, has_conflict: bool, expected_values: list[str]) -> Verdict:
-    cluster.create_database()
+def run_scenario(cluster: Cluster, scenario: str, has_conflict: bool) -> tuple[dict[str, Any], list[str]]:
+    """Return the report and the normalized commands of `scenario`, which runs in a database of its own."""
+    cluster.create_database(scenario)
     package_name = os.environ.get("MONGOOSE_PACKAGE", "mongoose")
-    options = {"scenario": scenario, "hasConflict": has_conflict, "packageName": package_name}
+    options = {"scenario": scenario, "hasConflict": has_conflict, "packageName": package_name, "dbName": scenario}
     report = run_node_script("combined_saves.js", cluster.get_uri(), **options)
     require_condition(report["attemptCount"] == 1 + has_conflict, f"the conflict causes one rerun, but {report=}")
+    commands = report.pop("commands")
+    return report, commands
+
+
+def run_transaction(cluster: Cluster, scenario: str, has_conflict: bool, expected_values: list[str]) -> Verdict:
+    report, _ = run_scenario(cluster, scenario, has_conflict)
     if report["errorCode"] is not None:
         return has_conflict and report["values"] == INITIAL_VALUES, str(report)
     return report["values"] == expected_values, str(report)
+
+
+def run_correct_rerun(cluster: Cluster, scenario: str, faulty_scenario: str, expected_values: list[str]) -> Verdict:
+    """Check that `scenario` commits `expected_values`. It must send the same commands as `faulty_scenario`."""
+    _, faulty_commands = run_scenario(cluster, faulty_scenario, True)
+    report, commands = run_scenario(cluster, scenario, True)
+    require_condition(any("commitTransaction" in command for command in commands), f"{commands=} have a commit")
+    require_condition(commands == faulty_commands, f"the commands are equal, but {commands=} and {faulty_commands=}")
+    return report["errorCode"] is None and report["values"] == expected_values, str(report)
 
 
 @define_case(GROUP)
@@ -59,6 +76,59 @@ def check_edit_after_unchanged_save(cluster: Cluster) -> Verdict:
 def check_edit_after_unchanged_save_control(cluster: Cluster) -> Verdict:
     """The same without a conflict."""
     return run_transaction(cluster, "editAfterUnchangedSave", False, EDITED_VALUES)
+
+
+@define_case(GROUP)
+def check_replayed_unchanged_save(cluster: Cluster) -> Verdict:
+    """The commands that Mongoose 7.8 and 8.24 send for `edit_after_unchanged_save` store the edit, or fail."""
+    return run_transaction(cluster, "replayUnchangedSave", True, EDITED_VALUES)
+
+
+@define_case(GROUP)
+def check_replayed_unchanged_save_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_transaction(cluster, "replayUnchangedSave", False, EDITED_VALUES)
+
+
+@define_case(GROUP)
+def check_replayed_bulk_save(cluster: Cluster) -> Verdict:
+    """The commands that Mongoose 6.13 and 8.9 send for `pop()` and `bulkSave()` remove one element, or fail."""
+    return run_transaction(cluster, "replayBulkSave", True, ["created", "paid"])
+
+
+@define_case(GROUP)
+def check_replayed_bulk_save_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_transaction(cluster, "replayBulkSave", False, ["created", "paid"])
+
+
+@define_case(GROUP)
+def check_conditional_edit_before_two_pushes(cluster: Cluster) -> Verdict:
+    """A correct rerun with the commands of `edit_before_two_pushes` commits."""
+    return run_correct_rerun(
+        cluster, "editConditionallyBeforeTwoPushes", "editBeforeTwoPushes", [*INITIAL_VALUES, "reserved", "shipped"]
+    )
+
+
+@define_case(GROUP)
+def check_truncation_after_earlier_pop(cluster: Cluster) -> Verdict:
+    """A correct rerun with the commands of `pop_after_earlier_pop` commits. Mongoose 7.8 throws a VersionError."""
+    return run_correct_rerun(cluster, "truncateAfterEarlierPop", "popAfterEarlierPop", [])
+
+
+@define_case(GROUP)
+def check_conditional_edit_after_load(cluster: Cluster) -> Verdict:
+    """A correct rerun that loads its document, with the commands of `replayed_unchanged_save`, commits."""
+    return run_correct_rerun(
+        cluster, "editConditionallyAfterLoad", "replayUnchangedSave", [*INITIAL_VALUES, "reserved"]
+    )
+
+
+@define_case(GROUP, is_slow=True)
+def check_truncation_before_bulk_save(cluster: Cluster) -> Verdict:
+    """A correct rerun with the commands of `pop()` and `bulkSave()` commits. Needs Mongoose 6.13 or 8.9."""
+    require_condition("MONGOOSE_PACKAGE" in os.environ, "MONGOOSE_PACKAGE names Mongoose 6.13 or 8.9")
+    return run_correct_rerun(cluster, "truncateBeforeBulkSave", "popBeforeBulkSave", ["created"])
 
 
 if __name__ == "__main__":
