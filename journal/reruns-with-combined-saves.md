@@ -17,6 +17,9 @@
   | 2 | Compare the lengths of a path's first four replacements | 3 | 16 | 0 |
   | 3 | A `findOne` by `_id` is no load | 2 | 147 | 140 |
 
-- **Fix:** None of the three rules is kept.
+- **Fix:** Only the first rule is kept. `tests/node/sessions.test.js` and `edit_before_two_pushes` test it. It does not apply with
+  `causalConsistency: false`.
+- **Cost:** One more hash for each replaced array. A correct rerun gets 112 if such a save becomes an operator and the document is not
+  loaded in the session, as it already did with a single save. `conditional_edit_before_two_pushes` is an expected failure.
 - **Tests:** The expected failures of `tests/faults/combined_saves.py`. `replayed_unchanged_save` sends the commands of (3) with any
   version of Mongoose. They equal those of 8.24.16, and those of 7.8.18 except for `batchSize: 1` in a `find`.

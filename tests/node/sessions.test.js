@@ -86,6 +86,25 @@ test("a rerun that omits array changes from before the callback does not commit"
   }
 });
 
+test("a rerun that omits an edit does not commit if a later save has the same operator", async (context) => {
+  for (const conflictCount of [1, 2]) {
+    const { Entry, runWithConflict } = await openModel(context);
+    const entry = await Entry.create({ notes: [{ text: "a" }] });
+    const transaction = runWithConflict(
+      async (session) => {
+        entry.notes[0].text = "edited";
+        for (const text of ["b", "c"]) {
+          entry.notes.push({ text });
+          await entry.save({ session });
+        }
+      },
+      { conflictCount },
+    );
+    await assert.rejects(transaction, { code: 112, message: /omits a write/ });
+    assert.deepEqual(await Entry.distinct("notes.text"), ["a"]);
+  }
+});
+
 test("a rerun that removes fewer subdocuments of a document from outside does not commit", async (context) => {
   const { Entry, runWithConflict } = await openModel(context);
   const entry = await Entry.create({ notes: [{ text: "a" }, { text: "b" }, { text: "c" }] });

@@ -29,7 +29,7 @@ const MAX_LOADED_COUNT: usize = 4096;
 const MAX_DISTINCT_COUNT: usize = 4096;
 /// Set only in the hash of an array operator on a path, whose count is a number of elements, in that of a
 /// path's first save, whose count comes from `summarize_change`, by `compute_version_hash`, whose count is the `__v`
-/// in a document's first versioned filter, and by `compute_assignment_hash`.
+/// in a document's first versioned filter, by `compute_assignment_hash` and by `compute_replacement_hash`.
 const ARRAY_OPERATOR_BIT: u64 = 1;
 
 /// The maps count writes by their hash.
@@ -111,6 +111,11 @@ fn compute_version_hash(document_hash: u64, entry: Document<'_>) -> u64 {
 /// Returns the hash that marks a document whose `__v` the callback itself assigns.
 fn compute_assignment_hash(document_hash: u64) -> u64 {
     compute_hash(&[&document_hash.to_le_bytes(), b"__v", b"assignment"]) | ARRAY_OPERATOR_BIT
+}
+
+/// Returns the hash whose count is the number of a path's writes up to the last save that replaced its array.
+fn compute_replacement_hash(write_hash: u64) -> u64 {
+    compute_hash(&[&write_hash.to_le_bytes(), b"last replacement"]) | ARRAY_OPERATOR_BIT
 }
 
 /// Mongoose sends such a `find` for the `save` of an unchanged document.
@@ -331,6 +336,11 @@ impl DocumentWrites {
                 && (operator != b"$set" || filter_version.is_some())
                 && let Some(summary) = summarize_change(operator, operand)
             {
+                if operator == b"$set"
+                    && let Some(&write_count) = self.counts.get(&write_hash)
+                {
+                    self.element_counts.insert(compute_replacement_hash(write_hash), write_count);
+                }
                 let hash = compute_hash(&[&write_hash.to_le_bytes(), operator, b"first save"]) | ARRAY_OPERATOR_BIT;
                 let may_be_doubled = if operator == b"$set" { has_stale_arrays } else { !increments_version };
                 if may_be_doubled && let Some(first_summary) = self.required_counts.get(&hash) {
@@ -368,6 +378,11 @@ impl DocumentWrites {
             self.required_counts.get(&write_hash).is_some_and(|count| Some(count) >= self.counts.get(&write_hash));
         if is_repeated && !self.loaded_documents.contains(&document_hash) {
             self.checked_operators.insert(hash);
+            // This write was the path's last replacement. Only a later replacement stores its other changes.
+            let replacement_hash = compute_replacement_hash(write_hash);
+            if self.is_rerun && self.required_counts.get(&replacement_hash) == self.counts.get(&write_hash) {
+                self.checked_operators.insert(replacement_hash);
+            }
             // Mongoose had combined the operator with earlier changes in a `$set`. A further rerun omits them too.
             if self.is_rerun && !self.required_counts.contains_key(&hash) {
                 return;
