@@ -42,4 +42,4 @@ About 1,050 seeds with only `OverrideStores,OverrideCatalog,Pause` gave five fai
   conflicts at the statement. Neither was run again.
 - CI checks no dependency advisories. The full-disk test skips itself without user namespaces, and a test of secret files
   without `strace`.
-- [Fuzzing](fuzzing.md) lists the decoders without a target.
+- [Fuzzing](fuzzing.md) lists the decoders that have a target.
