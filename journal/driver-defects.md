@@ -1,4 +1,4 @@
-# Three defects of drivers
+# Defects of drivers
 
 A model-run test of 15 driver versions under faults found them. No fix was tried, for the reasons below.
 
@@ -11,3 +11,5 @@ A model-run test of 15 driver versions under faults found them. No fix was tried
   MongoDB 7 too, but only with a login. Version 6.22 does not.
 - **Node.js** sends a statement outside its transaction if it gets its connection after the abort. The server receives exactly a
   write that follows the transaction. `test_known_limits.py` forces that order, as an expected failure.
+- **The C driver 1.23** reported a GridFS upload as successful although its last chunk's insert had failed, in a model-run test of the
+  clients. It does the same on MongoDB 7. The server never received that chunk. No test shows it, because the tests do not install that driver.
