@@ -9,5 +9,5 @@
 - **Test:** `report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label` in crates/front/tests/front/outcomes.rs.
 - **Cost:** these drivers get 6 for a refused first attempt too. The front cannot recognize a retry when another front
   had the first attempt and the refusal precedes the registration. The message names the original code.
-- **Limits:** a permanent refusal, such as 13 after a revocation between the attempts, keeps its code. The two boundary
-  versions were not run or compared with the drivers' source. Old versions of other drivers were not tested and are not listed.
+- **Limits:** a permanent refusal, such as 13 after a revocation between the attempts, keeps its code. The drivers' source
+  confirms both versions; [later Go drivers](refused-write-acknowledged-by-go.md) needed the rule too. Old versions of other drivers were not tested and are not listed.

@@ -5,8 +5,9 @@ use bson::raw::RawDocument;
 /// The clients whose API borrows a session exclusively for each request.
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
-/// For each driver, the major and minor version below which it reports the error of a retry despite `NoWritesPerformed`.
-const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 2]); 2] = [("mongoc", [1, 24]), ("mongo-go-driver", [1, 11])];
+/// For each driver, the version from which it handles `NoWritesPerformed` correctly. Earlier ones ignore the label, except
+/// that most versions of the Go driver from 1.11 report success if a first attempt's error has it.
+const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 3]); 2] = [("mongoc", [1, 24, 0]), ("mongo-go-driver", [2, 9, 2])];
 
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [
@@ -74,7 +75,8 @@ pub struct DriverProperties {
     pub reuses_numbers: bool,
     /// Writes share a `txnNumber` only after an unused one. PyMongo increments it once for all writes that begin a session.
     pub increments_for_each_write: bool,
-    /// The application gets the refusal of a retry, although the first attempt may have been applied.
+    /// The driver does not get `NoWritesPerformed`. So the application gets the refusal of a retry, although the first
+    /// attempt may have been applied.
     pub reports_retry_refusal: bool,
 }
 
@@ -104,11 +106,13 @@ impl DriverProperties {
 /// `name` and `version` begin with those of the driver, and continue with those of the libraries around it.
 fn reports_retry_refusal(name: &str, version: &str) -> bool {
     let name = name.split(['|', '/']).next().map(str::trim);
-    let mut numbers = version.trim_start_matches('v').split('.').map(str::parse::<u32>);
+    let mut numbers =
+        version.trim_start_matches('v').split(|character: char| !character.is_ascii_digit()).map(str::parse::<u32>);
     let (Some(Ok(major)), Some(Ok(minor))) = (numbers.next(), numbers.next()) else { return false };
+    let patch = numbers.next().and_then(Result::ok).unwrap_or(0);
     MIN_LABEL_AWARE_VERSIONS
         .into_iter()
-        .any(|(known_name, min_version)| name == Some(known_name) && [major, minor] < min_version)
+        .any(|(known_name, min_version)| name == Some(known_name) && [major, minor, patch] < min_version)
 }
 
 #[cfg(test)]

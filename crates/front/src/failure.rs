@@ -1,6 +1,6 @@
 //! Errors together with the labels that tell a driver what it may retry. `docs/errors.md` lists them.
 
-use crate::driver::STATELESS_CALLBACKS_NAME;
+use crate::driver::{DriverProperties, STATELESS_CALLBACKS_NAME};
 use hearthdb_document::{CommandError, ErrorCode};
 
 pub const TRANSIENT_TRANSACTION_ERROR: &str = "TransientTransactionError";
@@ -195,7 +195,8 @@ impl Failure {
         Self::new(ErrorCode::MaxTimeMSExpired, format!("operation exceeded time limit: maxTimeMS is {max_time_ms}"))
     }
 
-    pub fn build_reply(&self) -> Vec<u8> {
-        self.error.build_reply(self.labels)
+    pub fn build_reply(&self, driver: DriverProperties) -> Vec<u8> {
+        let is_sent = |label: &&str| *label != NO_WRITES_PERFORMED || !driver.reports_retry_refusal;
+        self.error.build_reply(&self.labels.iter().copied().filter(is_sent).collect::<Vec<_>>())
     }
 }

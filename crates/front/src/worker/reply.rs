@@ -280,7 +280,7 @@ impl FrontWorker {
         }
         self.metrics.record_failure(code);
         self.report_failed_write(request.connection);
-        self.send_reply(context, request, &failure.build_reply(), |_| {});
+        self.send_reply(context, request, &failure.build_reply(request.driver), |_| {});
         if should_close {
             self.close_connection(context, request.connection, "revoked");
         }

@@ -287,7 +287,11 @@ fn report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label() {
         ("mongoc / ext-mongodb:PHP ", "1.23.1 / 1.15.0 ", unknown),
         ("mongo-go-driver", "v1.8.4", unknown),
         ("mongoc", "1.24.0", refusal),
-        ("mongo-go-driver", "2.0.0", refusal),
+        ("mongo-go-driver", "v1.17.10", unknown),
+        ("mongo-go-driver", "2.0.0-beta2", unknown),
+        ("mongo-go-driver", "2.9.1", unknown),
+        ("mongo-go-driver", "2.9.2", refusal),
+        ("mongo-go-driver", "2.10.0", refusal),
         ("PyMongo", "4.10.1", refusal),
     ] {
         let (mut front, connection) = start_front();
@@ -300,6 +304,6 @@ fn report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label() {
         assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
         let retry_reply = front.run_command(connection, add_transaction_number(build_insert(), 1));
         assert_failure(&retry_reply, expected_code, expected_labels);
-        assert_failure(&front.run_command(connection, build_insert()), 133, &["NoWritesPerformed"]);
+        assert_failure(&front.run_command(connection, build_insert()), 133, expected_labels);
     }
 }
