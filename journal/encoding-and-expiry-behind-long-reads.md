@@ -11,3 +11,6 @@
   the fault cases `large_commit_beside_reads` and `expiry_beside_reads`.
 - **Cost.** A database whose two query threads are busy can use a third, outside the idle scheduling class.
 - **Not covered.** Such a job still waits for statement memory. A client's own statement still queues for the two threads.
+- **Second fix.** A model-run test of this fix found that a commit still waited beside exactly one long read in a full thread pool,
+  because it took an ordinary slot. The extra thread is now used beside any running statement
+  (`encode_a_large_commit_on_the_extra_thread_beside_one_long_read`).

@@ -14,3 +14,6 @@
 - **Cost.** A read of over 1 s that retains more than the limit now fails, also in its first batch.
 - **Not covered.** A slow write outside a transaction is not cancelled, because another delivery of it could succeed after the
   error. Later snapshots survive it at this limit, but by the code they still end if the store's total is reached.
+- **Regression.** A model-run test of this fix found that later cursors could then retain versions without a bound, which ended another
+  database's cursor. They now end if their own versions exceed the limit
+  (`end_later_snapshots_that_themselves_exceed_the_version_limit_beside_a_slow_write`, `tests/faults/evicted_reads.py`).

@@ -145,6 +145,11 @@ impl Versions {
         self.memory.get_amount() + self.pins.get_version_bytes()
     }
 
+    /// Returns the part of `get_version_bytes` that is charged to individual snapshots.
+    pub fn get_pinned_bytes(&self) -> usize {
+        self.pins.get_version_bytes()
+    }
+
     pub fn pin_applied_state(&self) -> Pin {
         self.pins.create_pin(self.applied_sequence)
     }

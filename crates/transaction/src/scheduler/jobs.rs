@@ -177,6 +177,10 @@ impl TaskScheduler {
                 false => self.jobs.memory_queue.push(id),
             }
         }
+        // A full thread pool admits no second ordinary job of a database.
+        if !self.jobs.running_queries.is_empty() {
+            self.start_extra_job(shard);
+        }
         let mut has_skipped_task = false;
         for class in [JobClass::Read, JobClass::Query] {
             let mut index = 0;

@@ -112,8 +112,10 @@ impl ServingCopy {
         let limit_bytes = shard.resources.limits.max_database_version_bytes;
         // Going well below the limit, and in steps of several snapshots, amortizes the cost of pruning.
         while !self.versions.is_pruning() && self.versions.get_version_bytes() > limit_bytes / 8 * 7 {
-            // If only statements have the oldest snapshot, the history stays whichever later snapshots end.
-            if !self.transactions.values().any(|open| open.pin.is_oldest())
+            // If only statements have the oldest snapshot, the history stays whichever later snapshots end. Those
+            // then end only if the versions that are charged to snapshots exceed the limit by themselves.
+            if self.versions.get_pinned_bytes() <= limit_bytes / 8 * 7
+                && !self.transactions.values().any(|open| open.pin.is_oldest())
                 && !self.cursors.values().any(OpenCursor::has_oldest_snapshot)
             {
                 return;

@@ -120,3 +120,28 @@ fn end_the_cursor_of_a_long_read_before_transactions_that_began_during_the_read(
     insert_megabytes(shard, &mut writer, 2);
     assert_eq!(session.commit_transaction(shard), None);
 }
+
+#[test]
+fn end_later_snapshots_that_themselves_exceed_the_version_limit_beside_a_slow_write() {
+    let (shard, mut writer) = (&mut create_limited_shard(), Session::new(1));
+    let delete = doc! {"delete": "habits", "deletes": [{"q": {"_id": {"$gt": 0}, "count": -1}, "limit": 0}]};
+    let _job = start_long_statement(shard, Session::new(2).build_write(&delete, Default::default()));
+    let mut sessions = Vec::from_iter((3..43).map(Session::new));
+    for (index, session) in sessions.iter_mut().enumerate() {
+        let update = doc! {"q": {"_id": 0}, "u": {"text": format!("{index:02}").repeat(100_000)}};
+        assert_eq!(get_error_code(&writer.run_write(shard, &doc! {"update": "habits", "updates": [update]})), None);
+        session.begin_transaction(shard, &build_insert([doc! {"count": 1}]));
+        shard.advance_time(Duration::from_millis(10));
+    }
+    assert_eq!(sessions[0].commit_transaction(shard), Some(251));
+}
+
+#[test]
+fn encode_a_large_commit_on_the_extra_thread_beside_one_long_read() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 10_000), Session::new(1));
+    session.begin_transaction(shard, &build_insert([doc! {"text": "x".repeat(1_200_000)}]));
+    let _job = start_long_statement(shard, build_read(&build_scan()));
+    shard.advance_time(Duration::from_millis(10));
+    shard.send_operation(session.build_commit());
+    assert_eq!(Vec::from_iter(shard.context.jobs.iter().map(|(_, job)| job.blocks_commits)), [true]);
+}
