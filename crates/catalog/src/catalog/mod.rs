@@ -102,6 +102,7 @@ struct Catalog {
     deferred_work: Vec<Work>,
     /// The queues whose `Work::StartMoves` is blocked.
     blocked_move_queues: FxHashSet<RegionPair>,
+    directory_waits: FxHashMap<RegionPair, moves::DirectoryWait>,
     /// Schemas are never deleted, so this one needs no read.
     last_used_schema: Option<Arc<str>>,
     /// When each staged database expires, by its name. A new leader starts every lease again.

@@ -16,15 +16,25 @@ use super::state::{Blocked, RegionPair};
 use super::tasks::{Step, Task, TaskId};
 use super::waiters::{Condition, Outcome, Waiter};
 use crate::rows::{Row, Table, define_struct_layout};
-use hearthdb_base::{RegionId, ShardId};
+use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Refusal, Reply, Route};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::service::LeaderContext;
+use std::time::Duration;
 
 const MAX_MOVES_PER_DATABASE: usize = 32;
 /// Bounds the time that skipping cancelled moves takes from other requests.
 const MAX_QUEUE_ROWS_PER_CALL: usize = 1024;
+/// Equals the time after which a running move reports that its target accepts no data.
+const DIRECTORY_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The first route for which a queue has stopped, until a directory outside its home holds it or the queue is empty.
+/// It outlives that route's move, so that the timeouts of the moves in one queue do not add up.
+pub struct DirectoryWait {
+    route: Route,
+    deadline: Instant,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Move {
@@ -311,6 +321,9 @@ impl Catalog {
         context: &mut dyn LeaderContext,
         regions: RegionPair,
     ) -> Result<(), Blocked> {
+        if self.directory_waits.get(&regions).is_some_and(|wait| self.is_known_outside_home(&wait.route)) {
+            self.directory_waits.remove(&regions);
+        }
         if [regions.0, regions.1].iter().any(|region| !self.regions.is_reachable(*region, context.get_time())) {
             return Ok(());
         }
@@ -327,6 +340,8 @@ impl Catalog {
                 && self.tasks.find_task(route.database).is_none()
             {
                 if !self.is_known_outside_home(&route) {
+                    let deadline = context.get_time() + DIRECTORY_WAIT_TIMEOUT;
+                    self.directory_waits.entry(regions).or_insert(DirectoryWait { route, deadline });
                     break;
                 }
                 let Some(target) = self.regions.choose_shard(regions.1) else { break };
@@ -342,11 +357,22 @@ impl Catalog {
             }
             self.state.delete_row(Table::MoveQueue, &key);
             self.state.metadata.move_queues.insert(regions, position + 1..positions.end);
+            if position + 1 == positions.end {
+                self.directory_waits.remove(&regions);
+            }
         }
         Ok(())
     }
 
-    /// Returns the outcome of a move, or one that waits for it. Gives up on a move that needs an unreachable region.
+    /// Returns the target of the database's first move, if that is queued and its `DirectoryWait` has timed out.
+    fn find_stalled_target(&self, database: &Database, now: Instant) -> Option<RegionId> {
+        let target = database.moves.first()?.to_region;
+        let wait = self.directory_waits.get(&(database.route.home.shard.region, target))?;
+        (now >= wait.deadline && self.tasks.find_task(database.route.database).is_none()).then_some(target)
+    }
+
+    /// Returns the outcome of a move, or one that waits for it. Gives up on a move that needs an unreachable region,
+    /// or whose queue has waited `DIRECTORY_WAIT_TIMEOUT` for a directory.
     pub(super) fn await_move(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -362,11 +388,13 @@ impl Catalog {
         let pending_outcome = Outcome::new(Reply::Done, [Condition::MoveEnded { move_id, is_cancelling }]);
         let home_region = database.route.home.shard.region;
         let mut regions = [home_region].into_iter().chain(database.moves[..=index].iter().map(|other| other.to_region));
-        let Some(region) = regions.find(|region| !self.regions.is_reachable(*region, context.get_time())) else {
+        let unreachable_region = regions.find(|region| !self.regions.is_reachable(*region, context.get_time()));
+        let Some(region) = unreachable_region.or(self.find_stalled_target(&database, context.get_time())) else {
             return Ok(pending_outcome);
         };
 
-        let reason = format!("region {:?} is unreachable", self.get_region_name(region));
+        let state = if unreachable_region.is_some() { "is unreachable" } else { "accepts no data or is still loading" };
+        let reason = format!("region {:?} {state}", self.get_region_name(region));
         let message = format!("{reason}: the move of database {name:?} was rolled back");
         let cause = build_refusal(ErrorCode::FailedToSatisfyReadPreference, message);
         self.cancel_moves(context, &mut database, Some(move_id), &cause);

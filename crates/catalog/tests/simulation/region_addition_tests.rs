@@ -97,3 +97,27 @@ fn a_database_that_was_created_in_a_loading_region_keeps_its_name() {
     let mut cluster = lose_first_region_after_command(build_create("habits", 2));
     assert_eq!(list_names(&mut cluster), ["habits", "journal"]);
 }
+
+#[test]
+fn waiting_moves_fail_if_their_queue_waits_20_s_for_a_directory() {
+    let mut cluster = add_loading_region(2);
+    for name in ["habits", "notes"] {
+        cluster.run_command(1, build_create(name, 1)).unwrap();
+    }
+    let first_ticket = cluster.start_command(1, build_move("journal", 2, true));
+    cluster.run_for_ms(500);
+    cluster.run_command(1, build_move("habits", 2, false)).unwrap();
+    let tickets = [first_ticket, cluster.start_command(1, build_move("notes", 2, true))];
+    cluster.run_for_ms(18_000);
+    assert!(tickets.iter().all(|ticket| !cluster.get_front(1).results.contains_key(ticket)));
+    cluster.run_for_ms(7000);
+    for ticket in tickets {
+        assert!(cluster.get_front(1).results.contains_key(&ticket));
+        assert_eq!(cluster.wait_for_reply(1, ticket).unwrap_err().code, ErrorCode::FailedToSatisfyReadPreference);
+    }
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.run_for_ms(30_000);
+    cluster.run_command(1, build_move("notes", 2, true)).unwrap();
+    let regions = Vec::from_iter(cluster.list_databases("", 10).into_iter().map(|database| database.region));
+    assert_eq!(regions, ["2", "1", "2"]);
+}
