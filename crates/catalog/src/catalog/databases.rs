@@ -137,7 +137,17 @@ impl Catalog {
             let suffix = current_schema.map_or("without a schema".to_owned(), |name| format!("with schema {name:?}"));
             return refuse_command(ErrorCode::NamespaceExists, format!("{message} {suffix}"));
         }
-        let condition = Condition::InDirectory(region, self.state.get_last_sequence(Feed::Names));
+        let metadata = &self.state.metadata;
+        let last_sequence = self.state.get_last_sequence(Feed::Names);
+        let creation_sequence = metadata.history.get_creation_sequence(description.route.database);
+        // The second of two regions must hold the creation. For later changes the majority suffices, if it is ahead.
+        let lagging_sequences = creation_sequence..self.regions.get_majority_names_sequence();
+        let is_home_lagging = lagging_sequences.contains(&self.regions.get_sequences(region).names);
+        let condition = if metadata.topology.regions.len() == 2 && is_home_lagging {
+            Condition::InMajority(last_sequence)
+        } else {
+            Condition::InDirectory(region, last_sequence)
+        };
         let is_reachable = self.regions.is_reachable(region, context.get_time());
         Ok(Outcome::new(Reply::Database(Box::new(description)), is_reachable.then_some(condition)))
     }

@@ -121,3 +121,23 @@ fn waiting_moves_fail_if_their_queue_waits_20_s_for_a_directory() {
     let regions = Vec::from_iter(cluster.list_databases("", 10).into_iter().map(|database| database.region));
     assert_eq!(regions, ["2", "1", "2"]);
 }
+
+#[test]
+fn a_repeated_create_succeeds_while_either_of_two_directories_lacks_later_names() {
+    for (paused_region, other_region) in [(2, 1), (1, 2)] {
+        let mut cluster = Cluster::new(2, 1);
+        cluster.run_command(1, build_create("journal", 2)).unwrap();
+        let paused_shard = ShardId::for_directory(hearthdb_base::RegionId(paused_region));
+        cluster.filter_request = Box::new(move |shard, _| shard != paused_shard);
+        cluster.run_command(other_region, build_create("habits", other_region)).unwrap();
+        cluster.run_command(other_region, build_create("journal", 2)).unwrap();
+    }
+}
+
+#[test]
+fn a_repeated_create_waits_until_the_second_region_holds_the_creation() {
+    let mut cluster = add_loading_region(2);
+    for _ in 0..2 {
+        assert_eq!(cluster.run_command(1, build_create("habits", 2)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    }
+}
