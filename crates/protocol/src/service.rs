@@ -85,9 +85,9 @@ pub trait LeaderContext: Environment {
         false
     }
 
-    /// Returns the number of regions in this node's configuration, which may be newer than `get_topology`.
-    fn get_configured_region_count(&self) -> usize {
-        self.get_topology().regions.len()
+    /// Returns the names of the regions in this node's configuration, which may be newer than `get_topology`.
+    fn list_configured_regions(&self) -> Vec<String> {
+        self.get_topology().regions.iter().map(|region| region.name.clone()).collect()
     }
 
     /// Returns `None` where work takes no real time.

@@ -154,8 +154,8 @@ impl LeaderContext for ServiceContext<'_> {
         !self.host.settings.lost_nodes.is_empty()
     }
 
-    fn get_configured_region_count(&self) -> usize {
-        self.host.settings.topology.regions.len()
+    fn list_configured_regions(&self) -> Vec<String> {
+        self.host.settings.topology.regions.iter().map(|region| region.name.clone()).collect()
     }
 
     fn is_confirmed_by_placement(&self) -> bool {

@@ -124,6 +124,13 @@ pub struct Recovery {
     next_warning_time: Instant,
 }
 
+/// `known_regions` holds each region's name and whether its report is missing. Other configured regions cannot report.
+fn list_awaited_regions<'a>(known_regions: &[(&'a str, bool)], configured_names: &'a [String]) -> Vec<&'a str> {
+    let silent_names = known_regions.iter().filter(|(_, is_awaited)| *is_awaited).map(|(name, _)| *name);
+    let is_unknown = |name: &&str| known_regions.iter().all(|(known_name, _)| known_name != name);
+    silent_names.chain(configured_names.iter().map(String::as_str).filter(is_unknown)).collect()
+}
+
 impl Recovery {
     pub fn into_metadata(self) -> Metadata {
         self.metadata
@@ -146,10 +153,11 @@ impl Recovery {
             let topology = self.metadata.get_known_topology(context);
             let is_awaited =
                 |region| matches!(&self.stage, Stage::Claiming { reports, .. } if !reports.contains_key(&region));
-            let awaited_regions = topology.regions.iter().filter(|region| is_awaited(region.id));
+            let regions = Vec::from_iter(topology.regions.iter().map(|region| (&*region.name, is_awaited(region.id))));
+            let configured_names = context.list_configured_regions();
             tracing::warn!(
-                awaited_regions = ?Vec::from_iter(awaited_regions.map(|region| &region.name)),
-                configured_region_count = context.get_configured_region_count(),
+                awaited_regions = ?list_awaited_regions(&regions, &configured_names),
+                configured_region_count = configured_names.len(),
                 stored_region_count = self.metadata.topology.regions.len(),
                 "the catalog serves once it has caught up with the directories of a majority of the regions; an empty \
                  directory counts only if all regions answer, including those that only the configuration lists"
@@ -265,7 +273,7 @@ impl Recovery {
         let has_lost_commits = newer_history.is_some() || find_source(&replica, reports).is_some();
         // The disks may be from before the addition of a region. The catalog cannot address that region, but the empty
         // directories copy from it.
-        let has_unknown_region = context.get_configured_region_count() > topology.regions.len();
+        let has_unknown_region = context.list_configured_regions().len() > topology.regions.len();
         if has_unknown_region || topology.regions.iter().any(|region| !reports.contains_key(&region.id)) {
             let summary = &self.report_summary;
             let has_majority = |is_counted: &dyn Fn(RegionId, &ClaimReport) -> bool| {
@@ -418,4 +426,15 @@ fn build_missing_user_batch(replica: &Replica, reports: &BTreeMap<RegionId, Clai
         "no directory has the names feed from {previous_sequence} to {last_sequence}; recovering its changes of users"
     );
     Some(FeedBatch { previous_sequence, last_sequence, changes: encode_value(&Vec::from_iter(changes.into_values())) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::list_awaited_regions;
+
+    #[test]
+    fn awaited_regions_include_those_that_only_the_configuration_lists() {
+        let configured_names = ["us", "eu", "ap"].map(str::to_owned);
+        assert_eq!(list_awaited_regions(&[("us", false), ("eu", true)], &configured_names), ["eu", "ap"]);
+    }
 }

@@ -180,8 +180,8 @@ impl LeaderContext for Shard {
         self.has_declared_lost_nodes
     }
 
-    fn get_configured_region_count(&self) -> usize {
-        self.configured_region_count
+    fn list_configured_regions(&self) -> Vec<String> {
+        (1..=self.configured_region_count).map(|region| region.to_string()).collect()
     }
 
     fn get_write_pressure(&self) -> WritePressure {
