@@ -96,3 +96,19 @@ fn refuse_data_commands_but_not_logins_without_proof() {
     front.advance_time(1);
     assert_success(&front.poll_reply(connection).unwrap());
 }
+
+#[test]
+fn complete_a_waiting_write_after_the_proof_has_expired_and_returned() {
+    let (mut front, alice) = start_front();
+    front.send_command(alice, build_insert());
+    front.catalog.is_silent = true;
+    front.advance_time(10_000);
+    assert_eq!(front.poll_reply(alice), None);
+    front.store_calls.clear();
+    front.advance_time(5000);
+    assert!(front.store_calls.is_empty(), "{:?}", front.store_calls);
+    front.catalog.is_silent = false;
+    front.advance_time(5000);
+    front.answer_call(build_closed());
+    assert_success(&front.poll_reply(alice).unwrap());
+}

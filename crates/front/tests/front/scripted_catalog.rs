@@ -20,6 +20,8 @@ static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASS
 pub struct FakeCatalog {
     pub dropped_users: Vec<&'static str>,
     pub catalog_request_count: usize,
+    /// The directories answer no request.
+    pub is_silent: bool,
 }
 
 impl FakeCatalog {
@@ -27,7 +29,7 @@ impl FakeCatalog {
     pub fn answer_request(&mut self, request: Request) -> Option<Response> {
         self.catalog_request_count += usize::from(matches!(request, Request::Catalog(_)));
         let Request::Directory(request) = request else { return None };
-        Some(Response::Directory(self.read_directory(request)))
+        (!self.is_silent).then(|| Response::Directory(self.read_directory(request)))
     }
 
     fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {
