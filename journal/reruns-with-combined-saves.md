@@ -23,3 +23,7 @@
   loaded in the session, as it already did with a single save. `conditional_edit_before_two_pushes` is an expected failure.
 - **Tests:** The expected failures of `tests/faults/combined_saves.py`. `replayed_unchanged_save` sends the commands of (3) with any
   version of Mongoose. They equal those of 8.24.16, and those of 7.8.18 except for `batchSize: 1` in a `find`.
+
+A model-run test of the rule for replaced arrays ran 4,000 random callbacks: 53 wrong results became error 112, and so did 17 correct
+ones, which had loaded their document through `$lookup` or without the session. It also found a doubled push after a conditional
+`pull()`, which 6d89d5c has too, and for which no fix was attempted. `tests/faults/replacement_reruns.py` has both as expected failures.

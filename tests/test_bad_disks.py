@@ -10,8 +10,7 @@ import pytest
 from pymongo.errors import PyMongoError
 
 from harness import REGIONS, Cluster, Database, Node, run_cluster
-from journal_writers import Entry, check_entries, run_writers, write_entry
-from store_outage import StoreOutage
+from journal_writers import check_entries, run_writers, write_entry
 
 REGION = "us-east"
 # Several election timeouts, in which replicas that trusted their disks would elect a leader and answer.
@@ -85,17 +84,14 @@ def test_replace_every_disk_in_turn_under_load(region_cluster: Cluster, tmp_path
 
 @pytest.mark.parametrize("disk_kind", ["old", "empty"])
 def test_restart_all_stores_with_one_bad_disk(region_cluster: Cluster, disk_kind: str, tmp_path: Path) -> None:
-    stores, outage = region_cluster.list_nodes("store"), StoreOutage(region_cluster)
-
-    def write_entry_across_outage(database: Database) -> Entry:
-        return outage.retry_on_expired_proof(lambda: write_entry(database))
-
-    with run_writers([region_cluster.create_database() for _ in range(8)], write_entry_across_outage) as writers:
+    stores = region_cluster.list_nodes("store")
+    with run_writers([region_cluster.create_database() for _ in range(8)]) as writers:
         prepare_bad_disk(region_cluster, stores[0], disk_kind, tmp_path)
         writers.wait_for_commits()
-        outage.kill_stores()
+        region_cluster.kill_nodes(*(store.name for store in stores))
         replace_disk(stores[0], tmp_path)
-        outage.restart_stores_sequentially()
+        for store in stores:
+            region_cluster.restart_node(store.name)
         writers.wait_for_commits()
         region_cluster.wait_for_replicas(REGION)
 
