@@ -10,4 +10,6 @@
 - **Cost:** these drivers get 6 for a refused first attempt too. The front cannot recognize a retry when another front
   had the first attempt and the refusal precedes the registration. The message names the original code.
 - **Limits:** a permanent refusal, such as 13 after a revocation between the attempts, keeps its code. The drivers' source
-  confirms both versions; [later Go drivers](refused-write-acknowledged-by-go.md) needed the rule too. Old versions of other drivers were not tested and are not listed.
+  confirms both versions; [later Go drivers](refused-write-acknowledged-by-go.md) needed the rule too.
+- **Other drivers:** a model-run test of this fix reproduced the bug with Node.js 4.10 and PyMongo 4.3, and found it in the source of
+  Java before 4.8 and Rust before 2.7. The rule covers them too.

@@ -7,7 +7,14 @@ const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-drive
 
 /// For each driver, the version from which it handles `NoWritesPerformed` correctly. Earlier ones ignore the label, except
 /// that most versions of the Go driver from 1.11 report success if a first attempt's error has it.
-const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 3]); 2] = [("mongoc", [1, 24, 0]), ("mongo-go-driver", [2, 9, 2])];
+const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 3]); 6] = [
+    ("mongoc", [1, 24, 0]),
+    ("mongo-go-driver", [2, 9, 2]),
+    ("mongo-java-driver", [4, 8, 0]),
+    ("mongo-rust-driver", [2, 7, 0]),
+    ("nodejs", [4, 11, 0]),
+    ("PyMongo", [4, 4, 0]),
+];
 
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [

@@ -292,7 +292,12 @@ fn report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label() {
         ("mongo-go-driver", "2.9.1", unknown),
         ("mongo-go-driver", "2.9.2", refusal),
         ("mongo-go-driver", "2.10.0", refusal),
+        ("PyMongo", "4.3.3", unknown),
         ("PyMongo", "4.10.1", refusal),
+        ("nodejs", "4.10.0", unknown),
+        ("nodejs", "4.11.0", refusal),
+        ("mongo-java-driver|sync", "4.7.2", unknown),
+        ("mongo-rust-driver", "2.6.1", unknown),
     ] {
         let (mut front, connection) = start_front();
         let hello = doc! { "hello": 1, "client": { "driver": { "name": name, "version": version } }, "$db": "admin" };
