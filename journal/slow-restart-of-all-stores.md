@@ -11,7 +11,9 @@
   over 6 s after the kill, and on a busy machine the proof expires. Since 585ff23 that also ended the calls that were waiting. A
   model-run review found it: under CPU load the test failed 4 of 8 times, and 0 of 14 on 6d89d5c. Such a call waits again. It is
   [not resent](resend-without-revocation-proof.md), and its result is not revealed, without a proof
-  (`complete_a_waiting_write_after_the_proof_has_expired_and_returned`). On a cut-off front it can wait for `request_timeout_ms`.
+  (`complete_a_waiting_write_after_the_proof_has_expired_and_returned`). On a cut-off front it can wait for `request_timeout_ms`,
+  and, as in 6d89d5c, a slow write that was forwarded before a revocation can still apply. Under heavier load, the test failed 6 of 8
+  times without this fix, and 0 of 8 with it.
 - **`test_full_disk.py`** sends new requests after such a restart, so it was wrong to allow no error. `StoreOutage` repeats a request only
   after error 133, and only from 7.5 s after the kill until 5 s after the last start.
 - **Wrong guesses.** The failure of `test_restart_all_stores_with_one_bad_disk` was twice taken for the test's own error. Shorter

@@ -10,3 +10,6 @@
 - **Tests:** `omit_a_suspended_ttl_from_a_dump_and_accept_that_dump`, `report_a_schema_that_reactivates_a_suspended_ttl`, and the fault case
   `dumped_collations.dump_of_suspended_ttl`.
 - **Cost:** A `mongodump` of that time lacks a duration that `collMod` lengthened. A backup has it.
+
+**Open.** A model-run test of the later suspensions found that such a dump fails to restore, with 85 or 86, where the TTL is active
+(`tests/faults/suspended_ttls.py`). Those suspensions stay, because they replace silent deletions. No fix was attempted.
