@@ -38,3 +38,17 @@ The same `wide` command on 7e0bd1d, which has most of the later fixes, again in 
 | At 15,000/s: p99, ms | 18.2, 18.6, 19.9 | 21.0, 32.3, 30.2 |
 
 The median saturated rate is 19% lower, and the p99 at 15,000/s exceeded 25 ms in two of the three runs. No transaction failed.
+
+The same on f08dda6, which has all fixes:
+
+| | 6d89d5c | f08dda6 |
+| --- | --- | --- |
+| Wait for the host's CPUs, s | 1.6, 1.0, 0.8 | 0.9, 1.2, 1.8 |
+| Saturated: transactions/s | 25,307, 28,496, 26,992 | 22,176, 23,897, 23,590 |
+| Saturated: CPU time, us | 299, 255, 265 | 312, 289, 294 |
+| Saturated: p99, ms | 108, 95, 116 | 161, 161, 159 |
+| Saturated: maximum latency, ms | 2,310, 2,090, 2,240 | 264, 303, 276 |
+| At 15,000/s: CPU time, us | 411, 406, 399 | 429, 408, 440 |
+| At 15,000/s: p99, ms | 18.5, 18.5, 18.7 | 30.9, 22.5, 38.8 |
+
+The median saturated rate is 13% lower, and the p99 at 15,000/s exceeded 25 ms in two of the three runs. No transaction failed.

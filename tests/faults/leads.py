@@ -349,7 +349,7 @@ def run_transaction_in_aged_cluster(cluster: Cluster, name_bytes: int) -> Verdic
                 break
             session.commit_transaction()
     time.sleep(1)
-    outcome = reply if isinstance(reply, Failure) else f"a token of {len(reply['recoveryToken']['v1'])} bytes"
+    outcome = reply if isinstance(reply, Failure) else f"a token of {len(reply['recoveryToken']['v2'])} bytes"
     exit_code, panics = (
         deployment.processes[front].poll(),
         [line[:330] for line in deployment.read_log(front) if "panic" in line],
