@@ -27,6 +27,8 @@ pub(crate) struct Region {
     sample_offset: usize,
     unanswered_round_count: u32,
     last_query_time: Option<Instant>,
+    /// No map has arrived since the last query. Answers to calls do not show that its recipient is alive.
+    is_query_unanswered: bool,
     /// The stores that `map` lists are registered with their addresses in the topology.
     uses_topology_addresses: bool,
 }
@@ -41,6 +43,7 @@ impl Region {
             sample_offset: 0,
             unanswered_round_count: 0,
             last_query_time: None,
+            is_query_unanswered: false,
             uses_topology_addresses: false,
         }
     }
@@ -84,6 +87,11 @@ impl Region {
         self.unanswered_round_count = 0;
     }
 
+    pub fn record_map_reply(&mut self) {
+        self.is_query_unanswered = false;
+        self.record_answer();
+    }
+
     /// Tries the stores' addresses from the topology and from the map in turn, while none answers. Either can be newer.
     pub fn alternate_addresses(&mut self, context: &mut dyn Context, topology: &Topology) {
         if self.unanswered_round_count / ROUNDS_PER_ADDRESS_SOURCE % 2 == 1 {
@@ -121,7 +129,8 @@ impl Region {
         }
         self.last_query_time = Some(now);
         let query = Message::MapQuery { region: self.id, known_version: self.map.version };
-        for node in self.sample_nodes(if has_answered { 1 } else { SAMPLE_SIZE }) {
+        let was_query_unanswered = std::mem::replace(&mut self.is_query_unanswered, true);
+        for node in self.sample_nodes(if has_answered && !was_query_unanswered { 1 } else { SAMPLE_SIZE }) {
             context.send_message(Address { node, worker: 0 }, &query);
             self.sample_offset = (self.sample_offset + 1) % self.nodes.len();
         }

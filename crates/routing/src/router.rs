@@ -207,7 +207,7 @@ impl<T> Router<T> {
                 self.update_region_map(context, region, *delta);
                 let region_index = self.resolve_region(region);
                 self.regions[region_index].restore_map_addresses(context);
-                self.regions[region_index].record_answer();
+                self.regions[region_index].record_map_reply();
             }
             Message::Store(StoreMessage::Topology(topology)) => self.update_topology(context, &topology),
             other => return Some(other),

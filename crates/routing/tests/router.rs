@@ -22,6 +22,7 @@ struct RecordingContext {
     requests: Vec<(NodeId, CallId)>,
     probes: Vec<(NodeId, u64)>,
     cancellations: Vec<(NodeId, CallId)>,
+    map_query_recipients: Vec<NodeId>,
 }
 
 impl Environment for RecordingContext {
@@ -52,6 +53,7 @@ impl Context for RecordingContext {
                 ..
             } => self.cancellations.push((to.node, *call)),
             Message::Request { call, .. } => self.requests.push((to.node, *call)),
+            Message::MapQuery { .. } => self.map_query_recipients.push(to.node),
             Message::Probe(probe) => self.probes.push((to.node, probe.id)),
             _ => {}
         }
@@ -505,4 +507,22 @@ fn send_nothing_to_a_fenced_shard() {
     fixture.router.set_fenced_shards(Vec::new());
     fixture.start_call(false);
     assert_eq!(fixture.context.requests.len(), 2);
+}
+
+#[test]
+fn query_other_stores_for_the_map_if_one_is_silent_while_calls_succeed() {
+    for silent_name in NAMES {
+        let mut fixture = Fixture::new();
+        let responder = NAMES.into_iter().find(|name| *name != silent_name).unwrap();
+        for step_index in 0..40 {
+            if step_index == 20 {
+                fixture.context.map_query_recipients.clear();
+            }
+            let (call, response) = (fixture.start_call(false), Response::Contention(Vec::new()));
+            fixture.deliver_message(responder, Message::Response { call, response, claim: None, queue_delay_us: 0 });
+            fixture.advance_time(50);
+        }
+        let recipients = &fixture.context.map_query_recipients;
+        assert!(recipients.iter().any(|node| *node != NodeId::from_name(silent_name)), "only {silent_name} is queried");
+    }
 }

@@ -26,6 +26,7 @@ use metrics::{Counter, counter};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
+use std::collections::hash_map::Entry;
 use std::mem;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -135,8 +136,9 @@ pub struct Peers {
     /// The latest address of each registered node in each region, the last registered first. A name has several if it
     /// has been reused in another region, and the order of the registrations does not show which store still runs.
     socket_addresses: FxHashMap<NodeId, Vec<RegisteredAddress>>,
-    /// The nodes with an address probe in flight, and the `start_id` to which each was connected when it began.
-    probed_nodes: FxHashMap<NodeId, u64>,
+    /// The node and address of each probe in flight, and the `start_id` to which the node was connected when it began.
+    /// The probe of a paused process lasts until its timeout, and must not delay that of a new address.
+    probed_nodes: FxHashMap<(NodeId, String), u64>,
     links: FxHashMap<LinkKey, Link>,
     connections: Slab<Connection>,
     /// Connections to write to at the end of this iteration.
@@ -265,16 +267,16 @@ impl Peers {
             let Some(entries) = self.socket_addresses.get(&link.address.node) else { continue };
             let entry = entries.iter().find(|entry| entry.region == remote.region).unwrap_or(&entries[0]);
             if connection.needs_address_probe(now, &entry.address)
-                && !self.probed_nodes.contains_key(&link.address.node)
+                && let Entry::Vacant(probe) = self.probed_nodes.entry((link.address.node, entry.address.clone()))
             {
-                self.probed_nodes.insert(link.address.node, remote.start_id);
+                probe.insert(remote.start_id);
                 self.connector.start_address_probe(self.local_address.worker, *link, entry.address.clone());
             }
         }
     }
 
     pub fn handle_address_probe(&mut self, node: NodeId, address: &str, start_id: Option<u64>) {
-        let probed_start_id = self.probed_nodes.remove(&node);
+        let probed_start_id = self.probed_nodes.remove(&(node, address.to_owned()));
         let Some(start_id) = start_id else { return };
         // A process that has connected since the probe began may be newer than the one that answered.
         if self

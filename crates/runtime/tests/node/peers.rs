@@ -43,6 +43,12 @@ fn transfer_message(sender: &TestNode, receiver: &TestNode, payload: &'static st
     expect_message(receiver, sender, payload);
 }
 
+fn forward_connection(client: TcpStream, server: TcpStream) {
+    for (mut input, mut output) in [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)] {
+        std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+    }
+}
+
 fn issue_loopback_certificate(directory: &tempfile::TempDir) -> TlsFiles {
     issue_certificate(directory.path(), "node", &["127.0.0.1".into()]).unwrap()
 }
@@ -126,6 +132,26 @@ fn close_the_connection_to_a_process_that_is_replaced_at_a_new_address() {
 }
 
 #[test]
+fn probe_a_new_address_while_the_probe_of_the_old_one_is_unanswered() {
+    let sender = TestNode::start(build_options("front", NodeRole::Front));
+    let [earlier_process, later_process] = ["b", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_address = proxy.local_addr().unwrap().to_string();
+    let descriptor = NodeDescriptor { peer_address, ..earlier_process.descriptor.clone() };
+    sender.send_message(&descriptor, 0, build_message("before"));
+    forward_connection(proxy.accept().unwrap().0, TcpStream::connect(earlier_process.listen_address).unwrap());
+    expect_message(&earlier_process, &sender, "before");
+    let (mut unanswered_probe, _) = proxy.accept().unwrap();
+
+    let later_descriptor = later_process.descriptor.clone();
+    sender.run_action(move |context| context.register_peer(&later_descriptor));
+    expect_disconnection(&sender, &descriptor);
+    unanswered_probe.set_nonblocking(true).unwrap();
+    let read_result = std::io::copy(&mut unanswered_probe, &mut std::io::sink()).map_err(|error| error.kind());
+    assert_eq!(read_result, Err(std::io::ErrorKind::WouldBlock), "the probe of the old address has ended first");
+}
+
+#[test]
 fn keep_a_connection_if_no_other_process_answers_at_the_registered_address() {
     let [sender, receiver, other_node] =
         ["a", "b", "c"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
@@ -165,11 +191,7 @@ fn close_a_silent_connection_if_its_ip_address_leads_to_another_process() {
     std::thread::spawn(move || {
         for client in proxy.incoming().flatten() {
             let Ok(server) = TcpStream::connect(*proxy_target_address.lock().unwrap()) else { return };
-            for (mut input, mut output) in
-                [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)]
-            {
-                std::thread::spawn(move || std::io::copy(&mut input, &mut output));
-            }
+            forward_connection(client, server);
         }
     });
     let descriptor = NodeDescriptor { peer_address, ..earlier_process.descriptor.clone() };
