@@ -13,3 +13,4 @@
   `keep_a_connection_if_no_other_process_answers_at_the_registered_address` in `runtime`;
   `replacements.paused_store_replaced_at_new_address` and `replacements.paused_catalog_nodes_replaced_at_new_addresses`.
 - **Fixed later.** A replacement [under the same host name](paused-node-replaced-under-a-host-name.md).
+  [A delay of up to 6.5 s](map-queries-to-a-paused-store.md).
