@@ -6,6 +6,7 @@
 
 use super::ServingCopy;
 use super::staged_name::NameState;
+use super::stored_replies::MAX_EXEMPT_REPLY_BYTES;
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use crate::view::View;
@@ -44,6 +45,19 @@ impl DatabaseSize {
 fn sum_size_changes(writes: &WriteSet) -> Option<i64> {
     let rows = writes.iter_range(to_bounds(STATISTICS_KEYS.start, STATISTICS_KEYS.end));
     rows.map(|(_, row)| row.as_deref().map(compute_size_change)).sum()
+}
+
+fn is_disk_full(shard: &Shard<'_>) -> bool {
+    shard.context.get_write_pressure() == WritePressure::DiskFull
+}
+
+pub(super) fn adds_data_to_full_disk(shard: &Shard<'_>, writes: &WriteSet) -> bool {
+    is_disk_full(shard) && writes.get_data_bytes() > 0
+}
+
+/// Returns whether only `dropDatabase` may use the rest of the log.
+pub(super) fn is_log_reserved(shard: &Shard<'_>) -> bool {
+    is_disk_full(shard) && shard.context.is_log_exhausted()
 }
 
 impl ServingCopy {
@@ -110,8 +124,18 @@ impl ServingCopy {
 
     /// Deletions pass, so that space can be freed, unless they would use up the log that `dropDatabase` needs.
     pub(super) fn is_rejected_for_full_disk(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
-        shard.context.get_write_pressure() == WritePressure::DiskFull
-            && (writes.get_data_bytes() > 0 || (!writes.is_empty() && shard.context.is_log_exhausted()))
+        adds_data_to_full_disk(shard, writes) || (!writes.is_empty() && is_log_reserved(shard))
+    }
+
+    /// Checks the outcome record of a write without `writes`, which `check_capacity` passes although it frees no space.
+    pub(super) fn check_outcome_space(
+        &self,
+        shard: &Shard<'_>,
+        writes: &WriteSet,
+        reply_bytes: usize,
+    ) -> Result<(), CommandError> {
+        let is_rejected = is_log_reserved(shard) || (is_disk_full(shard) && reply_bytes > MAX_EXEMPT_REPLY_BYTES);
+        if writes.is_empty() && is_rejected { Err(self.build_disk_full_error()) } else { Ok(()) }
     }
 
     pub(super) fn build_disk_full_error(&self) -> CommandError {

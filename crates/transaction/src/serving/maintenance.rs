@@ -3,7 +3,7 @@
 //! A request may be lost, at a move or a leader transfer: the database's next statement, or the next sweep, repeats it.
 
 use super::ServingCopy;
-use super::capacity::DatabaseSize;
+use super::capacity::{DatabaseSize, is_log_reserved};
 use super::statement::build_program;
 use crate::execution::{Program, ProgramKind};
 use crate::outcome::LogPosition;
@@ -54,6 +54,14 @@ impl ServingCopy {
         Ok(())
     }
 
+    fn wait_for_log_space(&mut self, shard: &mut Shard<'_>, progress: &Progress) -> Result<(), Blocked> {
+        if !is_log_reserved(shard) {
+            return Ok(());
+        }
+        self.release_write_priority(shard, progress.id);
+        Err(Blocked::Poll)
+    }
+
     fn run_maintenance_step(
         &mut self,
         shard: &mut Shard<'_>,
@@ -65,12 +73,17 @@ impl ServingCopy {
         }
         self.load_schema_state(shard)?;
         self.wait_until_writable(shard, progress)?;
+        if progress.finished.is_none() {
+            self.wait_for_log_space(shard, progress)?;
+        }
         let view = self.get_newest_view(shard);
         let program = Program {
             schema: self.build_expiry_context(),
             ..build_program(shard, ProgramKind::Maintain(step), &Bytes::new(), 1)
         };
         let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
+        // The log can have filled while a job ran the step.
+        self.wait_for_log_space(shard, progress)?;
         let Some(report) = output.maintenance_report else {
             tracing::warn!(database = shard.database.0, "a maintenance step failed");
             return Ok(());

@@ -11,8 +11,9 @@ pub(crate) use lookup::SchemaCache;
 pub(crate) use reports::SchemaReporter;
 
 use super::ServingCopy;
+use super::capacity::adds_data_to_full_disk;
 use super::statement::build_program;
-use crate::execution::{Program, ProgramKind};
+use crate::execution::{Program, ProgramKind, build_error_output};
 use crate::record::{decode_with, encode_with_version};
 use crate::shard::Shard;
 use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
@@ -308,9 +309,13 @@ impl ServingCopy {
         let probe = failed_reply.map(|reply| Bytes::from(hearthdb_query::build_schema_probe(collections, reply)));
         let input = probe.as_ref().unwrap_or(collections);
         let program = Program { schema, ..build_program(shard, ProgramKind::ApplySchema, input, 1) };
-        let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
+        let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         if !output.keeps_writes {
             writes = WriteSet::default();
+        }
+        if adds_data_to_full_disk(shard, &writes) {
+            self.release_write_priority(shard, progress.id);
+            (output, writes) = (build_error_output(&self.build_disk_full_error()), WriteSet::default());
         }
         if self.schema.failure.is_none() && !(probe.is_some() && output.failed) {
             self.schema.failed_reply = output.failed.then(|| output.reply.clone());

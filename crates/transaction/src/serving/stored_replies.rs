@@ -17,7 +17,7 @@ use std::time::Duration;
 
 const MIN_LIMIT_BYTES: u64 = 128 << 20;
 /// Such a reply is never rejected, because the stored rejection would be about as large.
-const MAX_EXEMPT_REPLY_BYTES: usize = 512;
+pub(super) const MAX_EXEMPT_REPLY_BYTES: usize = 512;
 /// Replies up to this size may use another quarter of the limit, so that the largest ones are rejected first.
 const MAX_SMALL_REPLY_BYTES: usize = 16 << 10;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);

@@ -1,5 +1,6 @@
 //! Writes outside transactions. They run on the newest state, so their clients never see a conflict.
 
+use super::capacity::adds_data_to_full_disk;
 use super::statement::{build_program, take_finished_statement};
 use super::{HandlerResult, ServingCopy, build_rejection, reject_old_number};
 use crate::execution::{Program, ProgramKind, ReadWriteSet, build_error_output};
@@ -115,6 +116,7 @@ impl ServingCopy {
         let Some(admission) = is_exempt.then_some(Ok(())).or_else(|| self.check_capacity(shard, &writes)) else {
             return Err(self.request_exact_size(shard, progress));
         };
+        let admission = admission.and_then(|()| self.check_outcome_space(shard, &writes, output.reply.len()));
         if let Err(error) = admission.and_then(|()| self.check_reply_capacity(shard, output.reply.len())) {
             if shard.context.get_write_pressure() == WritePressure::DiskFull {
                 shard.resources.rejected_writes.borrow_mut().add_write(id);
@@ -157,14 +159,18 @@ impl ServingCopy {
                 writes,
                 shard.now,
             )?;
+            let is_rejected = match program.kind {
+                // Validators and longer TTLs are adopted on a full disk too.
+                ProgramKind::ApplySchema => adds_data_to_full_disk(shard, writes),
+                _ => self.is_rejected_for_full_disk(shard, writes),
+            };
             let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
             if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
                 if progress.retry_count == 0 && shard.now - progress.timer.received_at >= SLOW_WRITE_DURATION {
                     progress.reads_to_reserve = Some(Box::new(reads.0.merge_ranges()));
                 }
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
-            } else if !(matches!(program.kind, ProgramKind::Command) && self.is_rejected_for_full_disk(shard, writes)) {
-                // Only commands are rejected. Schema and maintenance steps are proposed on a full disk too.
+            } else if !is_rejected {
                 self.write_priority.stage_writes(shard, self.identity.keyspace, progress.id, writes)?;
             }
         }

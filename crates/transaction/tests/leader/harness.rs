@@ -66,6 +66,7 @@ impl Snapshot for ObservedSnapshot {
 pub struct TestContext {
     pub shard: ShardId,
     pub pressure: WritePressure,
+    pub is_log_exhausted: bool,
     pub has_room_for_moves: bool,
     pub now: Instant,
     /// Added to the wall clock.
@@ -127,6 +128,10 @@ impl LeaderContext for TestContext {
 
     fn get_write_pressure(&self) -> WritePressure {
         self.pressure
+    }
+
+    fn is_log_exhausted(&self) -> bool {
+        self.is_log_exhausted
     }
 
     fn has_room_for_moves(&self) -> bool {
@@ -211,6 +216,7 @@ impl TestShard {
         let context = TestContext {
             shard,
             pressure: WritePressure::None,
+            is_log_exhausted: false,
             has_room_for_moves: true,
             now: Instant::default(),
             clock_step_ms: 0,

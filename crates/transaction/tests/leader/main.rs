@@ -6,6 +6,7 @@ mod cancellation;
 mod capacity;
 mod cursors;
 mod fairness;
+mod full_disks;
 mod harness;
 mod isolation;
 mod large_commits;

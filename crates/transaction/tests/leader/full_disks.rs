@@ -1,0 +1,68 @@
+//! No writer uses the space that a full disk keeps for `dropDatabase`.
+
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::doc;
+use hearthdb_protocol::data::{DataOperation, SchemaHint};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::WritePressure;
+use std::time::Duration;
+
+fn create_long_titles(document_count: i32) -> TestShard {
+    let mut shard = TestShard::with_database(Limits::default());
+    let documents = (0..document_count).map(|id| doc! {"_id": id, "title": format!("title{id:01000}")});
+    assert_eq!(get_error_code(&Session::new(1).run_write(&mut shard, &build_insert(documents))), None);
+    shard
+}
+
+#[test]
+fn build_the_index_of_a_schema_only_once_the_disk_has_space() {
+    let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title"}]}}.to_vec().unwrap();
+    let count_indexes = |shard: &mut TestShard| {
+        let schema = SchemaHint { version: 1, collections: Some(collections.clone().into()), ..SchemaHint::default() };
+        let statement = build_statement(&doc! {"listIndexes": "habits"});
+        decode_documents(&shard.run_operation(DataOperation::Read { statement, schema })).len()
+    };
+    // These builds run inline, and in a job whose writes are staged.
+    for document_count in [2, 5000] {
+        let shard = &mut create_long_titles(document_count);
+        shard.context.pressure = WritePressure::DiskFull;
+        let applied_bytes = shard.context.applied_bytes;
+        for _ in 0..3 {
+            assert_eq!(count_indexes(shard), 1);
+            shard.advance_time(Duration::from_secs(6));
+        }
+        assert!(shard.context.applied_bytes - applied_bytes < 1000);
+        shard.context.pressure = WritePressure::None;
+        count_indexes(shard);
+        assert_eq!(count_indexes(shard), 2);
+    }
+}
+
+#[test]
+fn delete_the_rows_of_a_dropped_collection_only_while_the_log_has_space() {
+    let shard = &mut create_long_titles(5000);
+    shard.context.pressure = WritePressure::DiskFull;
+    let caller = shard.send_operation(Session::new(2).build_write(&doc! {"drop": "habits"}, SchemaHint::default()));
+    shard.context.is_log_exhausted = true;
+    shard.run_until_idle();
+    shard.advance_time(Duration::from_secs(1));
+    assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
+    assert!(shard.has_stored_bytes(b"title0"));
+    assert!(decode_documents(&shard.run_operation(build_read(&build_find(doc! {})))).is_empty());
+    shard.context.is_log_exhausted = false;
+    shard.advance_time(Duration::from_secs(1));
+    assert!(!shard.has_stored_bytes(b"title0"));
+}
+
+#[test]
+fn refuse_a_write_without_changes_if_its_reply_has_no_space() {
+    for (is_log_exhausted, field, expected_code) in
+        [(false, "_id", None), (false, "title", Some(14031)), (true, "_id", Some(14031))]
+    {
+        let shard = &mut create_long_titles(1);
+        (shard.context.pressure, shard.context.is_log_exhausted) = (WritePressure::DiskFull, is_log_exhausted);
+        let command = doc! {"findAndModify": "habits", "update": {"$setOnInsert": {"a": 1}}, "fields": {field: 1}};
+        assert_eq!(get_error_code(&Session::new(2).run_write(shard, &command)), expected_code);
+    }
+}
