@@ -201,16 +201,17 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
         None => archive.entries,
     };
     // A schema's first entry is older than the copies in the databases' entries, so those create it.
-    let mut schema_entries = Vec::new();
+    // A user with `autoCreateRegion` would take the names of the databases that are not restored yet.
+    let mut deferred_entries = Vec::new();
     let other_entries = entries.filter_map(|entry| match entry {
-        Ok(entry) if entry.label.kind == EntryKind::Schema => {
-            schema_entries.push(Ok(entry));
+        Ok(entry) if matches!(entry.label.kind, EntryKind::Schema | EntryKind::Users) => {
+            deferred_entries.push(Ok(entry));
             None
         }
         entry => Some(entry),
     });
     restorer.restore_entries(other_entries).await;
-    restorer.restore_entries(schema_entries.into_iter()).await;
+    restorer.restore_entries(deferred_entries.into_iter()).await;
     restorer.progress.finish_and_clear();
 
     let summary = restorer.summary.into_inner();
