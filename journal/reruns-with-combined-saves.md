@@ -26,4 +26,4 @@
 
 A model-run test of the rule for replaced arrays ran 4,000 random callbacks: 53 wrong results became error 112, and so did 17 correct
 ones, which had loaded their document through `$lookup` or without the session. It also found a doubled push after a conditional
-`pull()`, which 6d89d5c has too, and for which no fix was attempted. `tests/faults/replacement_reruns.py` has both as expected failures.
+`pull()`, which 6d89d5c has too, and which is [still open](doubled-push-after-a-saved-pull.md). `tests/faults/replacement_reruns.py` has both as expected failures.

@@ -3,6 +3,12 @@ const [uri, optionsText] = process.argv.slice(2);
 const { scenario, hasConflict, packageName, dbName } = JSON.parse(optionsText);
 const mongoose = require(packageName);
 
+async function pullCreatedEvent(order, session) {
+  const event = order.history.find(({ name }) => name === "created");
+  if (event) order.history.pull(event._id);
+  await order.save({ session });
+}
+
 const SCENARIOS = {
   async editBeforeTwoPushes(order, session) {
     order.history[0].name = "edited";
@@ -19,6 +25,11 @@ const SCENARIOS = {
   async editAfterUnchangedSave(order, session) {
     await order.save({ session });
     order.history[0].name = "edited";
+    order.history.push({ name: "reserved" });
+    await order.save({ session });
+  },
+  async pushAfterSavedPull(order, session) {
+    await pullCreatedEvent(order, session);
     order.history.push({ name: "reserved" });
     await order.save({ session });
   },
@@ -59,6 +70,11 @@ const SCENARIOS = {
     const order = await outsideOrder.constructor.findById(outsideOrder._id).session(session);
     if (hasLowStock) order.history[0].name = "edited";
     order.history.push({ name: "reserved" });
+    await order.save({ session });
+  },
+  async pushToLengthAfterSavedPull(order, session, { hasLowStock }) {
+    await pullCreatedEvent(order, session);
+    while (order.history.length < (hasLowStock ? 3 : 4)) order.history.push({ name: "reserved" });
     await order.save({ session });
   },
   async truncateBeforeBulkSave(order, session, { hasLowStock }) {

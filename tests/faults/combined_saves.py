@@ -124,6 +124,14 @@ def check_conditional_edit_after_load(cluster: Cluster) -> Verdict:
     )
 
 
+@define_case(GROUP)
+def check_push_to_length_after_saved_pull(cluster: Cluster) -> Verdict:
+    """A correct rerun with the commands of a doubled `push()` after a saved `pull()` commits."""
+    return run_correct_rerun(
+        cluster, "pushToLengthAfterSavedPull", "pushAfterSavedPull", ["paid", "packed", "reserved", "reserved"]
+    )
+
+
 @define_case(GROUP, is_slow=True)
 def check_truncation_before_bulk_save(cluster: Cluster) -> Verdict:
     """A correct rerun with the commands of `pop()` and `bulkSave()` commits. Needs Mongoose 6.13 or 8.9."""
