@@ -227,7 +227,11 @@ impl Lookups {
                 Some(Entry::Route(route.clone()))
             }
             (Purpose::Refresh(failed_route, RefreshReason::Unreachable), Answer::Found(_) | Answer::Failed) => {
-                Some(Entry::Route(failed_route.clone()))
+                // The caller may have ended its call because an earlier lookup cached a newer route.
+                let cached_route =
+                    if let EntryKey::Route(name) = key { caches.routes.peek(name.as_str()) } else { None };
+                let newer_route = cached_route.filter(|route| route.is_newer_than(failed_route));
+                Some(Entry::Route(newer_route.unwrap_or(failed_route).clone()))
             }
             (Purpose::Resolve | Purpose::Revalidate, Answer::Found(entry)) => Some(entry.clone()),
             _ => None,

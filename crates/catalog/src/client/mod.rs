@@ -44,7 +44,8 @@ pub enum RefreshReason {
     /// The home answered `NotHere`. If the route is unchanged, a create or drop is in progress: the event is delayed,
     /// and the request can be sent again at once.
     NotHere,
-    /// The home is unreachable. The answer comes from the local directory: if it is unchanged, refuse the request.
+    /// The home is unreachable. The answer comes from the local directory, or from the cache if that lookup fails: if it
+    /// is unchanged, refuse the request.
     Unreachable,
 }
 

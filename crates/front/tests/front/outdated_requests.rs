@@ -6,7 +6,9 @@ use bson::doc;
 use hearthdb_base::DatabaseId;
 use hearthdb_protocol::catalog::{Entry, Route, User};
 use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::message::Response;
 use hearthdb_protocol::worker::Event;
+use std::sync::Arc;
 
 fn recreate_database(entry: Entry) -> Option<Entry> {
     let Entry::Route(route) = entry else { return Some(entry) };
@@ -81,6 +83,37 @@ fn find_the_new_home_while_the_old_one_is_silent() {
         }
         assert_eq!(front.answer_call(build_closed()).home, REMOTE_HOME);
     }
+}
+
+#[test]
+fn resend_to_the_cached_home_while_the_directory_is_in_an_older_history() {
+    let (mut front, connection) = start_front();
+    let other_connection = front.connect_user("alice");
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.advance_time(10);
+    assert_eq!(front.store_calls.pop_back().unwrap().home, LOCAL_HOME);
+
+    // The lookup for the slow statement returns the new home, so its call expires at the router's next tick.
+    front.change_entry = |entry| Some(Entry::Route(Route { home: REMOTE_HOME, ..entry.into_route()? }));
+    let initial_lookup_count = front.catalog.lookup_count;
+    assert!((0..500).any(|_| {
+        front.advance_time(1);
+        front.catalog.lookup_count > initial_lookup_count
+    }));
+
+    // Before that tick, the lookup of another name returns the history of a new catalog leader.
+    Arc::make_mut(&mut front.catalog.lookup_history).start.number = 1;
+    let message = encode_command(&add_fields(build_find(), doc! { "$db": "alice_other" }));
+    front.deliver_event(Event::ClientData { connection: other_connection, data: &message });
+    assert_eq!(front.store_calls.len(), 1);
+    front.send_response(Response::Data(build_closed()));
+    front.store_calls.clear();
+
+    front.catalog.lookup_history = Arc::default();
+    front.advance_time(500);
+    assert_eq!(front.poll_reply(connection), None);
+    assert_eq!(front.answer_call(build_open(true)).home, REMOTE_HOME);
+    assert_success(&front.poll_reply(connection).unwrap());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::fixture::LOCAL_HOME;
 use hearthdb_base::DatabaseId;
 use hearthdb_front::derive_verifier;
 use hearthdb_protocol::catalog::{
-    CatalogClock, Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, HistoryTag,
+    CatalogClock, Change, ControlUpdate, DirectoryRequest, DirectoryResponse, Entry, EntryKey, History, HistoryTag,
     RevocationProof, Role, RoleGrant, Route, ScramVerifier, User, UserId,
 };
 use hearthdb_protocol::message::{Request, Response};
@@ -20,8 +20,11 @@ static VERIFIER: LazyLock<ScramVerifier> = LazyLock::new(|| derive_verifier(PASS
 pub struct FakeCatalog {
     pub dropped_users: Vec<&'static str>,
     pub catalog_request_count: usize,
+    pub lookup_count: usize,
     /// The directories answer no request.
     pub is_silent: bool,
+    /// The history of the answers to lookups. Each leader of the catalog starts a new one.
+    pub lookup_history: Arc<History>,
 }
 
 impl FakeCatalog {
@@ -29,15 +32,16 @@ impl FakeCatalog {
     pub fn answer_request(&mut self, request: Request) -> Option<Response> {
         self.catalog_request_count += usize::from(matches!(request, Request::Catalog(_)));
         let Request::Directory(request) = request else { return None };
+        self.lookup_count += usize::from(matches!(request, DirectoryRequest::Lookup { .. }));
         (!self.is_silent).then(|| Response::Directory(self.read_directory(request)))
     }
 
     fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {
         let control_sequence = self.dropped_users.len() as u64;
-        if let DirectoryRequest::Lookup { keys, .. } = request {
+        if let DirectoryRequest::Lookup { history_number, keys } = request {
             let entries = keys.iter().map(|key| self.find_entry(key)).collect();
             return DirectoryResponse::Entries {
-                history: HistoryTag::default(),
+                history: HistoryTag::new(&self.lookup_history, history_number),
                 entries,
                 control_sequence,
                 min_names_sequence: 0,
