@@ -7,7 +7,7 @@ use super::{Entry, MEMORY_POLL_INTERVAL, TaskScheduler, TaskState};
 use crate::execution::{Execution, Interruption, ProgramKind, StatementControl};
 use crate::memory::{MemoryGrant, MemoryRequest};
 use crate::shard::{JobContinuation, Shard, Validity};
-use crate::task::{Reservation, Task, TaskId};
+use crate::task::{Reservation, Task, TaskId, TaskKind};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput, NodeId};
 use hearthdb_protocol::activity::OperationState;
 use hearthdb_protocol::message::Response;
@@ -80,6 +80,11 @@ impl Entry {
     fn has_write_priority(&self) -> bool {
         let TaskState::Job(JobStage::QueuedStatement(_, reservation)) = &self.state else { return false };
         reservation.has_write_priority
+    }
+
+    /// New requests wait for a schema adoption and for expiry.
+    fn may_block_requests(&self) -> bool {
+        matches!(self.task.kind, TaskKind::AdoptSchema { .. } | TaskKind::Maintain(_))
     }
 
     fn can_use_extra_thread(&self) -> bool {
@@ -324,6 +329,7 @@ impl TaskScheduler {
             _ => unreachable!("only a queued task starts a job"),
         };
         job.blocks_commits = is_extra_job
+            || (class == JobClass::Query && entry.may_block_requests())
             || matches!(&stage, JobStage::RunningStatement(.., reservation) if reservation.has_write_priority);
         entry.state = TaskState::Job(stage);
         match class {

@@ -50,6 +50,20 @@ fn enforce_the_schema_on_the_first_write() {
 }
 
 #[test]
+fn run_no_adoption_job_in_the_idle_class() {
+    let shard = &mut create_habits(Limits::default(), 10_000);
+    let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title"}]}};
+    let schema =
+        SchemaHint { version: 1, collections: Some(collections.to_vec().unwrap().into()), ..SchemaHint::default() };
+    let caller = shard.send_operation(Session::new(1).build_write(&build_increment(0), schema));
+    shard.run_next_iteration();
+    assert!(shard.get_response(caller).is_none());
+    assert_eq!(Vec::from_iter(shard.context.jobs.iter().map(|(_, job)| job.can_wait_for_idle_cpu())), [false]);
+    shard.run_until_idle();
+    assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
+}
+
+#[test]
 fn adopt_a_violated_version_once_the_data_is_corrected() {
     let (shard, session) = (&mut create_habits(Limits::default(), 2), &mut Session::new(1));
     assert_eq!(write_with_unique_title(shard, session, &build_update(1, doc! {"$set": {"title": "swim"}})), None);

@@ -53,6 +53,20 @@ fn hide_a_document_only_once_its_deletion_is_applied() {
 }
 
 #[test]
+fn run_no_expiry_job_in_the_idle_class() {
+    let shard = &mut create_shard(Limits::default());
+    let insert = build_insert((1..3000).map(|id| build_expiring_habit(shard, id, 500)));
+    assert_eq!(get_error_code(&Session::new(1).run_write(shard, &insert)), None);
+    shard.context.now = shard.context.now + Duration::from_millis(600);
+    let caller = shard.send_operation(build_read(&doc! {"count": "habits"}));
+    shard.run_next_iteration();
+    assert!(shard.get_response(caller).is_none());
+    assert_eq!(Vec::from_iter(shard.context.jobs.iter().map(|(_, job)| job.can_wait_for_idle_cpu())), [false]);
+    shard.run_until_idle();
+    assert_eq!(decode_reply(&shard.get_response(caller).unwrap()).get_i32("n").unwrap(), 1);
+}
+
+#[test]
 fn delete_a_backlog_in_bounded_steps() {
     let shard = &mut create_shard(Limits { max_transaction_write_bytes: 20_000, ..Limits::default() });
     let mut session = Session::new(1);
