@@ -2,6 +2,7 @@
 //!
 //! # Invariants
 //! - A route is published with the intent to create, so the shard and the directories learn of it in parallel.
+//!   With two regions, the shard follows its region's directory.
 //! - A name is free only after its home shard has logged the drop, or is fenced.
 //! - The source of a move deletes its copy only after the target and the catalog both hold the decision.
 
@@ -155,6 +156,7 @@ impl Catalog {
     pub(super) fn drop_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
         let mut database = match self.read_database(context, name)? {
             Some(database) if self.has_creation_on_lost_shard(&database.route) => database,
+            Some(database) if self.tasks.is_creation_deferred(database.route.database) => database,
             _ => self.read_existing_database(context, name)?,
         };
         self.check_reachable(context, database.route.home.shard.region)?;

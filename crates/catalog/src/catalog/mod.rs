@@ -313,7 +313,7 @@ impl Catalog {
         self.publish_changed_addresses(context);
         self.regions.send_pushes(context, &self.state, self.ordering.get_last_position(), PerFeed::default());
         self.regions.refresh_shards(context);
-        self.tasks.resend_steps(context, self.state.get_applied_commit_number());
+        self.tasks.resend_steps(context, &self.state, &self.regions);
         self.ordering.expire_reservations(now);
         self.advance_salvages(context);
         self.advance_lost_move_scan(context);
@@ -354,7 +354,7 @@ impl Catalog {
 
     /// Ends every handler: sends the steps that are ready, and requests the timer for the rest.
     fn schedule_work(&mut self, context: &mut dyn LeaderContext) {
-        self.tasks.send_new_steps(context, self.state.get_applied_commit_number());
+        self.tasks.send_new_steps(context, &self.state, &self.regions);
         if !self.unread_work.is_empty() {
             context.set_timer(context.get_time());
         } else if self.state.has_open_writes() {

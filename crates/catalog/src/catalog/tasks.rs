@@ -4,17 +4,19 @@
 //! - A database has at most one task, apart from those that only delete old copies.
 //! - A step is sent only after it is durable. The exceptions are `Activate` and the inheritance before a switch,
 //!   which a data shard's log has already decided.
+//! - With two regions, `Create` is sent only after the home's directory holds the route, or for a drop.
 
+use super::regions::Regions;
 use super::state::{RegionPair, State};
 use crate::rows::{Layout, Row, Table, define_enum_layout, define_struct_layout};
-use hearthdb_base::{DatabaseId, Instant, ShardId};
+use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{Refusal, Route, get_original_name};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleRequest, MoveId};
 use hearthdb_protocol::message::{CallId, Request};
 use hearthdb_protocol::service::LeaderContext;
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -162,6 +164,13 @@ impl Task {
     }
 }
 
+/// Returns whether the creation of `database` must wait for the directory of its home `region`. The shard accepts
+/// writes as soon as it has the database, and the only other directory may be lost together with the catalog.
+fn must_await_directory(state: &State, regions: &Regions, region: RegionId, database: DatabaseId) -> bool {
+    state.metadata.topology.regions.len() == 2
+        && regions.get_sequences(region).names < state.metadata.history.get_creation_sequence(database)
+}
+
 struct RunningTask {
     task: Task,
     /// The commit that must be applied before the step is sent.
@@ -179,6 +188,8 @@ pub struct Tasks {
     ids_by_call: FxHashMap<CallId, TaskId>,
     /// Steps to send, in the order of their commits.
     new_steps: VecDeque<(u64, TaskId)>,
+    /// The databases, by home, whose `Step::Create` waits for a directory. Their ids are in the order of the names feed.
+    deferred_creations: BTreeMap<RegionId, BTreeSet<DatabaseId>>,
     move_counts: FxHashMap<RegionPair, usize>,
 }
 
@@ -232,8 +243,15 @@ impl Tasks {
         self.move_counts.values().sum()
     }
 
+    pub fn is_creation_deferred(&self, database: DatabaseId) -> bool {
+        self.deferred_creations.values().any(|databases| databases.contains(&database))
+    }
+
     pub fn describe_wait(&self, id: TaskId) -> String {
         let Some(running) = self.tasks.get(&id) else { return String::new() };
+        if self.is_creation_deferred(running.task.database) {
+            return "waiting for a regional directory".to_owned();
+        }
         running.reason.clone().unwrap_or_else(|| format!("waiting for shard {}", running.task.build_request().0))
     }
 
@@ -281,9 +299,20 @@ impl Tasks {
         self.remove_task(id);
     }
 
-    pub fn send_new_steps(&mut self, context: &mut dyn LeaderContext, applied_commit_number: u64) {
+    pub fn send_new_steps(&mut self, context: &mut dyn LeaderContext, state: &State, regions: &Regions) {
+        for (region, databases) in &mut self.deferred_creations {
+            while let Some(&database) = databases.first()
+                && !must_await_directory(state, regions, *region, database)
+            {
+                databases.remove(&database);
+                if let Some(id) = self.ids_by_database.get(&database) {
+                    self.new_steps.push_front((0, *id));
+                }
+            }
+        }
+        let applied_commit_number = state.get_applied_commit_number();
         while let Some((_, id)) = self.new_steps.pop_front_if(|(number, _)| *number <= applied_commit_number) {
-            self.send_step(context, id, applied_commit_number);
+            self.send_step(context, id, state, regions);
         }
     }
 
@@ -296,18 +325,28 @@ impl Tasks {
         }
     }
 
-    pub fn resend_steps(&mut self, context: &mut dyn LeaderContext, applied_commit_number: u64) {
+    pub fn resend_steps(&mut self, context: &mut dyn LeaderContext, state: &State, regions: &Regions) {
         let idle_tasks = self.tasks.values().filter(|running| running.call.is_none() && running.reason.is_some());
         for id in idle_tasks.map(|running| running.task.id).collect::<Vec<_>>() {
-            self.send_step(context, id, applied_commit_number);
+            self.send_step(context, id, state, regions);
         }
     }
 
-    fn send_step(&mut self, context: &mut dyn LeaderContext, id: TaskId, applied_commit_number: u64) {
+    fn send_step(&mut self, context: &mut dyn LeaderContext, id: TaskId, state: &State, regions: &Regions) {
         let Some(running) = self.tasks.get_mut(&id) else { return };
         let now = context.get_time();
-        if running.call.is_none() && running.commit_number <= applied_commit_number && now >= running.earliest_send_time
+        if running.call.is_none()
+            && running.commit_number <= state.get_applied_commit_number()
+            && now >= running.earliest_send_time
         {
+            let Task { database, home, .. } = running.task;
+            if matches!(running.task.step, Step::Create)
+                && !running.task.is_dropping()
+                && must_await_directory(state, regions, home.shard.region, database)
+            {
+                self.deferred_creations.entry(home.shard.region).or_default().insert(database);
+                return;
+            }
             let (shard, request) = running.task.build_request();
             let call = context.start_call(shard, Request::Lifecycle(request), STEP_TIMEOUT);
             running.call = Some(call);
@@ -338,6 +377,9 @@ impl Tasks {
         }
         if !task.is_cleanup() {
             self.ids_by_database.remove(&task.database);
+            if let Some(databases) = self.deferred_creations.get_mut(&task.home.shard.region) {
+                databases.remove(&task.database);
+            }
         }
         if let Some((_, target)) = task.get_move() {
             *self.move_counts.entry((task.home.shard.region, target.region)).or_default() -= 1;

@@ -3,7 +3,7 @@
 use crate::cluster::Cluster;
 use crate::recovery_tests::list_names;
 use crate::replication_tests::build_add_region;
-use crate::requests::{build_create, build_move};
+use crate::requests::{build_create, build_drop, build_move};
 use hearthdb_base::ShardId;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Command, DirectoryRequest, Feed};
@@ -140,4 +140,39 @@ fn a_repeated_create_waits_until_the_second_region_holds_the_creation() {
     for _ in 0..2 {
         assert_eq!(cluster.run_command(1, build_create("habits", 2)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
     }
+}
+
+/// Returns the number of databases for which a data shard accepts writes.
+fn count_serving_databases(cluster: &Cluster) -> usize {
+    cluster.data_shards.databases.values().filter(|database| database.get_home().is_some()).count()
+}
+
+#[test]
+fn a_database_serves_only_after_the_second_region_holds_its_name() {
+    for replaces_leader in [false, true] {
+        let mut cluster = add_loading_region(2);
+        assert_eq!(cluster.run_command(1, build_create("habits", 2)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+        if replaces_leader {
+            cluster.stop_leader(ShardId::CATALOG);
+            cluster.elect_leader(ShardId::CATALOG);
+        }
+        cluster.run_command(1, build_create("notes", 1)).unwrap();
+        cluster.run_for_ms(3000);
+        assert_eq!(count_serving_databases(&cluster), 2, "replaces_leader={replaces_leader}");
+        cluster.filter_request = Box::new(|_, _| true);
+        cluster.run_for_ms(30_000);
+        assert_eq!(count_serving_databases(&cluster), 3, "replaces_leader={replaces_leader}");
+        assert_eq!(cluster.check_converged().len(), 3);
+    }
+}
+
+#[test]
+fn a_drop_does_not_wait_for_the_directory_that_a_creation_awaits() {
+    let mut cluster = add_loading_region(2);
+    assert_eq!(cluster.run_command(1, build_create("habits", 2)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    cluster.run_command(1, build_drop("habits")).unwrap();
+    cluster.run_command(1, build_create("habits", 1)).unwrap();
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.run_for_ms(30_000);
+    assert_eq!((count_serving_databases(&cluster), cluster.check_converged().len()), (2, 2));
 }
