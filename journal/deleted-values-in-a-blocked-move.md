@@ -7,6 +7,5 @@
 - **Fix:** `store_part` deletes the unprepared copy of a lower attempt before it answers `Busy`.
 - **Test:** `delete_the_copy_of_a_failed_attempt_without_room_for_the_next` in crates/transaction/tests/leader/moves/overrides.rs.
 - **Cost:** a move that does not fit copies its first part of the data again in later attempts, until it is cancelled.
-- **Limits:** the deletion follows `compact` by the move's backoff, up to 8 s. By reading, the copy stays while no part
-  reaches the target, as when only the link between the regions is cut. No fix was tried for that: it needs a timer over
-  inactive databases that survives a leader change.
+- **Limits:** the deletion follows `compact` by the move's backoff, up to 8 s. A move of which no part reaches the target
+  has [its own fix](deleted-values-in-a-stalled-move.md).

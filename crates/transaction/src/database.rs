@@ -89,7 +89,7 @@ impl Database {
         now - self.last_used_at >= IDLE_TIMEOUT
             && self.record_proposal.is_none()
             && self.outgoing.is_none()
-            && self.incoming.as_ref().is_none_or(|incoming| incoming.is_abandoned(now))
+            && !self.record.has_partial_copy()
             && self.scheduler.is_empty()
             && self.killed_requests.is_empty()
             && self.copy.as_ref().is_none_or(ServingCopy::is_idle)
@@ -186,6 +186,7 @@ impl Database {
                 }
                 copy.request_due_expiry(shard);
             }
+            self.delete_abandoned_copy(shard);
             self.check_stalled_tasks(shard);
         } else if let Some(copy) = &mut self.copy {
             copy.continue_pruning(shard);

@@ -15,6 +15,7 @@ use crate::outcome::{LogPosition, build_inherited_records};
 use crate::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
 use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions};
 use crate::shard::{Shard, Validity};
+use crate::sweep::write_partial_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use crate::write_set::append_write;
 use hearthdb_protocol::data::{Home, TransactionId};
@@ -79,9 +80,12 @@ impl Database {
             record.name.clear();
         }
         let previous = std::mem::replace(&mut self.record, record);
-        let key = DatabaseRecord::build_key(shard.database);
+        let (database, key) = (shard.database, DatabaseRecord::build_key(shard.database));
         self.record_proposal = Some(shard.propose(|batch| {
             batch.put(RECORD_KEYSPACE, &key, &self.record.encode_record());
+            if previous.has_partial_copy() != self.record.has_partial_copy() {
+                write_partial_copy_row(batch, database, self.record.has_partial_copy());
+            }
             write_rows(batch);
             for keyspace in previous.list_keyspaces() {
                 if !self.record.list_keyspaces().any(|kept| kept == keyspace) {

@@ -88,6 +88,11 @@ impl DatabaseRecord {
         self.incoming.and_then(|copy| Some((copy.prepared_epoch?, copy.keyspace)))
     }
 
+    /// Returns whether there is an incoming copy that is not complete.
+    pub fn has_partial_copy(&self) -> bool {
+        self.incoming.is_some_and(|copy| copy.prepared_epoch.is_none())
+    }
+
     /// Returns the newest home that the record knows. `own_shard` is the shard that stores the record.
     pub fn get_home(&self, own_shard: ShardId) -> Option<Home> {
         match self.residence {

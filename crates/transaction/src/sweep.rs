@@ -4,11 +4,13 @@
 //! An index of due times would visit fewer databases, but every commit and every move would have to maintain it. A
 //! visit costs about two disk reads, and writes nothing unless there is something to delete. A database that becomes
 //! idle with a known expiry also gets a visit at that time, for as long as this leader remembers it.
+//!
+//! A new leader first visits the databases with the partial copy of a move, which no request may ever activate.
 
 use crate::record::{RECORD_KEYSPACE, decode_value, encode_value, scan_records};
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::service::LeaderContext;
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, Snapshot};
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,6 +18,8 @@ use std::time::Duration;
 /// No database has this keyspace, because their ids start with a term above 0. Keyspace 1 has the schema reports.
 const PROGRESS_KEYSPACE: KeyspaceId = KeyspaceId(2);
 const PROGRESS_KEY: &[u8] = b"sweep";
+/// Followed by the id of each database whose record has a partial copy. The values are empty.
+const PARTIAL_COPY_PREFIX: &[u8] = b"partial";
 /// The margin lets a database miss a visit, at a move or a leader change, and still be visited within the period.
 const PASSES_PER_PERIOD: u32 = 4;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,11 +47,12 @@ struct Step {
     progress: Option<Progress>,
     /// The time until the next step.
     delay: Duration,
+    includes_partial_copies: bool,
 }
 
 impl Step {
     fn from_delay(delay: Duration) -> Self {
-        Self { databases: Vec::new(), progress: None, delay }
+        Self { databases: Vec::new(), progress: None, delay, includes_partial_copies: false }
     }
 }
 
@@ -58,6 +63,7 @@ pub(crate) struct Sweep {
     /// The highest value of the wall clock minus the monotonic one, so that a backward step postpones no pass.
     clock_offset_ms: i64,
     scheduled_visits: BTreeSet<(Instant, DatabaseId)>,
+    has_visited_partial_copies: bool,
 }
 
 impl Sweep {
@@ -98,8 +104,21 @@ impl Sweep {
         let monotonic_ms = (context.get_time().as_micros() / 1000) as i64;
         self.clock_offset_ms = self.clock_offset_ms.max(context.get_unix_time_ms() - monotonic_ms);
         let (now_ms, pass_interval) = (monotonic_ms + self.clock_offset_ms, period / PASSES_PER_PERIOD);
-        let plan =
-            move || plan_step(&*records, &*progress, now_ms, pass_interval).unwrap_or(Step::from_delay(STEP_INTERVAL));
+        let has_visited_partial_copies = self.has_visited_partial_copies;
+        let plan = move || {
+            let mut step =
+                plan_step(&*records, &*progress, now_ms, pass_interval).unwrap_or(Step::from_delay(STEP_INTERVAL));
+            if !has_visited_partial_copies {
+                match list_partial_copies(&*progress) {
+                    Ok(databases) => {
+                        step.databases.extend(databases);
+                        step.includes_partial_copies = true;
+                    }
+                    Err(_) => step.delay = STEP_INTERVAL,
+                }
+            }
+            step
+        };
         self.job = Some(context.spawn_job(Job::new(JobClass::Read, plan)));
     }
 
@@ -109,7 +128,9 @@ impl Sweep {
 
     /// Returns the databases to visit now.
     pub fn finish_job(&mut self, context: &mut dyn LeaderContext, output: JobOutput) -> Vec<DatabaseId> {
-        let Step { databases, progress, delay } = *output.downcast().expect("the job of a sweep returns a step");
+        let Step { databases, progress, delay, includes_partial_copies } =
+            *output.downcast().expect("the job of a sweep returns a step");
+        self.has_visited_partial_copies |= includes_partial_copies;
         if let Some(progress) = progress {
             context.extend_proposal().1.put(PROGRESS_KEYSPACE, PROGRESS_KEY, &encode_value(&progress));
         }
@@ -117,6 +138,22 @@ impl Sweep {
         context.set_timer(self.next_step_at);
         databases
     }
+}
+
+pub(crate) fn write_partial_copy_row(batch: &mut WriteBatch, database: DatabaseId, has_partial_copy: bool) {
+    let key = [PARTIAL_COPY_PREFIX, &database.0.to_be_bytes()].concat();
+    if has_partial_copy {
+        batch.put(PROGRESS_KEYSPACE, &key, &[]);
+    } else {
+        batch.delete(PROGRESS_KEYSPACE, &key);
+    }
+}
+
+fn list_partial_copies(snapshot: &dyn Snapshot) -> Result<Vec<DatabaseId>, ReadError> {
+    let (end, mut rows) = ([PARTIAL_COPY_PREFIX, &[u8::MAX; 9]].concat(), Vec::new());
+    let range = ScanRange { start: PARTIAL_COPY_PREFIX, end: &end, is_reverse: false, limit: usize::MAX };
+    snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
+    Ok(rows.iter().filter_map(|(key, _)| Some(DatabaseId(u64::from_be_bytes(*key.last_chunk()?)))).collect())
 }
 
 fn plan_step(
@@ -140,11 +177,15 @@ fn plan_step(
     let record_count = max_record_count.div_ceil(step_count).max(MIN_STEP_RECORD_COUNT) as usize;
     let page = scan_records(records, DatabaseId(start), record_count, ReadMode::Blocking)?;
     let next_database = page.next_database.map(|id| id.0);
-    let databases =
-        page.records.into_iter().filter(|(_, record)| record.get_serving_copy().is_some()).map(|(id, _)| id);
+    let databases = page
+        .records
+        .into_iter()
+        .filter(|(_, record)| record.get_serving_copy().is_some() || record.has_partial_copy())
+        .map(|(id, _)| id);
     let remaining = pass_interval.saturating_sub(compute_age(pass_start_unix_ms));
     let delay = if next_database.is_some() { STEP_INTERVAL } else { remaining.max(STEP_INTERVAL) };
-    Ok(Step { databases: databases.collect(), progress: Some(Progress { pass_start_unix_ms, next_database }), delay })
+    let progress = Some(Progress { pass_start_unix_ms, next_database });
+    Ok(Step { databases: databases.collect(), progress, ..Step::from_delay(delay) })
 }
 
 #[cfg(test)]

@@ -20,6 +20,8 @@ use std::time::Duration;
 /// The longest write pause that a slow or failed target can cause.
 const FREEZE_TIMEOUT: Duration = Duration::from_secs(1);
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
+/// A quarter of the target's `ABANDON_TIMEOUT`.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How often an attempt checks whether the worker has bandwidth for it.
 const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -115,6 +117,7 @@ pub(super) struct Attempt {
     phase: Phase,
     unconfirmed_parts: Vec<UnconfirmedPart>,
     next_part_index: u32,
+    next_heartbeat_at: Instant,
     checksum: u32,
     failure: Option<AttemptFailure>,
     accounts: MoveAccounts,
@@ -141,6 +144,7 @@ impl Attempt {
             phase: Phase::Snapshot { snapshot: copy.start_change_capture(shard), position: None, reservation: None },
             unconfirmed_parts: Vec::new(),
             next_part_index: 0,
+            next_heartbeat_at: shard.now + HEARTBEAT_INTERVAL,
             checksum: 0,
             failure: None,
             _count: accounts.attempts.add_charge(1),
@@ -233,7 +237,19 @@ impl Attempt {
         if let Phase::Frozen { deadline: freeze_deadline } = self.phase {
             deadline = Some(freeze_deadline);
         }
+        self.send_heartbeat(shard);
         Ok(AttemptStatus::Running { deadline: deadline.into_iter().chain(self.send_parts(shard)).min() })
+    }
+
+    /// Keeps the target from deleting the copy while the attempt waits for bandwidth. The request repeats part 0
+    /// without its contents. No target stores it, because a copy begins only with a part that has a name.
+    fn send_heartbeat(&mut self, shard: &mut Shard<'_>) {
+        if self.next_part_index > 0 && shard.now >= self.next_heartbeat_at {
+            self.next_heartbeat_at = shard.now + HEARTBEAT_INTERVAL;
+            let (database, part) = (shard.database, TransferPart::default());
+            let request = TransferRequest { database, attempt: self.id, part_index: 0, part };
+            shard.context.start_call(self.home.shard, Request::Transfer(request), HEARTBEAT_INTERVAL);
+        }
     }
 
     /// Sends the captured changes in rounds. Writes freeze only after the target has confirmed every earlier part, so

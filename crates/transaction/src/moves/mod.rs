@@ -13,6 +13,7 @@
 //! - No commit follows a freeze in its term unless the log first records the attempt as abandoned. After a quorum
 //!   override, that shows whether the target's copy holds every surviving commit.
 //! - Each attempt writes to a keyspace of its own at the target, and a higher attempt deletes the lower one's.
+//! - A database with a partial copy stays active at the target, which deletes that copy once its attempt is silent.
 
 mod attempt;
 mod intake;

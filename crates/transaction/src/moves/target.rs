@@ -11,8 +11,8 @@ use hearthdb_protocol::service::{Caller, WritePressure};
 use hearthdb_protocol::transfer::{TransferRequest, TransferResponse};
 use std::time::Duration;
 
-/// After this long without a part, the progress may be forgotten, and the source starts another attempt.
-const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
+/// After this long without a request of its attempt, a partial copy is deleted, and the source starts another attempt.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The progress of the record's `last_attempt`. It ends with the term.
 pub(crate) struct IncomingMove {
@@ -21,13 +21,21 @@ pub(crate) struct IncomingMove {
     last_part_at: Instant,
 }
 
-impl IncomingMove {
-    pub fn is_abandoned(&self, now: Instant) -> bool {
-        now - self.last_part_at >= ABANDON_TIMEOUT
-    }
-}
-
 impl Database {
+    /// Deletes a partial copy whose attempt is silent or began in an earlier term. It may hold values that the source
+    /// has since deleted and compacted. A prepared copy stays, because the source may have decided its move.
+    pub fn delete_abandoned_copy(&mut self, shard: &mut Shard<'_>) {
+        if self.record.has_partial_copy()
+            && self.incoming.as_ref().is_none_or(|progress| shard.now - progress.last_part_at >= ABANDON_TIMEOUT)
+            && self.record_proposal.is_none()
+            // An ownership check proposes a record that it has derived earlier.
+            && !self.is_unchecked(shard)
+        {
+            self.incoming = None;
+            self.propose_record(shard, DatabaseRecord { incoming: None, ..self.record.clone() });
+        }
+    }
+
     pub fn handle_transfer(
         &mut self,
         shard: &mut Shard<'_>,
@@ -51,6 +59,9 @@ impl Database {
             || part.chunk.as_ref().is_some_and(|chunk| hearthdb_storage::validate_chunk(chunk).is_err())
         {
             return TransferResponse::Rejected;
+        }
+        if let Some(progress) = self.incoming.as_mut().filter(|_| Some(attempt) == self.record.last_attempt) {
+            progress.last_part_at = shard.now;
         }
         let pressure = shard.context.get_write_pressure();
         if part.seal.is_none() && (pressure != WritePressure::None || !shard.context.has_room_for_moves()) {

@@ -1,5 +1,6 @@
 //! Moves between two shards.
 
+mod abandoned_copies;
 mod obstacles;
 mod overrides;
 

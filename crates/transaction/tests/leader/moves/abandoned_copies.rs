@@ -1,0 +1,116 @@
+//! The target deletes the partial copy of an attempt that has ended, without a request from the source.
+
+use super::{deliver_response, read_any, start_move, transfer_until_prepared};
+use crate::harness::TestShard;
+use crate::session::*;
+use bson::doc;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::transfer::TransferResponse;
+use std::time::Duration;
+
+const MARKER: &str = "value to erase";
+
+/// Returns the source and the target of a move whose first part has not been delivered.
+fn start_marked_move() -> (TestShard, TestShard) {
+    let (mut source, target) = (create_habits(Limits::default(), 1), TestShard::new(2, Limits::default()));
+    Session::new(1).run_write(&mut source, &build_insert([doc! {"_id": 1, "text": MARKER}]));
+    start_move(&mut source, &target, 1);
+    (source, target)
+}
+
+/// Delivers the calls that the source has started, but not their responses.
+fn deliver_requests(source: &mut TestShard, target: &mut TestShard) {
+    for (_, request) in source.context.calls.drain(..) {
+        target.send_request(request);
+        target.run_until_idle();
+    }
+}
+
+#[test]
+fn delete_the_partial_copy_of_a_silent_attempt() {
+    for replaces_leader in [false, true] {
+        let (source, target) = &mut start_marked_move();
+        // The target finishes its periodic pass first.
+        target.advance_time(Duration::from_secs(2));
+        let calls = source.context.calls.clone();
+        deliver_requests(source, target);
+        target.advance_time(Duration::from_secs(18));
+        assert!(target.has_stored_bytes(MARKER.as_bytes()));
+        if replaces_leader {
+            target.replace_leader();
+        }
+        target.advance_time(Duration::from_secs(4));
+        assert!(!target.has_stored_bytes(MARKER.as_bytes()), "replaces_leader={replaces_leader}");
+
+        // The attempt cannot seal the deleted copy, and the next one succeeds.
+        deliver_response(source, (calls.back().unwrap().0, Response::Transfer(TransferResponse::Stored)));
+        let rejection = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        assert!(matches!(rejection.1, Response::Transfer(TransferResponse::Rejected)), "{rejection:?}");
+        deliver_response(source, rejection);
+        source.advance_time(Duration::from_secs(1));
+        let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        deliver_response(source, prepared);
+        target.route_epoch = 2;
+        assert_eq!(decode_documents(&read_any(target)).len(), 1);
+    }
+}
+
+#[test]
+fn keep_the_partial_copy_of_a_running_attempt_that_sends_no_data() {
+    let (source, target) = &mut start_marked_move();
+    let calls = source.context.calls.clone();
+    deliver_requests(source, target);
+    for _ in 0..90 {
+        source.advance_time(Duration::from_secs(1));
+        target.advance_time(Duration::from_secs(1));
+        deliver_requests(source, target);
+    }
+    source.context.calls = calls;
+    let (_, response) = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    assert!(matches!(response, Response::Transfer(TransferResponse::Stored)), "{response:?}");
+    assert!(target.has_stored_bytes(MARKER.as_bytes()));
+}
+
+#[test]
+fn store_the_first_part_after_a_heartbeat_has_overtaken_it() {
+    let (source, target) = &mut start_marked_move();
+    let calls = std::mem::take(&mut source.context.calls);
+    source.advance_time(Duration::from_secs(7));
+    assert!(matches!(source.context.calls.back(), Some((_, Request::Transfer(_)))));
+    deliver_requests(source, target);
+    source.context.calls = calls;
+    let (_, response) = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    assert!(matches!(response, Response::Transfer(TransferResponse::Stored)), "{response:?}");
+    assert!(target.has_stored_bytes(MARKER.as_bytes()));
+}
+
+#[test]
+fn keep_the_prepared_copy_of_a_silent_source() {
+    let (source, target) = &mut start_marked_move();
+    let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    deliver_response(source, prepared);
+    for _ in 0..2 {
+        target.advance_time(Duration::from_secs(90));
+        target.replace_leader();
+    }
+    target.route_epoch = 2;
+    assert_eq!(decode_documents(&read_any(target)).len(), 1);
+}
+
+/// An open bug: see `journal/deleted-values-in-a-stalled-move.md`.
+#[test]
+#[should_panic(expected = "known issue: the target keeps the prepared copy")]
+fn delete_the_prepared_copy_of_an_abandoned_attempt() {
+    let (source, target) = &mut start_marked_move();
+    transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    // The freeze has timed out, and the next attempt has not started.
+    source.advance_time(Duration::from_millis(1200));
+    let mut session = Session::new(2);
+    for command in [doc! {"delete": "habits", "deletes": [{"q": {"_id": 1}, "limit": 1}]}, doc! {"compact": "habits"}] {
+        assert_eq!(get_error_code(&session.run_write(source, &command)), None);
+    }
+    assert!(!source.has_stored_bytes(MARKER.as_bytes()));
+    target.advance_time(Duration::from_secs(300));
+    assert!(!target.has_stored_bytes(MARKER.as_bytes()), "known issue: the target keeps the prepared copy");
+}
